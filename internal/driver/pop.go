@@ -81,7 +81,11 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 	lease := cmp.Or(time.Duration(pop.LeaseMs)*time.Millisecond, api.DefaultJobLease)
 	for {
 		asked := time.Now() // The lease begins no earlier.
-		reply, repeated, err := d.do(ctx, popCommand(namespace, slot, pop, wait), nil, true)
+		cmd := popCommand(namespace, slot, pop, wait)
+		if cmd.WaitMs > 0 {
+			cmd.Zone = d.Zone()
+		}
+		reply, repeated, err := d.do(ctx, cmd, nil, true)
 		if err != nil {
 			return nil, err
 		}

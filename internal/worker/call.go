@@ -107,6 +107,18 @@ func (c *callSlots) take(name string) bool {
 	return true
 }
 
+// areScarce tells whether the calls of some name have half of the slots that they may take.
+func (c *callSlots) areScarce() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, used := range c.used {
+		if 3*used >= c.free {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *callSlots) give(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -10,14 +10,20 @@ import (
 )
 
 // keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
-func (l *lease) keepClaiming() {
+// An extra loop, which claimMore has started, ends when its claim has waited in vain.
+func (l *lease) keepClaiming(extra bool) {
+	most := claimLimit
+	if extra {
+		most = extraClaimLimit
+		defer l.extraClaims.Add(-1)
+	}
 	for {
 		l.isolation.awaitOver(l.ctx)
-		limit := l.credit.reserve(l.ctx)
+		limit := l.credit.reserve(l.ctx, most)
 		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return
 		}
-		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit)}
+		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Busy: l.Driver.Zone() != "" && l.calls.areScarce()}
 		wait := l.untilOwnMoment(dozeTime, claimLag)
 		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
 		if err != nil {
@@ -34,6 +40,22 @@ func (l *lease) keepClaiming() {
 		for _, activation := range activations {
 			go l.execute(activation)
 		}
+		if len(activations) > 0 {
+			l.claimMore()
+		} else if extra {
+			return
+		}
+	}
+}
+
+// claimMore parks one more claim, if the worker may be in the leader's zone. The leader keeps no work back for a near
+// worker, which therefore needs a claim for each entry that is on its way, or its work goes to far ones.
+func (l *lease) claimMore() {
+	if l.Driver.Zone() == "" || !l.credit.plenty() {
+		return
+	}
+	if n := l.extraClaims.Load(); n < maxExtraClaims && l.extraClaims.CompareAndSwap(n, n+1) {
+		l.claims.Go(func() { l.keepClaiming(true) })
 	}
 }
 

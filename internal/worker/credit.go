@@ -20,8 +20,8 @@ func (c *credit) init(total int) {
 	c.free.Store(c.total)
 }
 
-// reserve waits for credit, and takes one claim's share of it. It returns 0 once ctx has ended.
-func (c *credit) reserve(ctx context.Context) int {
+// reserve waits for credit, and takes one claim's share of it, up to most. It returns 0 once ctx has ended.
+func (c *credit) reserve(ctx context.Context, most int) int {
 	for ctx.Err() == nil {
 		free := c.free.Load()
 		if free <= 0 {
@@ -31,7 +31,7 @@ func (c *credit) reserve(ctx context.Context) int {
 			}
 			continue
 		}
-		share := min(max(free/parkedClaims, 1), claimLimit)
+		share := min(max(free/parkedClaims, 1), int64(most))
 		if c.free.CompareAndSwap(free, free-share) {
 			c.add(0) // The other claim may have missed the token.
 			return int(share)

@@ -48,6 +48,9 @@ type lease struct {
 
 	credit credit
 	runs   runCount
+	// claims are the loops of keepClaiming, of which extraClaims are beyond parkedClaims.
+	claims      sync.WaitGroup
+	extraClaims atomic.Int32
 	// claimed counts the runs since the last renewal, and calledSpare says whether that called the lease spare.
 	claimed     atomic.Int64
 	calledSpare atomic.Bool
@@ -80,7 +83,7 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 
 // work claims runs until the lease or ctx ends. canSpare says if the worker has enough other leases.
 func (l *lease) work(ctx context.Context, canSpare func() bool) {
-	var loops, claims sync.WaitGroup
+	var loops sync.WaitGroup
 	loops.Go(func() { l.end(l.keepRenewing(canSpare)) })
 	loops.Go(func() {
 		select {
@@ -90,10 +93,10 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 		}
 	})
 	for range parkedClaims {
-		claims.Go(l.keepClaiming)
+		l.claims.Go(func() { l.keepClaiming(false) })
 	}
 	loops.Go(func() {
-		claims.Wait()
+		l.claims.Wait()
 		select {
 		case <-l.runs.none():
 			l.end(errSplit) // or else it is ending in any case
@@ -125,9 +128,11 @@ func (l *lease) cause() error {
 }
 
 func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait time.Duration) (*api.Result, error) {
-	reply, err := l.Driver.Do(ctx, &api.Command{
-		Namespace: l.Namespace, Slot: slot, WaitMs: uint32(TimerMillis(wait)), Effects: []*api.Effect{effect},
-	})
+	cmd := &api.Command{Namespace: l.Namespace, Slot: slot, WaitMs: uint32(TimerMillis(wait)), Effects: []*api.Effect{effect}}
+	if cmd.WaitMs > 0 {
+		cmd.Zone = l.Driver.Zone()
+	}
+	reply, err := l.Driver.Do(ctx, cmd)
 	if err != nil {
 		return nil, err
 	}

@@ -148,12 +148,13 @@ func split(h *hand, _ *record.Op) error {
 // move drains a node. The balancer fills it again, and meanwhile takes the leads to some zone, or spreads them over all.
 func move(h *hand, op *record.Op) error {
 	h.victim(op)
-	settings := []string{"--balance-after", "2s"}
-	if len(h.nodes) > 0 { // Somebody else's cluster has zones of its own.
-		settings = append(settings, "--leader-zones", []string{"", zoneOf(h.IntN(len(h.nodes)))}[h.IntN(2)])
-	}
-	if err := h.Configure(settings...); err != nil {
+	if err := h.Configure("--balance-after", "2s"); err != nil {
 		return err
+	}
+	if len(h.nodes) > 0 { // Somebody else's cluster has zones of its own.
+		if err := h.Configure("--leader-zones", []string{"", zoneOf(h.IntN(len(h.nodes)))}[h.IntN(2)]); err != nil {
+			return err
+		}
 	}
 	_, err := h.run(settleTime, "cluster", "drain", op.Node)
 	return errors.Join(err, h.insist("cluster", "undrain", op.Node))
