@@ -1,4 +1,4 @@
-// Package keelson is the Go SDK: keys, streams, work queues and durable workflows over one connection.
+// Package keelson is the Go SDK: keys, streams, work queues and durable workflows of one cluster.
 //
 // Connect once, and share the Client. Declare a typed handle for each kind of thing that you store,
 // and call its methods with the Client:
@@ -45,6 +45,7 @@ import (
 	"context"
 	"iter"
 	"os"
+	"strconv"
 
 	"go.opentelemetry.io/otel/trace"
 
@@ -66,6 +67,10 @@ type Options struct {
 	// Zone is where this process runs, by the name that the nodes there have for it. The Client and its
 	// workers then prefer what is near. The default is $KEELSON_ZONE.
 	Zone string
+	// OneConnection keeps the Client from opening further connections, straight to the nodes that lead the
+	// partitions which it uses. Those save a round trip on each call. The Client does without them anyway where it cannot
+	// reach the nodes, so this is only to spare it the tries. It is also set by KEELSON_ONE_CONNECTION=1.
+	OneConnection bool
 	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN, unless Certs is set.
 	Token string
 	// CA is the path of a secured cluster's ca.crt, and turns TLS on. The default is $KEELSON_CA.
@@ -104,7 +109,13 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 	} else if err != nil {
 		return nil, publicError(err)
 	}
-	d, err := driver.Connect(ctx, driver.Options{Addrs: addrs, Client: reach, Zone: cmp.Or(opts.Zone, os.Getenv("KEELSON_ZONE"))})
+	oneConnection, err := strconv.ParseBool(cmp.Or(os.Getenv("KEELSON_ONE_CONNECTION"), "0"))
+	if err != nil {
+		return nil, publicError(api.Errorf(api.Code_CODE_INVALID, "$KEELSON_ONE_CONNECTION is %q, and must be 1 or 0", os.Getenv("KEELSON_ONE_CONNECTION")))
+	}
+	d, err := driver.Connect(ctx, driver.Options{
+		Addrs: addrs, Client: reach, Zone: cmp.Or(opts.Zone, os.Getenv("KEELSON_ZONE")), OneConnection: opts.OneConnection || oneConnection,
+	})
 	if err != nil {
 		return nil, publicError(err)
 	}
@@ -116,7 +127,7 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the connection. Calls that are under way fail.
+// Close ends the connections. Calls that are under way fail.
 func (c *Client) Close() error { return c.driver.Close() }
 
 // fillSender gives a command the Client's namespace and the caller's span.

@@ -2221,6 +2221,12 @@ type Call struct {
 	// before the answer. The client may be sending it again through another node just then. So a client that
 	// sets this must extend the jobs that a repeated pop brings, before anybody sees them.
 	AbandonOnClose bool `protobuf:"varint,7,opt,name=abandon_on_close,json=abandonOnClose,proto3" json:"abandon_on_close,omitempty"`
+	// The client takes this node for the partition's leader, and has another way if it is not. So the node does not
+	// forward the call, and answers UNAVAILABLE as soon as it does not lead.
+	Direct bool `protobuf:"varint,8,opt,name=direct,proto3" json:"direct,omitempty"`
+	// A node that led the partition, and has just failed the client. A gateway that is still linked to that node, and has
+	// not heard from it lately, seeks the leader again without waiting for its own time-out.
+	Suspect uint32 `protobuf:"varint,9,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// Only between nodes: a third kind of body, one partition's messages for another.
 	Relay []byte `protobuf:"bytes,6,opt,name=relay,proto3" json:"relay,omitempty"`
 	// Only between nodes: tells the gateway's clients apart, so that the leader can give each its share.
@@ -2305,6 +2311,20 @@ func (x *Call) GetAbandonOnClose() bool {
 	return false
 }
 
+func (x *Call) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
+}
+
+func (x *Call) GetSuspect() uint32 {
+	if x != nil {
+		return x.Suspect
+	}
+	return 0
+}
+
 func (x *Call) GetRelay() []byte {
 	if x != nil {
 		return x.Relay
@@ -2357,6 +2377,10 @@ type Answer struct {
 	Grant *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
 	// With OVERLOADED in place of a reply for which there was no room on its way: the size of that reply.
 	Withheld uint32 `protobuf:"varint,10,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// The node whose replica gave this reply as the partition's leader, or 0.
+	Leader uint32 `protobuf:"varint,11,opt,name=leader,proto3" json:"leader,omitempty"`
+	// With the first layout: the id of the node at this end of the connection.
+	Node uint32 `protobuf:"varint,12,opt,name=node,proto3" json:"node,omitempty"`
 	// Only between nodes: in the answer to a CutOrder, the leader's term.
 	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2459,6 +2483,20 @@ func (x *Answer) GetGrant() *Grant {
 func (x *Answer) GetWithheld() uint32 {
 	if x != nil {
 		return x.Withheld
+	}
+	return 0
+}
+
+func (x *Answer) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *Answer) GetNode() uint32 {
+	if x != nil {
+		return x.Node
 	}
 	return 0
 }
@@ -2639,18 +2677,20 @@ const file_api_command_proto_rawDesc = "" +
 	"listLimits\x12<\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\x85\x02\n" +
+	"\x04kind\"\xb7\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x18\n" +
 	"\acommand\x18\x03 \x01(\fR\acommand\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x12\x14\n" +
 	"\x05stale\x18\x05 \x01(\bR\x05stale\x12(\n" +
-	"\x10abandon_on_close\x18\a \x01(\bR\x0eabandonOnClose\x12\x14\n" +
+	"\x10abandon_on_close\x18\a \x01(\bR\x0eabandonOnClose\x12\x16\n" +
+	"\x06direct\x18\b \x01(\bR\x06direct\x12\x18\n" +
+	"\asuspect\x18\t \x01(\rR\asuspect\x12\x14\n" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x16\n" +
 	"\x06client\x18\r \x01(\x04R\x06client\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
-	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xc0\x02\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xec\x02\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2662,7 +2702,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0esession_prefix\x18\b \x01(\fR\rsessionPrefix\x12'\n" +
 	"\x05grant\x18\t \x01(\v2\x11.keelson.v1.GrantR\x05grant\x12\x1a\n" +
 	"\bwithheld\x18\n" +
-	" \x01(\rR\bwithheld\x12\x12\n" +
+	" \x01(\rR\bwithheld\x12\x16\n" +
+	"\x06leader\x18\v \x01(\rR\x06leader\x12\x12\n" +
+	"\x04node\x18\f \x01(\rR\x04node\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +

@@ -24,13 +24,16 @@ func (l *Layout) DataPartitions() []*Partition {
 }
 
 // Addr is a node's address, or "".
-func (l *Layout) Addr(node uint32) string {
+func (l *Layout) Addr(node uint32) string { return l.Node(node).GetAddr() }
+
+// Node is the one with this id, or nil.
+func (l *Layout) Node(id uint32) *Node {
 	for _, n := range l.GetNodes() {
-		if n.Id == node {
-			return n.Addr
+		if n.Id == id {
+			return n
 		}
 	}
-	return ""
+	return nil
 }
 
 // Zone is empty if the node names none, or is not in the layout.

@@ -41,7 +41,7 @@ func (g *globals) connect(ctx context.Context) (*driver.Driver, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	d, err := driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(g.addr), Client: client})
+	d, err := driver.Connect(ctx, driver.Options{Addrs: driver.ParseAddrs(g.addr), Client: client, OneConnection: true})
 	if driver.Refusal(err).GetCode() == api.Code_CODE_UNAVAILABLE {
 		return nil, unreached(err)
 	}

@@ -35,6 +35,8 @@ type call struct {
 	hasDeadline bool
 	// urgent calls are sent ahead of the others.
 	urgent bool
+	// failedDirectly is set once an attempt has failed on a direct link. The others then take the main one.
+	failedDirectly bool
 	// onSent, if set, is called whenever the call has its place on a connection.
 	onSent func()
 	// room, if set, must admit a large reply.
@@ -54,6 +56,7 @@ type answer struct {
 	reply     []byte
 	index     uint64
 	partition uint32 // whose log index counts in
+	leader    uint32
 	resent    bool
 	// withheld is the size of a reply for which there was no room, here or on its way.
 	withheld int
@@ -125,6 +128,9 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 		if refusal.OutcomeUnknown && c.wire.Command != nil {
 			c.maybeApplied = true
 		}
+		if c.wire.Direct && c.failedDirectly {
+			continue // The main link has not been tried yet.
+		}
 		took := time.Since(began)
 		_ = pause.Wait(ctx) // the next attempt looks at ctx
 		if c.wire.Command != nil && !c.maybeApplied && c.wait == 0 {
@@ -178,12 +184,14 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 		c.maybeApplied = c.wire.Command != nil
 	}
 	if lost {
-		if c.link == d.link.Load() {
+		if !c.link.retired.Load() {
 			c.patience = min(2*c.patience, maxPatience)
 		}
-		d.noteOutcome(c.link, lane, false)
+		c.link.noteOutcome(lane, false)
+		d.notePath(lane, c, a, nil)
 		return nil
 	}
+	d.notePath(lane, c, a, reply)
 	// A refusal that does not come from the log knows nothing of earlier copies.
 	if reply.Error != nil && a.index == 0 && c.maybeApplied {
 		reply.Error.OutcomeUnknown = true
@@ -195,11 +203,14 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 		d.effectsHeard.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
-	// So neither proves anything.
-	if code := reply.Error.GetCode(); code == api.Code_CODE_UNAVAILABLE {
-		d.noteOutcome(c.link, lane, false)
-	} else if code != api.Code_CODE_OVERLOADED && !c.wire.Stale {
-		d.noteOutcome(c.link, lane, true)
+	// So neither proves anything. Nor is it a fault of a direct link that its node has ceased to lead.
+	switch code := reply.Error.GetCode(); {
+	case code == api.Code_CODE_UNAVAILABLE && c.wire.Direct:
+		c.link.trouble.end()
+	case code == api.Code_CODE_UNAVAILABLE:
+		c.link.noteOutcome(lane, false)
+	case code != api.Code_CODE_OVERLOADED && !c.wire.Stale:
+		c.link.noteOutcome(lane, true)
 	}
 	return reply
 }
@@ -210,8 +221,9 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		l := d.link.Load()
+		l := d.choosePath(lane, c)
 		lane.beginAttempt(c, l)
+		nudge(d.attempted)
 		send := l.conn.SendWait
 		if c.urgent {
 			send = l.conn.SendAhead

@@ -19,29 +19,46 @@ import (
 // dialStagger is how long a node that does not answer delays the try of the next.
 const dialStagger = 200 * time.Millisecond
 
-// candidates lists every known address in random order, so that a dead node's clients spread out.
+// candidates lists every known address in random order, so that a dead node's clients spread out. Those in the
+// Driver's own zone take turns with the others: one of them should win, but if the whole zone is out, each costs a dialStagger.
 // Those that are lost or on their way out come after the others, and the one that has just failed last.
 func (d *Driver) candidates(failed string) []string {
 	routes := d.routes.Load()
-	doubtful := map[string]bool{}
+	const near, far, doubtful = 0, 1, 2
+	ranks := map[string]int{}
 	for _, addr := range d.opts.Addrs {
-		doubtful[addr] = slices.Contains(routes.removed, addr)
+		ranks[addr] = far
+	}
+	for _, addr := range routes.removed {
+		ranks[addr] = doubtful
 	}
 	for _, node := range routes.layout.Nodes {
-		doubtful[node.Addr] = node.Lost || node.Duty == api.Duty_DUTY_REMOVE
-	}
-	delete(doubtful, failed)
-	addrs := slices.Collect(maps.Keys(doubtful))
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	var first, last []string
-	for _, addr := range addrs {
-		if doubtful[addr] {
-			last = append(last, addr)
-		} else {
-			first = append(first, addr)
+		switch {
+		case isDoubtful(node):
+			ranks[node.Addr] = doubtful
+		case d.opts.Zone != "" && node.Zone == d.opts.Zone:
+			ranks[node.Addr] = near
+		default:
+			ranks[node.Addr] = far
 		}
 	}
-	return slices.Concat(first, last, []string{failed})
+	delete(ranks, failed)
+	addrs := slices.Collect(maps.Keys(ranks))
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	var ranked [doubtful + 1][]string
+	for _, addr := range addrs {
+		ranked[ranks[addr]] = append(ranked[ranks[addr]], addr)
+	}
+	return slices.Concat(interleave(ranked[near], ranked[far]), ranked[doubtful], []string{failed})
+}
+
+func isDoubtful(node *api.Node) bool { return node.Lost || node.Duty == api.Duty_DUTY_REMOVE }
+
+func interleave(a, b []string) (both []string) {
+	for ; len(a) > 0 && len(b) > 0; a, b = a[1:], b[1:] {
+		both = append(both, a[0], b[0])
+	}
+	return slices.Concat(both, a, b)
 }
 
 // dial goes through addrs again and again, until one answers, ctx ends, or the token is refused, which
@@ -65,7 +82,7 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 			d.dialRefusal.Store(Refusal(errs[i]))
 		}
 		mayPass := slices.ContainsFunc(errs, func(err error) bool { return !isLasting(err) })
-		if d.link.Load() == nil && !mayPass {
+		if d.paths.Load() == nil && !mayPass {
 			return nil, err
 		}
 		if reason == nil || ctx.Err() == nil {
@@ -146,10 +163,12 @@ func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
 		_ = conn.Close()
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return &link{
-		addr: addr, conn: conn, greeting: &greeting, early: messages[1:],
-		used: make(chan struct{}, 1), broken: make(chan struct{}), replaced: make(chan struct{}),
-	}, nil
+	l := &link{
+		addr: addr, node: greeting.Node, conn: conn, greeting: &greeting, early: messages[1:],
+		broken: make(chan struct{}), replaced: make(chan struct{}),
+	}
+	l.version.Store(greeting.Layout.Version)
+	return l, nil
 }
 
 // checkLayout refuses a node whose layout shows that it cannot serve this Driver.

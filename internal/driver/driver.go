@@ -1,4 +1,4 @@
-// Package driver is the client's half of the protocol: one connection to any node, requests that
+// Package driver is the client's half of the protocol: connections to the nodes, requests that
 // apply once however often they are sent, and reads and pops that span partitions. The Go SDK, the
 // command line and a node's own HTTP API all stand on it.
 //
@@ -6,7 +6,8 @@
 //
 //   - request.go has Do and Ask, on which all else is built. call.go repeats a request until it is
 //     settled, lane.go has what is kept for each partition, and session.go numbers commands.
-//   - link.go decides when to leave a node, and dial.go finds the next.
+//   - link.go is one connection, and path.go chooses the one for each attempt. supervisor.go decides when to
+//     leave a node, and dial.go finds the next. direct.go opens and closes further links, straight to leaders.
 //   - span.go and lister.go divide work among partitions. keys.go, watch.go, streams.go, queues.go,
 //     pop.go, finder.go, runs.go and limits.go do so for one kind of thing each.
 //   - turn.go and retry_right.go keep the writers of a busy key out of each other's way.
@@ -37,6 +38,8 @@ type Options struct {
 	Client trust.Client
 	// Zone is where this process runs, or "" if that is not known.
 	Zone string
+	// OneConnection has every call go through the main link, and opens no others to leaders.
+	OneConnection bool
 	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)
 	// Shared is for a Driver that works for many clients, each of which says for itself what its stale reads must reflect.
@@ -58,13 +61,15 @@ type ReplyRoom interface {
 // Driver sends commands and queries. It is safe for concurrent use.
 //
 // A request is carried by its caller's goroutine, which encodes it, makes attempts until one
-// settles it, and decodes the reply. The Driver's own two goroutines only end attempts: one hands
-// out answers, and the other times attempts out and replaces the connection. All that requests
+// settles it, and decodes the reply. The Driver's own goroutines only end attempts: one for each link hands
+// out answers, and the supervisor times attempts out and replaces links. All that requests
 // share is kept by partition, in a lane, so a busy or a dead partition holds up no other.
 type Driver struct {
 	opts   Options
 	routes atomic.Pointer[routes]
-	link   atomic.Pointer[link]
+	paths  atomic.Pointer[paths]
+	// These have a token if an attempt has begun, or a link has broken, since the supervisor last looked.
+	attempted, linkBroke chan struct{}
 	// grant is what its token allows, and sessionPrefix ties its sessions to that. Every node names the same.
 	grant         *api.Grant
 	sessionPrefix []byte
@@ -77,7 +82,6 @@ type Driver struct {
 	effectsHeard atomic.Uint64
 	// popLatency is how long it has lately taken to log a pop and hear of it.
 	popLatency  atomic.Int64
-	trouble     streak
 	calls       sync.Pool
 	finders     jobFinders
 	turnLines   turnLines
@@ -117,7 +121,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
 	}
-	d := &Driver{opts: opts}
+	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkBroke: make(chan struct{}, 1)}
 	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
 	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.finders.all = map[queueName]*jobFinder{}
@@ -130,8 +134,9 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	}
 	d.life, d.end = context.WithCancelCause(context.Background())
 	d.grant, d.sessionPrefix = first.greeting.Grant, first.greeting.SessionPrefix
-	d.useLink(first)
-	d.running.Go(func() { d.keepConnected(first) })
+	s := &supervisor{Driver: d, main: first, mainPatience: nodePatience, directLinks: newDirectLinks()}
+	s.add(first)
+	d.running.Go(s.supervise)
 	return d, nil
 }
 
@@ -147,8 +152,8 @@ func (d *Driver) FollowLayout() (*api.Layout, <-chan struct{}) {
 // Zone is where this process runs, or "" if that is not known.
 func (d *Driver) Zone() string { return d.opts.Zone }
 
-// Addr is the address of the node that the Driver is connected to, or last was.
-func (d *Driver) Addr() string { return d.link.Load().addr }
+// Addr is the address of the node that the main link goes to, or last went to.
+func (d *Driver) Addr() string { return d.paths.Load().main.addr }
 
 // At gives an HTTP client for that node, and its URL.
 func (d *Driver) At() (*http.Client, string) { return d.opts.Client.At(d.Addr()) }
@@ -162,7 +167,7 @@ func (d *Driver) Indexes() map[uint32]uint64 {
 	return indexes
 }
 
-// Close ends the connection, and with it every request that is outstanding.
+// Close ends the connections, and with them every request that is outstanding.
 func (d *Driver) Close() error {
 	d.end(ErrClosed)
 	d.running.Wait()

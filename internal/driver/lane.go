@@ -31,11 +31,13 @@ type lane struct {
 	index             atomic.Uint64 // the highest in any answer
 	effectsCovered    atomic.Uint64 // how many of Driver.effectsHeard are known to lie at or below index
 	trouble           streak
-	worksOn           atomic.Pointer[link] // that of the last success
+	leader            leaderHint
+	stranded          atomic.Bool // a link has been retired since the last success
 
 	mu       sync.Mutex
 	sweeps   int64 // the lane's clock
 	attempts uint64
+	prompt   int                  // answers since the last sweep, other than to long waits
 	pending  map[uint64]*call     // by tag
 	sessions map[string]*sessions // by namespace
 }
@@ -63,7 +65,6 @@ func (l *lane) beginAttempt(c *call, on *link) {
 	c.swept = false
 	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c
-	nudge(on.used)
 }
 
 // endAttempt ends an attempt, unless it has ended.
@@ -71,6 +72,9 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	l.mu.Lock()
 	c := l.pending[tag]
 	delete(l.pending, tag)
+	if c != nil && a.leader != 0 && (c.wait == 0 || !c.swept) {
+		l.prompt++
+	}
 	l.mu.Unlock()
 	if c != nil {
 		c.ended <- c.admit(a)
@@ -90,10 +94,11 @@ func (l *lane) abortAttempts(match func(*call) bool) {
 }
 
 // sweep advances the lane's clock. Time is counted in sweeps so that a pause of this process is
-// not blamed on the node. It reports whether an attempt is under way that a leader should answer at once,
-// and whether one could time out within a nap.
-func (l *lane) sweep(sweeps int64) (awaited, urgent bool) {
+// not blamed on the node. It notes on each link what is under way there. It gives the number of a leader's prompt
+// answers since the last sweep, and whether an attempt could time out within a nap.
+func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 	l.mu.Lock()
+	prompt, l.prompt = l.prompt, 0
 	l.sweeps += sweeps
 	now := l.sweeps
 	for namespace, all := range l.sessions {
@@ -103,7 +108,8 @@ func (l *lane) sweep(sweeps int64) (awaited, urgent bool) {
 	}
 	l.mu.Unlock()
 	l.abortAttempts(func(c *call) bool {
-		awaited = awaited || c.wait == 0 && !c.wire.Stale
+		c.link.pending = true
+		c.link.awaited = c.link.awaited || c.wait == 0 && !c.wire.Stale
 		if c.swept {
 			c.sweepsLeft -= sweeps
 		}
@@ -111,7 +117,7 @@ func (l *lane) sweep(sweeps int64) (awaited, urgent bool) {
 		urgent = urgent || c.sweepsLeft < napSweeps
 		return c.sweepsLeft <= 0
 	})
-	return awaited, urgent
+	return prompt, urgent
 }
 
 // raiseTo sets mark, unless it is higher already.

@@ -42,6 +42,8 @@ type Options struct {
 	Nodes, Partitions int
 	// Secure gives that one TLS and tokens. For a running cluster, they are in the environment.
 	Secure bool
+	// OneConnection is the SDK's option of that name, for the workers and the generator that the benchmark starts.
+	OneConnection bool
 	// Listen is where to wait for parts that are started by hand. Without it, they are started here.
 	Listen string
 	// GeneratorZone is one of Zones, or AwayFromLeader. Without it, the generator has the zone after the last worker's.

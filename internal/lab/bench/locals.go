@@ -46,6 +46,9 @@ func (c *crew) startLocals() (err error) {
 		if r.Secure {
 			p.Env = append(p.Env, r.credentials.Environment()...)
 		}
+		if r.OneConnection {
+			p.Env = append(p.Env, "KEELSON_ONE_CONNECTION=1")
+		}
 		if r.cluster == nil {
 			zone = ""
 		} else if zone != "" {

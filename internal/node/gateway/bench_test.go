@@ -16,10 +16,10 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for _, size := range []int{2, 32} {
 		b.Run(fmt.Sprint("batch=", size), func(b *testing.B) {
 			layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
-			g := New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+			g := New(9, layout, func(context.Context, uint32, Target) (Link, error) {
 				near, far := transport.Pipe()
 				go answerAtOnce(far)
-				return near, nil
+				return Remote(near), nil
 			})
 			defer g.Close()
 			client, served := transport.Pipe()

@@ -79,7 +79,9 @@ func check(call *api.Call, trusted bool) *api.Error {
 func (g *Gateway) enter(conn *transport.Conn, client Client) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	greeting := &api.Answer{Layout: client.sees(g.layout.Load(), g.public), Grant: client.Grant, SessionPrefix: client.Grant.SessionPrefix()}
+	greeting := &api.Answer{
+		Node: g.node, Layout: client.sees(g.layout.Load(), g.public), Grant: client.Grant, SessionPrefix: client.Grant.SessionPrefix(),
+	}
 	if g.ctx.Err() != nil || conn.Send(greeting) != nil {
 		return false
 	}

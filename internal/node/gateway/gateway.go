@@ -2,7 +2,8 @@
 // forwards them in batches, without decoding them.
 //
 // client.go reads a client's calls, and served.go counts their memory. Forward sorts them, and a route (route.go) keeps each until it is answered.
-// link.go finds and keeps a route's way to the leader. wire.go is either end of a connection.
+// link.go finds and keeps a route's way to the leader. wire.go is either end of a connection,
+// and local.go takes its place for a replica in this process.
 package gateway
 
 import (
@@ -19,11 +20,23 @@ type Target struct {
 	Partition uint32
 	// Follower links carry stale reads. Any replica that serves will take one.
 	Follower bool
+	// Direct links carry the calls that clients have sent to this node because it leads. They go to no other node.
+	Direct bool
+}
+
+// Link is a gateway's end of its way to one replica.
+type Link interface {
+	// Close may be called again, from any goroutine.
+	Close() error
+	// send does not block, and keeps only the calls' bodies. It closes a link that has no room for them.
+	send([]*api.Call)
+	// listen passes answers on until the link has ended. It is called once. isIdle tells whether none is awaited.
+	listen(deliver func([]*api.Answer), isIdle func() bool)
 }
 
 // Dial asks a node for a link. The node grants it only while its replica fits the target, waiting a
-// little for that to come about, and closes it when that ends.
-type Dial func(ctx context.Context, node uint32, to Target) (*transport.Conn, error)
+// little for that to come about, and closes it when that ends. For a direct target, it does not wait.
+type Dial func(ctx context.Context, node uint32, to Target) (Link, error)
 
 // Sender is where calls come from.
 type Sender interface {
@@ -33,6 +46,7 @@ type Sender interface {
 
 // Gateway is safe for concurrent use.
 type Gateway struct {
+	node   uint32
 	dial   Dial
 	layout atomic.Pointer[api.Layout]
 	// lastClient numbers the clients' connections.
@@ -49,9 +63,9 @@ type Gateway struct {
 	public *api.Layout
 }
 
-// New links to a partition when it first has a call for it.
-func New(layout *api.Layout, dial Dial) *Gateway {
-	g := &Gateway{dial: dial, routes: map[Target]*route{}, clients: map[*transport.Conn]Client{}, public: layout.Public()}
+// New makes the gateway of a node. It links to a partition when it first has a call for it.
+func New(node uint32, layout *api.Layout, dial Dial) *Gateway {
+	g := &Gateway{node: node, dial: dial, routes: map[Target]*route{}, clients: map[*transport.Conn]Client{}, public: layout.Public()}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.layout.Store(layout)
 	return g
@@ -96,7 +110,7 @@ func (g *Gateway) Forward(from Sender, calls []*api.Call) {
 	layout, batches := g.layout.Load(), sorters.Get().(*grouped[Target, *api.Call])
 	defer sorters.Put(batches)
 	for _, call := range calls {
-		batches.add(Target{Partition: layout.Owner(call.Slot).Id, Follower: call.Stale}, call)
+		batches.add(Target{Partition: layout.Owner(call.Slot).Id, Follower: call.Stale, Direct: call.Direct && !call.Stale}, call)
 	}
 	batches.drain(func(to Target, batch []*api.Call) {
 		for g.ctx.Err() == nil && !g.route(to).add(from, batch) {
@@ -118,7 +132,11 @@ func (g *Gateway) route(to Target) *route {
 		r = &route{gateway: g, to: to, pending: map[uint64]pending{}, hosts: g.layout.Load().Partition(to.Partition).Hosts()}
 		if g.ctx.Err() == nil {
 			g.routes[to] = r
-			g.running.Go(r.run)
+			if to.Direct {
+				g.running.Go(r.runDirect)
+			} else {
+				g.running.Go(r.run)
+			}
 		}
 	}
 	return r

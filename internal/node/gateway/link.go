@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/transport"
 )
 
 const (
@@ -19,6 +18,11 @@ const (
 	// A route ends if it has no calls at a look. Looks are this far apart while it has a link, and while it seeks one.
 	linkedLooks  = 10 * time.Minute
 	seekingLooks = patience / 3
+	// suspectAfter is how long a link must have brought nothing before a client's word is enough to drop it.
+	suspectAfter = 250 * time.Millisecond
+	// nearHeadStart is how much sooner the replicas in the gateway's own zone are asked to take stale reads. It is
+	// longer than a leader holds back its offer to take them.
+	nearHeadStart = 50 * time.Millisecond
 )
 
 // run seeks a link and uses it, again and again, until the route ends.
@@ -39,6 +43,35 @@ func (r *route) run() {
 	}
 }
 
+// runDirect is run for a direct target. Its calls never wait for a leader, since their clients have another way.
+// If this node has been cut off from the others, that way works and this one will not.
+func (r *route) runDirect() {
+	g := r.gateway
+	for {
+		ctx, cancel := context.WithCancel(g.ctx)
+		if link, err := g.dial(ctx, g.node, r.to); err == nil {
+			r.use(ctx, link, g.node)
+		}
+		cancel()
+		calls, _ := r.remove(func(uint64, pending) bool { return true })
+		refuse(calls, api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d does not lead partition %d", g.node, r.to.Partition))
+		if g.ctx.Err() != nil || r.end() {
+			return
+		}
+	}
+}
+
+// doubt drops a quiet link to a node that has failed a client. The caller holds mu.
+//
+// The client has been sending straight to that node, so this link has rested, and nothing has watched it. To wait
+// for its silence now would double the time that the client needs to get over a leader that has frozen.
+func (r *route) doubt(node uint32) {
+	if r.link != nil && r.linked == node && r.reseek != nil && time.Since(r.heardAt) > suspectAfter {
+		r.link, r.heardAt = nil, time.Now()
+		r.reseek()
+	}
+}
+
 // follow keeps the route to the nodes that the layout names.
 func (r *route) follow(layout *api.Layout) {
 	hosts := layout.Partition(r.to.Partition).Hosts()
@@ -51,7 +84,7 @@ func (r *route) follow(layout *api.Layout) {
 }
 
 // seekWhileWanted answers the calls that wait too long meanwhile, and returns nil once none is left.
-func (r *route) seekWhileWanted(ctx context.Context, hosts []uint32) (*transport.Conn, uint32) {
+func (r *route) seekWhileWanted(ctx context.Context, hosts []uint32) (Link, uint32) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.gateway.running.Go(func() {
@@ -66,7 +99,7 @@ func (r *route) seekWhileWanted(ctx context.Context, hosts []uint32) (*transport
 }
 
 // seek returns nil only when ctx ends.
-func (r *route) seek(ctx context.Context, hosts []uint32) (winner *transport.Conn, at uint32) {
+func (r *route) seek(ctx context.Context, hosts []uint32) (winner Link, at uint32) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var (
@@ -75,6 +108,9 @@ func (r *route) seek(ctx context.Context, hosts []uint32) (winner *transport.Con
 	)
 	for _, node := range hosts {
 		dialing.Go(func() {
+			if r.to.Follower && r.gateway.hasNearer(hosts, node) {
+				pause(ctx, nearHeadStart)
+			}
 			for ctx.Err() == nil {
 				link, err := r.gateway.dial(ctx, node, r.to)
 				if err != nil {
@@ -93,34 +129,41 @@ func (r *route) seek(ctx context.Context, hosts []uint32) (winner *transport.Con
 	return winner, at
 }
 
+// hasNearer tells whether a node lies outside the gateway's zone, and one of hosts within it.
+func (g *Gateway) hasNearer(hosts []uint32, node uint32) bool {
+	layout := g.layout.Load()
+	own := layout.Node(g.node).GetZone()
+	isNear := func(id uint32) bool { return layout.Node(id).GetZone() == own }
+	return !isNear(node) && slices.ContainsFunc(hosts, isNear)
+}
+
 // use returns when the link breaks, which it does when ctx or the route ends.
-func (r *route) use(ctx context.Context, link *transport.Conn, node uint32) {
+func (r *route) use(ctx context.Context, link Link, node uint32) {
 	r.gateway.running.Go(func() {
 		defer link.Close()
 		for pause(ctx, linkedLooks); ctx.Err() == nil && !r.end(); {
 			pause(ctx, linkedLooks)
 		}
 	})
-	link.RestWhen(r.isEmpty)
 	r.attach(link, node)
-	for r.receive(link) == nil {
-	}
+	var scratch grouped[Sender, *api.Answer]
+	link.listen(func(answers []*api.Answer) { r.deliver(answers, node, &scratch) }, r.isEmpty)
 	r.detach()
 }
 
 // attach sends all that is unanswered down a new link, in the order in which it came.
-func (r *route) attach(link *transport.Conn, node uint32) {
+func (r *route) attach(link Link, node uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.link, r.linked = link, node
-	messages := make([]transport.Message, 0, len(r.pending))
+	r.link, r.linked, r.heardAt = link, node, time.Now()
+	calls := make([]*api.Call, 0, len(r.pending))
 	for _, tag := range slices.Sorted(maps.Keys(r.pending)) {
 		p := r.pending[tag]
 		p.sends++
 		r.pending[tag] = p
-		messages = append(messages, p.call(tag))
+		calls = append(calls, p.call(tag))
 	}
-	send(link, messages)
+	send(link, calls)
 }
 
 func (r *route) detach() {

@@ -21,6 +21,8 @@ const (
 	sharedBytes = routeBytes * 2 / 3
 	// The fields of a command of up to shortCommandBytes are not counted.
 	shortCommandBytes = 4 << 10
+	// framingBytes is about what a call takes on a link besides its body and its grant.
+	framingBytes = 32
 )
 
 // route is the way to one target. It has no notion of who leads: it asks all of the partition's
@@ -35,7 +37,7 @@ type route struct {
 	to      Target
 
 	mu      sync.Mutex
-	link    *transport.Conn // nil while seeking
+	link    Link // nil while seeking
 	pending map[uint64]pending
 	bytes   int
 	lastTag uint64
@@ -44,14 +46,12 @@ type route struct {
 	hosts  []uint32
 	linked uint32
 	reseek context.CancelFunc
+	// heardAt is when the link was made, or last brought an answer.
+	heardAt time.Time
 
 	// These belong to withdraw.
 	withdrawing sync.Mutex
 	looks       atomic.Uint64
-
-	// These belong to receive.
-	received []api.Answer
-	answers  grouped[Sender, *api.Answer]
 }
 
 // pending is a call that waits for its answer, under a tag of the route's.
@@ -97,14 +97,13 @@ var commandShape = format.ShapeOf(new(api.Command).ProtoReflect().Descriptor())
 // weigh is what a call counts for in routeBytes. A long command counts by its fields if those are many, since
 // a link is first come, first served, and the leader decodes whatever stands in front of another client's call.
 func weigh(call *api.Call) uint32 {
-	const framing = 32
 	body, _ := bodyOf(call)
 	bytes := len(body)
 	if len(call.Command) > shortCommandBytes {
 		needs, _ := commandShape.Needs(body) // The leader refuses what is malformed, or has too many.
 		bytes = max(bytes, min(needs.Fields, api.MaxFields)*api.FieldBytes)
 	}
-	return uint32(bytes + call.Grant.SizeVT() + framing)
+	return uint32(bytes + call.Grant.SizeVT() + framingBytes)
 }
 
 func (p *pending) call(tag uint64) *api.Call {
@@ -141,10 +140,10 @@ func (r *route) hasRoom(p *pending) bool {
 	return len(r.pending) < routeCalls && bytes <= routeBytes
 }
 
-// add reports false if the route has ended.
+// add reports false if the route has ended. Otherwise it uses up the slice.
 func (r *route) add(from Sender, batch []*api.Call) bool {
 	var refused []pending
-	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(batch))
+	accepted := batch[:0]
 	weights := slices.Grow(make([]uint32, 0, stackMessages), len(batch))
 	for _, call := range batch {
 		weights = append(weights, weigh(call))
@@ -154,6 +153,9 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	if r.ended {
 		r.mu.Unlock()
 		return false
+	}
+	if suspect := batch[len(batch)-1].Suspect; suspect != 0 {
+		r.doubt(suspect)
 	}
 	link := r.link
 	for i, call := range batch {
@@ -167,7 +169,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 			p.waitingSince = time.Now()
 		} else {
 			p.sends = 1
-			messages = append(messages, call)
+			accepted = append(accepted, call)
 		}
 		r.lastTag++
 		call.Tag, r.pending[r.lastTag] = r.lastTag, p
@@ -175,16 +177,16 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	}
 	r.mu.Unlock()
 
-	send(link, messages)
+	send(link, accepted)
 	if len(refused) > 0 {
 		refuse(refused, api.Errorf(api.Code_CODE_OVERLOADED, "too many requests are waiting for partition %d: try again", r.to.Partition))
 	}
 	return true
 }
 
-func send(link *transport.Conn, messages []transport.Message) {
-	if link != nil && len(messages) > 0 && link.SendNow(messages...) != nil {
-		go link.Close()
+func send(link Link, calls []*api.Call) {
+	if link != nil && len(calls) > 0 {
+		link.send(calls)
 	}
 }
 
@@ -199,7 +201,7 @@ func refuse(calls []pending, err *api.Error) {
 }
 
 // remove takes out the calls that pick chooses.
-func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending, link *transport.Conn) {
+func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending, link Link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for tag, p := range r.pending {
@@ -223,15 +225,15 @@ func (r *route) withdraw() {
 	if !r.looks.CompareAndSwap(looks, looks+1) {
 		return // Another look has begun since this one was asked for.
 	}
-	var messages []transport.Message
+	var withdrawals []*api.Call
 	removed, link := r.remove(func(tag uint64, p pending) bool {
 		client, ok := p.from.(*served)
 		if ok = ok && client.gone.Load(); ok {
-			messages = append(messages, &api.Call{Tag: tag})
+			withdrawals = append(withdrawals, &api.Call{Tag: tag})
 		}
 		return ok
 	})
-	send(link, messages)
+	send(link, withdrawals)
 	var pops []*api.Call
 	for _, p := range removed {
 		if p.abandonOnClose && p.kind == commandBody && p.sends > 0 {
@@ -255,24 +257,18 @@ func (r *route) isEmpty() bool {
 	return len(r.pending) == 0
 }
 
-// receive passes on the next answers.
-func (r *route) receive(link *transport.Conn) error {
-	messages, err := link.Receive()
-	if err != nil {
-		return err
-	}
-	r.received = resized(r.received, len(messages))
-	defer func() { r.received = emptied(r.received) }()
-	for i, message := range messages {
-		if err := r.received[i].UnmarshalVTUnsafe(message); err != nil {
-			return err
-		}
-	}
+// deliver passes on answers that came from a node. It may run on the loop of a replica, and so must not block.
+func (r *route) deliver(answers []*api.Answer, node uint32, bySender *grouped[Sender, *api.Answer]) {
 	var behind []pending
+	var leader uint32
+	if !r.to.Follower {
+		leader = node
+	}
+	now := time.Now()
 
 	r.mu.Lock()
-	for i := range r.received {
-		answer := &r.received[i]
+	r.heardAt = now
+	for _, answer := range answers {
 		p, ok := r.pending[answer.Tag]
 		if !ok {
 			continue
@@ -285,14 +281,13 @@ func (r *route) receive(link *transport.Conn) error {
 			continue
 		}
 		p.settle()
-		answer.Tag, answer.Resent = p.tag, answer.Resent || p.sends > 1
-		r.answers.add(p.from, answer)
+		answer.Tag, answer.Resent, answer.Leader = p.tag, answer.Resent || p.sends > 1, leader
+		bySender.add(p.from, answer)
 	}
 	r.mu.Unlock()
 
-	r.answers.drain(Sender.Answer)
+	bySender.drain(Sender.Answer)
 	r.passOn(behind)
-	return nil
 }
 
 // passOn takes reads that a follower could not answer to the leader.

@@ -28,13 +28,13 @@ func TestLeaderIsSoughtOnlyForCalls(t *testing.T) {
 		var down atomic.Bool
 		links, answers := make(chan *transport.Conn, 1), make(answerBox, 1)
 		layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
-		g := New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+		g := New(9, layout, func(context.Context, uint32, Target) (Link, error) {
 			if dials.Add(1); down.Load() {
 				return nil, errors.New("the node is down")
 			}
 			near, far := transport.Pipe()
 			links <- far
-			return near, nil
+			return Remote(near), nil
 		})
 		defer g.Close()
 		wantNoDials := func(when string) {
@@ -69,14 +69,14 @@ func TestARouteFollowsItsPartitionToOtherNodes(t *testing.T) {
 			return &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: nodes[:1], Leaving: nodes[1:]}}}
 		}
 		links := map[uint32]chan *transport.Conn{2: make(chan *transport.Conn, 1), 3: make(chan *transport.Conn, 1)}
-		g := New(on(1), func(ctx context.Context, node uint32, _ Target) (*transport.Conn, error) {
+		g := New(9, on(1), func(ctx context.Context, node uint32, _ Target) (Link, error) {
 			if links[node] == nil {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
 			near, far := transport.Pipe()
 			links[node] <- far
-			return near, nil
+			return Remote(near), nil
 		})
 		defer g.Close()
 		awaitCall := func(node uint32) *Calls {
@@ -105,7 +105,7 @@ func TestARouteCountsLongListsByTheirItems(t *testing.T) {
 	records := &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: make([][]byte, api.MaxAppendRecords)}}}
 	bulky := api.Encode(&api.Command{Effects: slices.Repeat([]*api.Effect{records}, 15)})
 	synctest.Test(t, func(t *testing.T) {
-		g := New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+		g := New(9, layout, func(context.Context, uint32, Target) (Link, error) {
 			return nil, errors.New("the node is down")
 		})
 		defer g.Close()
@@ -124,10 +124,10 @@ func TestThePopOfAClientThatHasGoneIsAbandoned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		links := make(chan *transport.Conn, 1)
 		layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
-		g := New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+		g := New(9, layout, func(context.Context, uint32, Target) (Link, error) {
 			near, far := transport.Pipe()
 			links <- far
-			return near, nil
+			return Remote(near), nil
 		})
 		defer g.Close()
 		client, served := transport.Pipe()
@@ -168,11 +168,11 @@ type crowd struct {
 func newCrowd(t *testing.T) *crowd {
 	c := &crowd{t: t, lobby: lobby.New(t.Context(), 384<<20, func(int) {}), links: make(chan *transport.Conn, 1)}
 	layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
-	c.Gateway = New(layout, func(context.Context, uint32, Target) (*transport.Conn, error) {
+	c.Gateway = New(9, layout, func(context.Context, uint32, Target) (Link, error) {
 		near, far := transport.Pipe()
 		t.Cleanup(func() { far.Close() })
 		c.links <- far
-		return near, nil
+		return Remote(near), nil
 	})
 	t.Cleanup(c.Close)
 	return c

@@ -68,7 +68,7 @@ func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
 		}
 		*call = api.Call{
 			Tag: call.Tag, Slot: call.Slot, Command: call.Command, Query: call.Query, Stale: call.Stale,
-			AbandonOnClose: call.AbandonOnClose, Grant: s.Grant, Client: s.number,
+			AbandonOnClose: call.AbandonOnClose, Direct: call.Direct, Suspect: call.Suspect, Grant: s.Grant, Client: s.number,
 		}
 		body, _ := bodyOf(call)
 		cost += costOf(body)

@@ -8,6 +8,59 @@ import (
 	"keelson.dev/keelson/internal/transport"
 )
 
+// Remote makes a Link of a connection to another node, which serves it with Accepted.
+func Remote(conn *transport.Conn) Link { return remote{conn} }
+
+type remote struct{ *transport.Conn }
+
+func (r remote) send(calls []*api.Call) {
+	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(calls))
+	for _, call := range calls {
+		messages = append(messages, call)
+	}
+	if r.SendNow(messages...) != nil {
+		go r.Close()
+	}
+}
+
+func (r remote) listen(deliver func([]*api.Answer), isIdle func() bool) {
+	r.RestWhen(isIdle)
+	var room []api.Answer
+	var list []*api.Answer
+	for messages, err := r.Receive(); err == nil; messages, err = r.Receive() {
+		room, list = resized(room, len(messages)), resized(list, len(messages))
+		for i, message := range messages {
+			if list[i] = &room[i]; list[i].UnmarshalVTUnsafe(message) != nil {
+				return
+			}
+		}
+		deliver(list)
+		room, list = emptied(room), emptied(list)
+	}
+}
+
+// ReplicaEnd is a replica's end of a Link.
+type ReplicaEnd interface {
+	// Receive waits for the next calls. Their bodies may be kept, but not the calls themselves.
+	Receive() ([]*api.Call, error)
+	// Answer may change the answers. It must not be called by two goroutines at once.
+	Sender
+	// Close may be called again, from any goroutine.
+	Close() error
+}
+
+// Accepted makes a ReplicaEnd of a connection from another node's gateway.
+func Accepted(conn *transport.Conn) ReplicaEnd {
+	return &acceptedLink{Calls{Conn: conn}, Answers{conn}}
+}
+
+type acceptedLink struct {
+	Calls
+	Answers
+}
+
+func (a *acceptedLink) Close() error { return a.Calls.Conn.Close() }
+
 // Calls reads a connection's calls.
 type Calls struct {
 	Conn *transport.Conn

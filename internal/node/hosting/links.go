@@ -7,7 +7,6 @@ import (
 
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/transport"
 )
 
 const (
@@ -26,9 +25,13 @@ var errUnfit = errors.New("the replica does not lead its partition, or cannot se
 
 // Link waits until the replica fits, then has accept make the connection, and serves that in the
 // background until the replica no longer fits.
-func (h *Hosted) Link(ctx context.Context, follower bool, accept func() (*transport.Conn, error)) error {
+func (h *Hosted) Link(ctx context.Context, to gateway.Target, accept func() (gateway.ReplicaEnd, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, grantWait)
 	defer cancel()
+	if to.Direct {
+		cancel() // Its callers have another way, and should not wait for an election.
+	}
+	follower := to.Follower
 	if follower {
 		early, cancel := context.WithTimeout(ctx, followersFirst)
 		h.await(early, func(l *loop) bool { return l != nil && !l.leading })
@@ -100,18 +103,17 @@ func (l *loop) watchTurns() {
 	}
 }
 
-func (l *loop) serveLink(link *transport.Conn) {
+func (l *loop) serveLink(link gateway.ReplicaEnd) {
 	defer link.Close()
 	defer context.AfterFunc(l.ctx, func() { link.Close() })()
-	caller, in := gateway.Answers{Conn: link}, gateway.Calls{Conn: link}
 	for {
-		calls, err := in.Receive()
+		calls, err := link.Receive()
 		if err != nil {
 			break
 		}
 		requests := make([]*partition.Request, 0, len(calls))
 		for _, call := range calls {
-			if r := partition.Decode(caller, call); !l.holdForPositions(r) {
+			if r := partition.Decode(link, call); !l.holdForPositions(r) {
 				requests = append(requests, r)
 			}
 		}
@@ -124,5 +126,5 @@ func (l *loop) serveLink(link *transport.Conn) {
 	l.mu.Lock()
 	delete(l.links, link)
 	l.mu.Unlock()
-	l.post(func() { l.partition.Forget(caller) })
+	l.post(func() { l.partition.Forget(link) })
 }

@@ -10,9 +10,9 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/collector"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/transport"
 )
 
 // inboxEvents bounds what waits for the loop. An event is all that one read of a connection gave,
@@ -58,14 +58,14 @@ type loop struct {
 	turns atomic.Uint64
 	stuck bool
 	// links says of each link from a gateway whether it needs a leader. It is under Hosted.mu.
-	links map[*transport.Conn]bool
+	links map[gateway.ReplicaEnd]bool
 }
 
 func newLoop(ctx context.Context, h *Hosted) *loop {
 	l := &loop{
 		Hosted: h, began: time.Now(), inbox: make(chan func(), inboxEvents),
 		nudged: make(chan struct{}, 1), alarm: time.NewTimer(0), layoutInUse: h.layout.Load(),
-		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[*transport.Conn]bool{},
+		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[gateway.ReplicaEnd]bool{},
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l

@@ -62,33 +62,38 @@ func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transpo
 }
 
 // dialLink is the gateway's Dial.
-func (m *Member) dialLink(ctx context.Context, node uint32, to gateway.Target) (*transport.Conn, error) {
-	switch {
-	case node == m.ID:
+func (m *Member) dialLink(ctx context.Context, node uint32, to gateway.Target) (gateway.Link, error) {
+	if node == m.ID {
 		return m.linkLocally(ctx, to)
-	case to.Follower:
-		return m.dial(ctx, node, to.Partition, followerLink)
 	}
-	return m.dial(ctx, node, to.Partition, leaderLink)
+	purpose := leaderLink
+	if to.Follower {
+		purpose = followerLink
+	}
+	conn, err := m.dial(ctx, node, to.Partition, purpose)
+	if err != nil {
+		return nil, err
+	}
+	return gateway.Remote(conn), nil
 }
 
-func (m *Member) linkLocally(ctx context.Context, to gateway.Target) (near *transport.Conn, err error) {
+func (m *Member) linkLocally(ctx context.Context, to gateway.Target) (gateway.Link, error) {
 	hosted := m.Replicas.Get(to.Partition)
 	if hosted == nil {
 		return nil, errNoReplica
 	}
-	err = m.link(ctx, hosted, to.Follower, func() (far *transport.Conn, _ error) {
-		near, far = transport.Pipe()
-		return far, nil
-	})
-	return near, err
+	link := gateway.NewLocal()
+	if err := m.link(ctx, hosted, to, func() (gateway.ReplicaEnd, error) { return link, nil }); err != nil {
+		return nil, err
+	}
+	return link, nil
 }
 
 // link is hosted.Link, once the node has been introduced.
-func (m *Member) link(ctx context.Context, hosted *hosting.Hosted, follower bool, accept func() (*transport.Conn, error)) error {
+func (m *Member) link(ctx context.Context, hosted *hosting.Hosted, to gateway.Target, accept func() (gateway.ReplicaEnd, error)) error {
 	select {
 	case <-m.introduced:
-		return hosted.Link(ctx, follower, func() (*transport.Conn, error) {
+		return hosted.Link(ctx, to, func() (gateway.ReplicaEnd, error) {
 			if why := m.Halted(); why != "" { // the replica may have yet to be stopped
 				return nil, errors.New(why)
 			}
@@ -121,11 +126,15 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 	case purpose == peerLink:
 		err = hosted.ServePeer(parseID(r.Header.Get(fromHeader)), accept)
 	default:
-		err = m.link(r.Context(), hosted, purpose == followerLink, func() (*transport.Conn, error) {
+		err = m.link(r.Context(), hosted, gateway.Target{Follower: purpose == followerLink}, func() (gateway.ReplicaEnd, error) {
 			if versionOf(r.Header) < m.Layout().Revoked { // judged only now, since the link may have waited
 				return nil, errMissedRevocation
 			}
-			return accept()
+			conn, err := accept()
+			if err != nil {
+				return nil, err
+			}
+			return gateway.Accepted(conn), nil
 		})
 	}
 	if err != nil && !answered {

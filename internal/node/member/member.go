@@ -95,7 +95,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	if identity.Halted != "" {
 		cfg.Logger.Error(identity.Halted)
 	}
-	m.Gateway = gateway.New(identity.Layout, m.dialLink)
+	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter,
@@ -144,8 +144,9 @@ func (m *Member) Close() {
 // connect makes a client of the node's own gateway.
 func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
 	return driver.Connect(m.life, driver.Options{
-		Addrs:  []string{m.cfg.Addr},
-		Shared: true,
+		Addrs:         []string{m.cfg.Addr},
+		Shared:        true,
+		OneConnection: true,
 		Dial: func(context.Context, string) (*transport.Conn, error) {
 			near, far := transport.Pipe()
 			go m.Gateway.Serve(context.Background(), far, client)

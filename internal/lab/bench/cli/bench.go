@@ -59,6 +59,7 @@ func benchCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Nodes, "nodes", 15, "node processes to start")
 	flags.IntVar(&opts.Partitions, "partitions", 5, "partitions to found, each with three replicas")
+	flags.BoolVar(&opts.OneConnection, "one-connection", false, "have each client send everything through one node, and open no links to leaders")
 	flags.BoolVar(&opts.Secure, "secure", false, "start the nodes with TLS and tokens; for a running cluster, set $KEELSON_CA and $KEELSON_TOKEN")
 	flags.BoolVar(&opts.PowerCut, "power-cut", false, "before the audit, cut the power of all nodes, so that they lose what they have not synced; the nodes run slower for it")
 	flags.StringVar(&opts.Addr, "addr", "", "use the running cluster at this address, in a new namespace")

@@ -38,7 +38,7 @@ func (l *Load) NewWanderer(ctx context.Context, addr string) (_ *Wanderer, err e
 		}
 		return conn, err
 	}
-	w.driver, err = driver.Connect(ctx, driver.Options{Addrs: []string{w.addr}, Dial: dial})
+	w.driver, err = driver.Connect(ctx, driver.Options{Addrs: []string{w.addr}, Dial: dial, OneConnection: true})
 	return w, err
 }
 

@@ -1,0 +1,183 @@
+package driver
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// sweepEvery is how often attempts are checked for their time-outs.
+	sweepEvery = 250 * time.Millisecond
+	// While there are only long waits, or none, up to this many sweeps are made as one.
+	napSweeps = 20
+	// The Driver leaves a link through which nothing has worked for nodePatience, and its main link also if one
+	// partition has not for partitionPatience. The fault may lie elsewhere, and a move sends every outstanding
+	// request again, so the second is long, and for the main link the first doubles while moves don't help.
+	nodePatience      = 750 * time.Millisecond
+	partitionPatience = 10 * time.Second
+)
+
+// supervisor is the state of the one goroutine that times attempts out, and decides which links the Driver has.
+// This file has how it leaves those that fail, and direct.go how it opens and closes the direct ones.
+type supervisor struct {
+	*Driver
+	main *link
+	// links are all that are not retired, the main one included.
+	links []*link
+	// now counts sweeps.
+	now int64
+	// mainPatience is nodePatience for the present main link.
+	mainPatience time.Duration
+	directLinks
+}
+
+// supervise keeps the Driver connected until it is closed, and closes it if its token has ended.
+func (s *supervisor) supervise() {
+	sweep := time.NewTimer(sweepEvery)
+	defer sweep.Stop()
+	// A nap ends with the first sweep after an attempt has begun. wake is nil unless one is going on.
+	var wake <-chan struct{}
+	var napBegan time.Time
+	var slept int64
+	for s.life.Err() == nil {
+		select {
+		case <-s.life.Done():
+		case <-s.linkBroke:
+			s.leave((*link).isBroken)
+		case result := <-s.dialed:
+			s.finishDial(result)
+		case <-wake:
+			wake, slept = nil, min(int64(time.Since(napBegan)/sweepEvery), napSweeps-1)
+			sweep.Reset(sweepEvery)
+		case <-sweep.C:
+			busy := s.sweep(slept + 1)
+			if wake, slept = nil, 0; !busy {
+				wake, slept, napBegan = s.attempted, napSweeps-1, time.Now()
+			}
+			sweep.Reset(time.Duration(slept+1) * sweepEvery)
+		}
+	}
+	for _, l := range s.links {
+		s.running.Go(func() { s.retireLink(l) })
+	}
+}
+
+// sweep lets some sweeps' time pass. It reports whether the next must follow without a nap.
+func (s *supervisor) sweep(sweeps int64) (busy bool) {
+	s.now += sweeps
+	s.finders.sweep()
+	for _, l := range s.links {
+		l.pending, l.awaited = false, false
+	}
+	routes, partitionStuck := s.routes.Load(), false
+	for _, lane := range routes.lanes {
+		prompt, urgent := lane.sweep(sweeps)
+		s.countUse(lane.leader.node.Load(), prompt)
+		busy = busy || urgent
+		if lane.trouble.tick() > partitionPatience {
+			partitionStuck = true
+		}
+	}
+	if s.main.worked.Load() {
+		s.mainPatience = nodePatience
+	}
+	for _, l := range s.links {
+		if l.awaited { // A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
+			l.trouble.begin()
+			busy = true
+		}
+	}
+	s.leave(func(l *link) bool {
+		trouble := l.trouble.tick()
+		switch {
+		case l.isOutdated(routes.layout):
+			return true
+		case l != s.main:
+			return trouble > nodePatience || routes.layout.Removed(l.node)
+		}
+		return (trouble > s.mainPatience || partitionStuck) && len(routes.layout.Nodes) > 1
+	})
+	s.planLinks()
+	return busy
+}
+
+// leave stops using the links that have failed. It asks about each once.
+func (s *supervisor) leave(hasFailed func(*link) bool) {
+	var failed []*link
+	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
+		if !hasFailed(l) {
+			return false
+		}
+		failed = append(failed, l)
+		return true
+	})
+	if len(failed) == 0 {
+		return
+	}
+	for _, l := range failed {
+		s.backOff(l.node, l.worked.Load() && s.now-l.openedAt > usePeriod)
+		for _, lane := range s.routes.Load().lanes {
+			lane.leader.forget(l.node)
+		}
+	}
+	if slices.Contains(failed, s.main) {
+		s.replaceMain()
+	}
+	s.publish()
+	for _, l := range failed {
+		l.retired.Store(true)
+		s.running.Go(func() { s.retireLink(l) })
+	}
+}
+
+// replaceMain takes a direct link that works, or else dials until a node answers. Calls go on
+// using the old link meanwhile.
+func (s *supervisor) replaceMain() {
+	old := s.main
+	s.mainPatience = min(2*s.mainPatience, partitionPatience)
+	if old.isBroken() {
+		s.mainPatience = nodePatience
+	}
+	defer func() {
+		for _, lane := range s.routes.Load().lanes {
+			lane.trouble.end()
+		}
+	}()
+	addrs := s.candidates(old.addr)
+	for _, addr := range addrs {
+		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.addr == addr && l.isHealthy() }); i >= 0 {
+			s.main = s.links[i]
+			return
+		}
+	}
+	s.leave(func(*link) bool { return true }) // Nothing would watch them during the dial.
+	next, err := s.dial(s.life, addrs)
+	if next != nil {
+		s.main = next
+		s.add(next)
+	} else if isBadToken(err) { // or else the Driver has been closed
+		s.end(&givenUpError{Refusal(err), ErrClosed})
+	}
+}
+
+func (l *link) isHealthy() bool { return !l.draining && l.trouble.isBrief() && !l.isBroken() }
+
+// add takes a new link into use.
+func (s *supervisor) add(l *link) {
+	l.openedAt, l.neededAt = s.now, s.now
+	s.links = append(s.links, l)
+	s.adoptLayout(l.greeting.Layout)
+	s.publish()
+	go s.receive(l)
+}
+
+// publish tells callers which links they may use.
+func (s *supervisor) publish() {
+	next := &paths{main: s.main, byNode: map[uint32]*link{}}
+	for _, l := range s.links {
+		if !l.draining {
+			next.byNode[l.node] = l
+		}
+	}
+	s.paths.Store(next)
+}
