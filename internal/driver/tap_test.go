@@ -20,6 +20,7 @@ type request struct {
 	addr    string
 	command *api.Command
 	query   *api.Query
+	direct  bool
 	// hangUp breaks the connection, and tell sends the driver an answer of the test's own.
 	hangUp func()
 	tell   func(*api.Answer)
@@ -47,7 +48,7 @@ func (p *tap) dial(ctx context.Context, addr string) (*transport.Conn, error) {
 	tell := func(a *api.Answer) { _ = far.Send(a) }
 	requests := map[uint64]*request{}
 	go relay(p, far, hangUp, func(call *api.Call) {
-		r := &request{addr: addr, command: new(api.Command), query: new(api.Query), hangUp: hangUp, tell: tell}
+		r := &request{addr: addr, command: new(api.Command), query: new(api.Query), direct: call.Direct, hangUp: hangUp, tell: tell}
 		_, _ = r.command.UnmarshalVT(call.Command), r.query.UnmarshalVT(call.Query)
 		requests[call.Tag] = r
 		if p.onCall != nil {

@@ -25,11 +25,13 @@ type Target struct {
 	Namespace, CA, Token string
 }
 
-// connect begins with the given node, so that clients are spread over all.
+// connect begins with the given node, so that clients are spread over all. Every other one sends
+// everything through its node, and the rest also open links straight to the leaders.
 func (t Target) connect(ctx context.Context, first int) (*keelson.Client, error) {
+	oneConnection := first%2 == 1
 	first %= len(t.Nodes)
 	addr := strings.Join(slices.Concat(t.Nodes[first:], t.Nodes[:first]), ",")
-	return keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: t.Namespace, CA: t.CA, Token: t.Token})
+	return keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: t.Namespace, CA: t.CA, Token: t.Token, OneConnection: oneConnection})
 }
 
 func (t Target) url(node string) string {

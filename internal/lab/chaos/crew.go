@@ -59,6 +59,9 @@ func (c *crew) start(seed uint64) (err error) {
 		name := fmt.Sprint("worker", i+1)
 		env := append(os.Environ(), c.credentials.Environment()...)
 		env = append(env, "KEELSON_ZONE="+[]string{"a", "b", ""}[i]) // so a leader in a zone meets workers that are near, far and neither
+		if i == 0 {                                                  // The others go straight to the leaders.
+			env = append(env, "KEELSON_ONE_CONNECTION=1")
+		}
 		c.workers = append(c.workers, &worker{Process: &process.Process{Name: name, Env: env, Log: filepath.Join(c.dir, name+".log")}})
 		err = errors.Join(err, c.spawn(c.workers[i]))
 	}

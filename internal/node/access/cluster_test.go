@@ -163,6 +163,31 @@ func TestRevokingEndsAllThatATokenHasOpenOnEveryNode(t *testing.T) {
 	c.must(counters.Put(c.ctx, other, "after", 1))
 }
 
+func TestRevokingClosesAClientsLinksToLeaders(t *testing.T) {
+	c := start(t, nodetest.Options{Nodes: 3, Partitions: 3})
+	holder := c.token("app", api.Right_RIGHT_WRITE)
+	var links atomic.Int64
+	holder.Network = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		links.Add(1)
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	d, err := driver.Connect(c.ctx, driver.Options{Addrs: c.Addrs[:1], Client: holder})
+	c.must(err)
+	defer d.Close()
+	put := func(i int) error {
+		return errorOf(d.Do(c.ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint(i)}}}}}))
+	}
+	puts := 0
+	c.Await("a second link", func() bool { puts++; c.must(put(puts)); return links.Load() > 1 })
+	for i := range 30 {
+		c.must(put(i))
+	}
+	c.want("nodes that did not confirm", len(c.revoke("app")), 0)
+	for i := range 30 {
+		c.want("a put", driver.Refusal(put(i)).GetCode(), unauthenticated)
+	}
+}
+
 func drain[T any](stream *connect.ServerStreamForClient[T]) error {
 	defer stream.Close()
 	for stream.Receive() {

@@ -234,3 +234,138 @@ func TestTheMoreAClientHasUnderWayTheLaterItHearsOfARefusal(t *testing.T) {
 		}
 	})
 }
+
+// trio is the gateway of node 1, for a partition on nodes 2 to 4. A test grants its links.
+type trio struct {
+	*Gateway
+	// grants has a channel for each node, from which a dial takes its link.
+	grants map[uint32]chan Link
+}
+
+func newTrio(t *testing.T, zones ...string) trio {
+	layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{2, 3, 4}}}}
+	grants := map[uint32]chan Link{}
+	for id := uint32(1); id <= 4; id++ {
+		grants[id] = make(chan Link, 1)
+	}
+	for i, zone := range zones {
+		layout.Nodes = append(layout.Nodes, &api.Node{Id: uint32(i + 1), Zone: zone})
+	}
+	g := New(1, layout, func(ctx context.Context, node uint32, to Target) (Link, error) {
+		if to.Direct && len(grants[node]) == 0 {
+			return nil, errors.New("the node does not lead")
+		}
+		select {
+		case link := <-grants[node]:
+			return link, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	})
+	t.Cleanup(g.Close)
+	return trio{g, grants}
+}
+
+func (g trio) grant(node uint32) *Local {
+	link := NewLocal()
+	g.grants[node] <- link
+	return link
+}
+
+// answerLog keeps what a test needs of each answer.
+type answerLog chan logged
+
+type logged struct {
+	code   api.Code
+	leader uint32
+	resent bool
+}
+
+func (l answerLog) Answer(answers []*api.Answer) {
+	for _, a := range answers {
+		l <- logged{api.CodeOf(a.Reply), a.Leader, a.Resent}
+	}
+}
+
+func (l answerLog) wantNow(t *testing.T, want logged) {
+	t.Helper()
+	if synctest.Wait(); len(l) == 0 {
+		t.Fatalf("there is no answer, want %+v", want)
+	}
+	if got := <-l; got != want {
+		t.Fatalf("the answer is %+v, want %+v", got, want)
+	}
+}
+
+// answerAll makes a replica that answers each call at once.
+func answerAll(link *Local) {
+	for calls, err := link.Receive(); err == nil; calls, err = link.Receive() {
+		for _, call := range calls {
+			link.Answer([]*api.Answer{{Tag: call.Tag}})
+		}
+	}
+}
+
+func TestADirectCallIsNeverForwardedOrKeptWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, answers := newTrio(t), make(answerLog, 1)
+		go answerAll(g.grant(2))
+		g.Forward(answers, []*api.Call{{Tag: 1, Command: []byte("c"), Direct: true}})
+		answers.wantNow(t, logged{code: api.Code_CODE_UNAVAILABLE})
+
+		leader := g.grant(1)
+		g.Forward(answers, []*api.Call{{Tag: 2, Command: []byte("c"), Direct: true}})
+		if _, err := leader.Receive(); err != nil {
+			t.Fatal(err)
+		}
+		leader.Close()
+		answers.wantNow(t, logged{code: api.Code_CODE_UNAVAILABLE, resent: true})
+
+		g.Forward(answers, []*api.Call{{Tag: 3, Command: []byte("c")}})
+		answers.wantNow(t, logged{leader: 2})
+	})
+}
+
+func TestAQuietLinkIsDroppedWhenAClientSuspectsItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, answers := newTrio(t), make(answerLog, 1)
+		ask := func(suspect uint32, want logged) {
+			t.Helper()
+			g.Forward(answers, []*api.Call{{Tag: 1, Query: []byte("q"), Suspect: suspect}})
+			answers.wantNow(t, want)
+		}
+		go answerAll(g.grant(2))
+		ask(0, logged{leader: 2})
+		go answerAll(g.grant(3))
+		ask(2, logged{leader: 2}) // It has only just been heard from.
+		time.Sleep(2 * suspectAfter)
+		ask(4, logged{leader: 2})
+		time.Sleep(2 * suspectAfter)
+		ask(2, logged{leader: 3})
+	})
+}
+
+func TestStaleReadsGoToAReplicaInTheGatewaysZone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTrio(t, "a", "b", "a", "c")
+		g.grant(2)
+		g.Forward(make(answerLog, 1), []*api.Call{{Tag: 1, Query: []byte("q"), Stale: true}})
+		time.Sleep(nearHeadStart / 2)
+		g.grant(3)
+		if synctest.Wait(); len(g.grants[3]) > 0 {
+			t.Error("the replica in another zone was taken")
+		}
+	})
+}
+
+func TestALocalLinkWhoseReplicaTakesNothingIsClosed(t *testing.T) {
+	link, calls := NewLocal(), []*api.Call{{Tag: 1, Command: make([]byte, 1<<20)}}
+	for range transport.MaxQueuedBytes>>20 + 1 {
+		link.send(calls)
+	}
+	select {
+	case <-link.closed:
+	default:
+		t.Error("its queue has no bound")
+	}
+}

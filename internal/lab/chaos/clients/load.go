@@ -65,8 +65,11 @@ func Start(ctx context.Context, c *cluster.Cluster, seed uint64, workloads ...Wo
 	l, addrs := &Load{reach: reach, web: reach.HTTP(webSessions), seed: seed}, c.Addrs()
 	l.UseNodes(addrs)
 	l.ctx, l.end = context.WithCancelCause(ctx)
-	for _, addr := range slices.Concat(addrs, addrs, addrs) {
-		session, err := keelson.Connect(ctx, c.Credentials.Options(addr+","+strings.Join(addrs, ","), ""))
+	for i, addr := range slices.Concat(addrs, addrs, addrs) {
+		// Each node has one session that sends everything through it, and one that goes straight to the leaders.
+		opts := c.Credentials.Options(addr+","+strings.Join(addrs, ","), "")
+		opts.OneConnection = (i/len(addrs)+i%len(addrs))%2 == 1
+		session, err := keelson.Connect(ctx, opts)
 		if err != nil {
 			l.Close()
 			return nil, err
