@@ -48,6 +48,8 @@ type Options struct {
 	Listen string
 	// GeneratorZone is one of Zones, or AwayFromLeader. Without it, the generator has the zone after the last worker's.
 	GeneratorZone string
+	// LeaderZones are preferred for the leaders of a cluster that the benchmark founds.
+	LeaderZones []string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
 	WorkerCommand []string
 	// PowerCut cuts the power of all nodes after the drain, so that the audit sees only what they had synced.
@@ -146,6 +148,7 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
 		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
 		opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
+		opts.LeaderZones = r.LeaderZones
 		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
 			return err
 		}

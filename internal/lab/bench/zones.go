@@ -27,6 +27,8 @@ func (r *run) checkNetwork() error {
 	switch ownProcesses := r.Addr == "" && r.Listen == ""; {
 	case !ownProcesses && r.network() != delay.Network{}:
 		return errors.New("the benchmark can delay only processes that it starts itself: give --network '{}' to do without the file's network")
+	case r.Addr != "" && len(r.LeaderZones) > 0:
+		return errors.New("the benchmark can place leaders only in a cluster that it founds: use `keelson cluster configure --leader-zones`")
 	case r.GeneratorZone == "":
 		return nil
 	case !ownProcesses:

@@ -48,6 +48,8 @@ type Options struct {
 	WillGrow bool
 	// Zones are given to the founders in turn.
 	Zones []string
+	// LeaderZones are those of them in which partitions should be led.
+	LeaderZones []string
 	// Network adds delays between the nodes, and between them and the clients that AddClient names. It needs
 	// Linux. Unless it is zero, the nodes are faultynode too, but take no orders without Faulty.
 	Network delay.Network
@@ -134,6 +136,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 
 func (c *Cluster) found(ctx context.Context) (err error) {
 	founding := &api.Init{Addrs: addrsOf(c.Nodes), Partitions: uint32(c.opts.Partitions), Replicas: uint32(c.opts.Replicas)}
+	founding.LeaderZones = c.opts.LeaderZones
 	if c.Layout, err = c.Nodes[0].Admin.Init(ctx, founding); err != nil {
 		return fmt.Errorf("found the cluster: %w", err)
 	}

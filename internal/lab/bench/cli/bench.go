@@ -70,6 +70,7 @@ func benchCommand() *cobra.Command {
 	flags.Float64Var(&rate, "rate", 0, "bookings a second in every phase, in place of the file's")
 	flags.IntVar(&workers, "workers", 0, "worker processes, in place of the file's")
 	flags.StringVar(&network, "network", "", `delays in place of all of the file's, such as '{"zone_round_trip_ms": 2}'`)
+	flags.StringSliceVar(&opts.LeaderZones, "leader-zones", nil, "the zones in which partitions are led, of a, b and c (default: all alike)")
 	flags.StringVar(&opts.GeneratorZone, "generator-zone", "",
 		`"a", "b" or "c"; or "away", for one that the busiest partition's leader is not in (default: the next after the last worker's)`)
 	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
