@@ -106,6 +106,7 @@ In about the order of the work.
 | [The cost of applying](apply-cost.md) | Start the garbage collector early, and reuse memory. Both aims were missed. |
 | [Earlier figures](earlier-figures.md) | Every run from before the work on the peak. |
 | [The commit cycle](commit-cycle.md) | Entries overlap, followers apply several at a time, and fewer threads are woken. |
+| [A commit by any majority](any-majority.md) | A leader answers ahead of its own disk. Forks, changes of members and flushes still wait for it. |
 | [Rows in memory](rows-in-memory.md) | Hash tables in place of sorted ones, and sleeping runs stay in a cache. |
 | [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |

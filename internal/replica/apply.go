@@ -36,7 +36,20 @@ func (r *Replica) ApplyNow() { r.applying = r.applied.index < r.commit }
 
 // mayApply holds back only a follower that has uncommitted entries too, and so will soon have more to apply.
 func (r *Replica) mayApply() bool {
-	return r.unapplied != nil && (r.applying || r.soft.RaftState != raft.StateFollower || r.commit == r.last().index)
+	return r.unapplied != nil && r.mayApplyEntry(r.unapplied.Entries[0]) &&
+		(r.applying || r.soft.RaftState != raft.StateFollower || r.commit == r.last().index)
+}
+
+// mayApplyEntry is asked of a committed entry, which a majority has synced. That majority need not include the leader,
+// so a leader applies and answers ahead of its own disk, by up to maxUnsyncedBytes. Followers have nobody waiting.
+//
+// An entry that changes more than the state in memory always waits for the local disk. A restart must find in the log
+// every fork that this member has applied, or it could found the child a second time and take that for the first.
+// The proof for old disks likewise takes it that a member's log has every table that the member has reported.
+// journal/any-majority.md has the whole argument.
+func (r *Replica) mayApplyEntry(e *raftpb.Entry) bool {
+	return e.GetIndex() <= r.writer.durable() ||
+		r.soft.RaftState == raft.StateLeader && r.writer.unsyncedBytes() <= maxUnsyncedBytes && changesOnlyMemory(e)
 }
 
 // apply works through the committed entries, until its time is up or a flush must come first.
@@ -49,7 +62,7 @@ func (r *Replica) apply() {
 	if r.soft.RaftState == raft.StateFollower {
 		deadline = r.host.Mono() + followerApplyTime
 	}
-	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() {
+	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() && r.mayApplyEntry(batch.Entries[0]) {
 		e := batch.Entries[0]
 		batch.Entries = batch.Entries[1:]
 		if err := r.applyEntry(e); err != nil {

@@ -122,6 +122,8 @@ const (
 	maxInflightMsgs   = 512
 	maxUnappliedBytes = 64 << 20 // past it, Propose returns ErrBusy
 	maxBarriers       = 1 << 16  // past it, Barrier returns ErrBusy
+	// While more of its log than this is not on its own disk, a leader applies only what is.
+	maxUnsyncedBytes = 16 << 20
 
 	// One Advance applies entries up to this size, and stops early after this time.
 	maxApplyBytes = 1 << 20

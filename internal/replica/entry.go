@@ -53,6 +53,14 @@ func parseEntry(b []byte, knows uint32) (k kind, at stamp, body []byte, err erro
 	return kind(b[1]), at, b[headerBytes:], nil
 }
 
+// changesOnlyMemory is true of an entry whose effects a restart forgets, as long as they have not been flushed.
+func changesOnlyMemory(e *raftpb.Entry) bool {
+	if e.GetType() != raftpb.EntryNormal {
+		return false
+	}
+	return len(e.Data) < headerBytes || kind(e.Data[1]) == kindProposal || kind(e.Data[1]) == kindDigest
+}
+
 // machineData is the part of an entry's body that the Machine is given, if any.
 func machineData(k kind, body []byte) []byte {
 	switch k {

@@ -15,6 +15,10 @@ type flusher struct {
 	dueTick   int64
 	dueBytes  int
 	heldTicks int64 // for how long applying has waited for the running flush
+
+	// write carries out a flush whose state is frozen. It is nil unless that waits for the log to be synced up to frozenAt.
+	write    func()
+	frozenAt uint64
 }
 
 func (r *Replica) scheduleFlush() {
@@ -52,13 +56,25 @@ func (r *Replica) startFlush() {
 	if r.forks.eager { // The sooner it ends, the less a child has to write.
 		flush.Hurry()
 	}
-	f.running = true
-	r.background(func() error {
-		if err := flush.Write(); err != nil {
-			return err
-		}
-		return wanted.make(flush)
-	}, func() { r.finishFlush(flush, state, wanted) })
+	f.running, f.frozenAt = true, r.applied.index
+	f.write = func() {
+		r.background(func() error {
+			if err := flush.Write(); err != nil {
+				return err
+			}
+			return wanted.make(flush)
+		}, func() { r.finishFlush(flush, state, wanted) })
+	}
+	r.writeFlush()
+}
+
+// writeFlush writes the frozen state once the log on disk has caught up with it, which only a leader's may have yet to do.
+// A restart that found the state ahead of the log would drop the whole log, and lagging followers would need snapshots.
+func (r *Replica) writeFlush() {
+	if f := &r.flusher; f.write != nil && f.frozenAt <= r.writer.durable() {
+		f.write()
+		f.write = nil
+	}
 }
 
 func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made checkpoints) {

@@ -37,6 +37,8 @@ type proc struct {
 	skewed      bool // applies wrongly, as a bug would
 	holdFlushes bool // no flush finishes
 	holdFork    bool // the making of the next child's folder never begins
+
+	slowLog time.Duration // how much later it hears that a log write has ended
 }
 
 type host struct {
@@ -51,18 +53,24 @@ func (h host) Go(work, done func()) {
 		return
 	}
 	var finish func()
+	var delay time.Duration
 	finish = func() {
-		if held && p.holdFlushes {
+		switch {
+		case held && p.holdFlushes:
 			p.After(time.Millisecond, finish)
-		} else {
+		case delay > 0:
+			p.After(delay, done)
+		default:
 			done()
 		}
 	}
 	p.working++
 	h.Host.Go(func() {
-		if p.holdFlushes {
+		if p.holdFlushes || p.slowLog > 0 {
 			p.OnDisk(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpCreate && !strings.Contains(op.Path, "/log/") {
+				if strings.Contains(op.Path, "/log/") {
+					delay = p.slowLog
+				} else if op.Kind == errorfs.OpCreate {
 					held = true
 				}
 				return nil

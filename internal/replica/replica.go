@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 
@@ -16,10 +17,12 @@ import (
 // Replica is used by one goroutine at a time, the loop.
 //
 // An entry goes: Propose; sent to the followers while it is written here;
-// committed once a majority has synced it; applied; much later, flushed with
-// the state; later still, truncated. So these always hold:
+// committed once any majority has synced it; applied; much later, flushed with
+// the state; later still, truncated. A leader may apply an entry that its
+// followers have synced and its own disk has not. So these always hold:
 //
-//	log's first index - 1 <= flushed <= applied <= what is synced in the log
+//	log's first index - 1 <= flushed <= applied <= commit
+//	flushed <= what is synced in the log
 //
 // No acknowledgment or vote leaves before the log write behind it is synced and
 // the witness knows of it. A replica that cannot show that its disk holds all
@@ -164,10 +167,20 @@ func (r *Replica) advance() {
 		r.followLeadership()
 		r.serveBarriers()
 		r.drain()
+		r.checkIndexes()
 	}
 	r.startInstall()
 	r.refound()
 	r.checkRest()
+}
+
+// checkIndexes asserts the order that is given above Replica.
+func (r *Replica) checkIndexes() {
+	base, flushed, applied, durable := r.firstIndex()-1, r.flusher.flushed, r.applied.index, r.writer.durable()
+	if r.err == nil && (base > flushed || flushed > applied || applied > r.commit || flushed > durable) {
+		r.Fail(fmt.Errorf("a bug has put the indexes out of order: the log starts after %d, flushed %d, applied %d, commit %d, synced %d",
+			base, flushed, applied, r.commit, durable))
+	}
 }
 
 // Pending reports whether another Advance has work to do at once.

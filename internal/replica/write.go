@@ -17,9 +17,20 @@ type writer struct {
 	next    []*raftpb.Message // leave when all that is staged is synced
 	synced  witness.Mark      // what the disk holds
 	kept    uint64            // nothing staged replaces an entry up to this index
+	// The sizes of the entries in the running write, and of those that wait for the next.
+	currentBytes, nextBytes int
 }
 
-// stage gives the log what Raft wants written. The responses to it wait for the next write.
+// durable is the index up to which the disk holds the log as it is now.
+func (w *writer) durable() uint64 { return min(w.synced.Index, w.kept) }
+
+func (w *writer) unsyncedBytes() int { return w.currentBytes + w.nextBytes }
+
+// stage gives the log what Raft wants written. Votes and acknowledgments wait for the next write, and
+// that includes those that the replica gives to itself. So a leader counts towards a majority only what it has synced.
+//
+// One response does not wait. It tells Raft that the entries can now be read from the log, which is true as soon as
+// they are staged. Raft then hands them out for applying once any majority has them, and mayApplyEntry decides the rest.
 func (r *Replica) stage(hard *raftpb.HardState, m *raftpb.Message) {
 	r.log.Stage(hard, m.Entries)
 	if len(m.Entries) > 0 {
@@ -31,7 +42,16 @@ func (r *Replica) stage(hard *raftpb.HardState, m *raftpb.Message) {
 			break
 		}
 	}
-	r.writer.next = append(r.writer.next, m.Responses...)
+	for _, e := range m.Entries {
+		r.writer.nextBytes += len(e.Data)
+	}
+	for _, response := range m.Responses {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			r.step(response)
+		} else {
+			r.writer.next = append(r.writer.next, response)
+		}
+	}
 }
 
 // startWrite writes all that is staged, unless a write is running.
@@ -47,6 +67,7 @@ func (r *Replica) startWrite() {
 	}
 	w.running, w.started = true, r.ticks
 	w.current, w.next = w.next, w.current
+	w.currentBytes, w.nextBytes = w.nextBytes, 0
 	r.retractOverwritten()
 	mark := r.stagedMark()
 	w.kept = mark.Index
@@ -60,8 +81,9 @@ func (r *Replica) startWrite() {
 		r.counts.Syncs.Add(took)
 		r.log.Done(write)
 		r.allowForVoters(r.writeTicks())
-		w.running = false
+		w.running, w.currentBytes = false, 0
 		r.noteSynced(mark)
+		r.writeFlush()
 		r.release(&w.current)
 	})
 }

@@ -36,6 +36,7 @@ var faults = []fault{
 	{"spoil the network around", (*nemesis).spoilNetwork},
 	{"stall the disk of", (*nemesis).stallDisk},
 	{"slow the disk of", (*nemesis).slowDisk},
+	{"crash ahead of the disk of", (*nemesis).crashAheadOfDisk},
 	{"fail the log syncs of", (*nemesis).failSyncs},
 	{"fill the disk of", (*nemesis).fillDisk},
 }

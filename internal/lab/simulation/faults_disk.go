@@ -52,6 +52,18 @@ func (n *nemesis) slowDisk(id uint32) {
 	n.undoLater(func() { n.Node(id).WorkTime.Max = time.Millisecond })
 }
 
+// crashAheadOfDisk stalls a disk, so that the node's leaders answer for writes that only their followers have synced. Then
+// the node goes down, or all do. If a follower's disk is stalled too, the leader must not have answered at all.
+func (n *nemesis) crashAheadOfDisk(id uint32) {
+	n.stallDisk(id)
+	if n.Chance(0.5) {
+		n.stallDisk(pick(n.cluster, n.serverIDs()))
+	}
+	n.Run(n.upTo(time.Second))
+	n.note("node %d crashes ahead of its disk", id)
+	pick(n.cluster, []func(uint32){n.kill, n.cutPower, n.cutAllPower})(id)
+}
+
 func (n *nemesis) failSyncs(id uint32) { n.failDisk(id, isLogSync, syscall.EIO) }
 
 func (n *nemesis) fillDisk(id uint32) {

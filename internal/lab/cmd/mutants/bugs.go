@@ -12,6 +12,15 @@ var bugs = []bug{
 	{"ack-before-fsync", []edit{
 		{"internal/replica/write.go", "w.kept = mark.Index", "w.kept = mark.Index; r.release(&w.current)"},
 	}},
+	{"leader-counts-its-unsynced-log", []edit{
+		{"internal/replica/write.go", "response.GetType() == raftpb.MsgStorageAppendResp", "response.GetTo() == r.home.member && len(m.Entries) > 0"},
+	}},
+	{"fork-ahead-of-the-log", []edit{
+		{"internal/replica/apply.go", " && changesOnlyMemory(e)", ""},
+	}},
+	{"flush-ahead-of-the-log", []edit{
+		{"internal/replica/flush.go", " && f.frozenAt <= r.writer.durable()", ""},
+	}},
 	{"no-duplicate-detection", []edit{
 		{"internal/view/session/session.go", "if id.Number <= session.Highest {", "if false {"},
 		{"internal/view/session/session.go", "tx.Insert(replyKey(", "tx.Put(replyKey("},
@@ -160,6 +169,8 @@ type pointedTest struct{ pkg, name string }
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
 	"move-turns-back":              {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
+	"fork-ahead-of-the-log":        {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
+	"flush-ahead-of-the-log":       {"./internal/replica", "TestAFlushWaitsForTheLog"},
 	"fork-is-not-resumed":          {"./internal/replica", "TestASnapshotAtTheForkItselfFoundsAWholeMember"},
 	"flush-passes-a-fork":          {"./internal/replica", "TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable"},
 	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},

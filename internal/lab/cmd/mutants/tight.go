@@ -32,6 +32,7 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/replica/config.go", "maxAppendBytes", "1 << 10"},
 	{"internal/replica/config.go", "maxInflightMsgs", "4"},
 	{"internal/replica/config.go", "maxUnappliedBytes", "4 << 10"},
+	{"internal/replica/config.go", "maxUnsyncedBytes", "2 << 10"},
 	{"internal/replica/config.go", "maxBarriers", "2"},
 	{"internal/replica/config.go", "maxApplyBytes", "1 << 10"},
 	{"internal/replica/config.go", "chunkBytes", "2 << 10"},
