@@ -77,7 +77,7 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	}
 	l.mu.Unlock()
 	if c != nil {
-		c.ended <- c.admit(a)
+		c.end(c.admit(a))
 	}
 }
 
@@ -88,7 +88,7 @@ func (l *lane) abortAttempts(match func(*call) bool) {
 	for tag, c := range l.pending {
 		if match(c) {
 			delete(l.pending, tag)
-			c.ended <- answer{}
+			c.end(answer{})
 		}
 	}
 }
@@ -133,4 +133,12 @@ func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weigh
 		return l.waitingRoom, int64(size + waitingRequestBytes)
 	}
 	return l.room, int64(size + requestBytes)
+}
+
+func (c *call) end(a answer) {
+	p := c.parker
+	c.ended <- a
+	if p != nil {
+		p.Unpark()
+	}
 }
