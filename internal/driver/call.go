@@ -41,8 +41,6 @@ type call struct {
 	onSent func()
 	// room, if set, must admit a large reply.
 	room ReplyRoom
-	// parker is set if the caller is a coroutine.
-	parker parker
 
 	// Of the current attempt.
 	link       *link
@@ -50,11 +48,6 @@ type call struct {
 	// swept is set by the first sweep, which may have begun to wait before the attempt did.
 	swept bool
 	ended chan answer
-}
-
-type parker interface {
-	Park()
-	Unpark()
 }
 
 // answer is how an attempt ended.
@@ -108,7 +101,6 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 	var pause Backoff
 	var last *api.Error
 	_, c.hasDeadline = ctx.Deadline()
-	c.parker, _ = ctx.(parker)
 	if d.opts.ReplyRoom != nil {
 		c.room = d.opts.ReplyRoom(ctx)
 	}
@@ -166,9 +158,6 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	}
 	if c.onSent != nil {
 		c.onSent()
-	}
-	for c.parker != nil && len(c.ended) == 0 {
-		c.parker.Park()
 	}
 	select {
 	case a := <-c.ended:

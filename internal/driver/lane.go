@@ -77,7 +77,7 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	}
 	l.mu.Unlock()
 	if c != nil {
-		c.end(c.admit(a))
+		c.ended <- c.admit(a)
 	}
 }
 
@@ -88,7 +88,7 @@ func (l *lane) abortAttempts(match func(*call) bool) {
 	for tag, c := range l.pending {
 		if match(c) {
 			delete(l.pending, tag)
-			c.end(answer{})
+			c.ended <- answer{}
 		}
 	}
 }
@@ -133,12 +133,4 @@ func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weigh
 		return l.waitingRoom, int64(size + waitingRequestBytes)
 	}
 	return l.room, int64(size + requestBytes)
-}
-
-func (c *call) end(a answer) {
-	p := c.parker
-	c.ended <- a
-	if p != nil {
-		p.Unpark()
-	}
 }

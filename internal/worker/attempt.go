@@ -94,9 +94,6 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
 	s.announce(policy)
 	s.checked = time.Now()
-	if r.lease.timeLeft() <= 0 {
-		r.coroutine.willBlock()
-	}
 	if !r.lease.awaitLive(r.ctx) {
 		r.leave(nil)
 	}

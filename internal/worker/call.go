@@ -12,13 +12,11 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	s := &step{identity: identity{api.StepKind_STEP_KIND_CALL, name}}
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
-		b.run.coroutine.willBlock()
 		s.checkForCancel()
 		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
 			if cmd := s.openFirst(); cmd != nil {
 				return cmd
 			}
-			b.run.coroutine.willBlock()
 			if !s.beginCall() {
 				return s.postponed("the worker has too many calls in progress")
 			}

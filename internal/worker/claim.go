@@ -38,7 +38,7 @@ func (l *lease) keepClaiming(extra bool) {
 			nudge(l.gotRuns)
 		}
 		for _, activation := range activations {
-			l.queue.start(func(c *coroutine) { l.execute(activation, c) })
+			go l.execute(activation)
 		}
 		if len(activations) > 0 {
 			l.claimMore()
@@ -60,10 +60,9 @@ func (l *lease) claimMore() {
 }
 
 // execute is the goroutine of a run's main line.
-func (l *lease) execute(activation *api.Activation, c *coroutine) {
+func (l *lease) execute(activation *api.Activation) {
 	growStack()
 	r := newRun(l.ctx, l.worker, l, activation)
-	r.coroutine, c.Context = c, r.ctx
 	defer func() { r.main.unwound(recover()) }()
 	r.awaitProbation()
 	r.play()
@@ -91,7 +90,6 @@ func (l *lease) release(r *run) {
 	if r.exit == nil || l.ctx.Err() != nil {
 		return
 	}
-	r.coroutine.willBlock()
 	if failure := r.failure(); failure != nil {
 		l.Logger.Error("keelson: a run is blocked until other code can continue it", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
 		r.traceOutcome("halt", failure)

@@ -29,8 +29,6 @@ type run struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	coroutine *coroutine
-
 	main     Branch
 	history  history
 	canceled atomic.Bool

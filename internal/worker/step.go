@@ -201,7 +201,7 @@ func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 // do makes one request. If nothing is known of its outcome, it leaves the run.
 func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	r := s.run
-	reply, err := r.worker.Driver.DoInTurn(r.coroutine, cmd, s.turn)
+	reply, err := r.worker.Driver.DoInTurn(r.ctx, cmd, s.turn)
 	var pause driver.Backoff
 	for again := false; reply.GetStep().GetTooEarly(); again = true {
 		_ = pause.Wait(r.ctx) // the next request looks at the context
@@ -248,7 +248,6 @@ func (s *step) decided(outcome *api.StepOutcome) bool {
 // the poll goes on only while another branch keeps the run in memory.
 func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 	r := s.run
-	r.coroutine.willBlock()
 	for until := time.Now().Add(patience); ; patience = time.Until(until) {
 		if patience <= 0 {
 			r.markIdle(s.Branch, news)

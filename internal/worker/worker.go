@@ -88,7 +88,6 @@ type worker struct {
 	calls      callSlots
 	executions executions
 	isolation  isolation
-	queue      runQueue
 	// running counts the goroutines of partitions and of leases.
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.
