@@ -103,8 +103,8 @@ type recordedReceipt struct {
 }
 
 // holdsPending spares most steps the search through their result.
-func holdsPending(event *api.Event, result []byte) bool {
-	return len(event.Effects) > 0 && bytes.Contains(result, []byte(`"resultOfEffect"`))
+func holdsPending(effects []*api.EffectRecord, result []byte) bool {
+	return len(effects) > 0 && bytes.Contains(result, []byte(`"resultOfEffect"`))
 }
 
 // bindPending gives the step's answers to every Pending in a result that has just been decoded. It

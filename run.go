@@ -105,7 +105,7 @@ func (r *Run) openFailure(stored *api.Failure) error {
 
 // must is for steps that can fail only through misuse. In a goroutine of the workflow's own, nothing would catch
 // the panic, and the run is blocked already.
-func (r *Run) must(event *api.Event) *api.Event {
+func (r *Run) must(event worker.Outcome) worker.Outcome {
 	if event.Failure != nil && worker.InBranch() {
 		panic(decodeFailure(event.Failure))
 	}

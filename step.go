@@ -68,7 +68,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		}
 		tx.ctx, tx.stepSlot = ctx, slot
 		var result []byte
-		cmd, err := tx.run(func(tx *Tx) error {
+		sendable, err := tx.run(func(tx *Tx) error {
 			value, err := fn(tx)
 			tx.answers.allowRecording(true)
 			defer tx.answers.allowRecording(false)
@@ -76,11 +76,12 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 			return err
 		})
 		attempt := run.attemptOf(name, result, err)
-		if err != nil && cmd != nil && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
+		if err != nil && sendable && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
 			attempt.Permanent = true // The log checks the reads behind it, so it rests on no old value.
 		}
-		attempt.Conditions = cmd.GetConditions()
-		attempt.Effects = cmd.GetEffects()
+		if sendable {
+			attempt.Conditions, attempt.Effects = tx.conditions, tx.effects
+		}
 		attempt.Sent = tx.sent
 		attempt.Turn = tx.turn
 		attempt.ReadBusyKey = tx.readBusyKey
@@ -150,7 +151,7 @@ func (r *Run) attemptOf(step string, result []byte, err error) worker.Attempt {
 }
 
 // outcomeOf decodes a step's record, also the first time, so that a replay can see no difference.
-func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
+func outcomeOf[T any](run *Run, event worker.Outcome) (value T, err error) {
 	if event.Failure != nil {
 		return value, run.openFailure(event.Failure)
 	}
@@ -163,9 +164,9 @@ func outcomeOf[T any](run *Run, event *api.Event) (value T, err error) {
 	}
 	if err != nil {
 		run.branch.Mismatch(fmt.Sprintf("step %s: the result of %q in its history does not fit the code: %v",
-			worker.PlaceName(event.Place), event.Name, err))
+			event.Place(), event.Name, err))
 	}
-	if holdsPending(event, result) {
+	if holdsPending(event.Effects, result) {
 		bindPending(reflect.ValueOf(value), answers{results: answersOf(event.Effects), sealer: run.worker.sealer})
 	}
 	return value, nil

@@ -85,10 +85,11 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 	tx := &Tx{client: c, ctx: ctx}
 	defer func() { tx.retryRight.Release() }()
 	for {
-		cmd, failure := tx.run(fn)
-		if cmd == nil || len(cmd.Conditions)+len(cmd.Effects) == 0 {
+		sendable, failure := tx.run(fn)
+		if !sendable || len(tx.conditions)+len(tx.effects) == 0 {
 			return failure
 		}
+		cmd := &api.Command{Conditions: tx.conditions, Effects: tx.effects}
 		c.fillSender(ctx, cmd)
 		reply, err := c.driver.DoInTurn(ctx, cmd, tx.turn)
 		if err == nil {
@@ -150,10 +151,10 @@ func (tx *Tx) describe() string {
 	return "a transaction"
 }
 
-// run is called once for each Tx. It calls fn, and returns the command that would commit what that did, with the
-// outbox in tx.sent. If fn failed, the command only checks what it read. If the Tx itself failed,
-// say because a read did, there is no command.
-func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
+// run is called once for each Tx. It calls fn, and leaves what would commit that in conditions, effects and sent. If fn
+// failed, only the conditions are left, which check what it read. If the Tx itself failed, say because a read did,
+// there is nothing to send.
+func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 	tx.running.Store(true)
 	returned := false
 	defer func() {
@@ -165,11 +166,11 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 			tx.turn.Pass()
 		}
 	}()
-	failure := callTxFunc(fn, tx)
+	failure = callTxFunc(fn, tx)
 	returned = true
 	tx.err = cmp.Or(tx.checkClientUse(), tx.err)
 	if tx.err != nil {
-		return nil, tx.err
+		return false, tx.err
 	}
 	if failure == nil && tx.unreadable != nil {
 		failure = fmt.Errorf("%s cannot commit after one of its reads has failed: %w", tx.describe(), tx.unreadable)
@@ -180,7 +181,7 @@ func (tx *Tx) run(fn func(*Tx) error) (*api.Command, error) {
 	if failure != nil {
 		tx.effects, tx.sent = nil, nil
 	}
-	return &api.Command{Conditions: tx.conditions, Effects: tx.effects}, failure
+	return true, failure
 }
 
 // awaitRerun returns when it is time for another run, or ctx has ended. Every conflict calls for one, since

@@ -27,6 +27,7 @@ const (
 type call struct {
 	wire     api.Call
 	body     []byte
+	id       api.RequestId
 	wait     time.Duration
 	patience time.Duration
 	// maybeApplied is set once any copy of a command may have been applied without our hearing of it.
@@ -41,6 +42,8 @@ type call struct {
 	onSent func()
 	// room, if set, must admit a large reply.
 	room ReplyRoom
+	// into, if set, is where the reply is decoded.
+	into *StepReply
 
 	// Of the current attempt.
 	link       *link
@@ -178,8 +181,8 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 
 // replyOf decodes an answer, and notes what it tells of the call and the cluster. It gives nil if the attempt was lost.
 func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
-	reply := new(api.Reply)
-	lost := !a.heard || reply.UnmarshalVT(a.reply) != nil
+	reply, err := c.into.decode(a.reply)
+	lost := !a.heard || err != nil
 	if lost || a.resent {
 		c.maybeApplied = c.wire.Command != nil
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -85,7 +87,7 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 		if cmd.WaitMs > 0 {
 			cmd.Zone = d.Zone()
 		}
-		reply, repeated, err := d.do(ctx, cmd, nil, true)
+		reply, repeated, err := d.do(ctx, cmd, sending{abandonOnClose: true})
 		if err != nil {
 			return nil, err
 		}
@@ -205,7 +207,7 @@ func isLonePop(cmd *api.Command) bool {
 // abandon is for a pop whose caller has given up, while a copy of it may be parked or may have leased jobs.
 // It sends the pop once more as abandoned, and only then frees its number, so that the partition still has its reply.
 func (d *Driver) abandon(lane *lane, pop *api.Command, s *session) {
-	cmd := &api.Command{Id: pop.Id, Namespace: pop.Namespace, Slot: pop.Slot, WaitMs: pop.WaitMs, Effects: pop.Effects, Abandoned: true}
+	cmd := &api.Command{Id: proto.CloneOf(pop.Id), Namespace: pop.Namespace, Slot: pop.Slot, WaitMs: pop.WaitMs, Effects: pop.Effects, Abandoned: true}
 	c := d.newCall(cmd.Slot, 0)
 	c.wire.Command = c.encode(cmd)
 	d.cleanUp(func(ctx context.Context) {

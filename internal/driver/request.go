@@ -10,10 +10,10 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// noSession stands in for the session while a command is checked.
-var noSession = make([]byte, api.SessionBytes)
+// widestID stands in for a command's id while that is checked and measured. It is never changed.
+var widestID = &api.RequestId{Session: make([]byte, api.SessionBytes), Number: math.MaxInt64, DoneBelow: math.MaxInt64, FirstSentMs: math.MaxInt64}
 
-// Do applies a command at most once, retrying until ctx ends. It fills in the command's id, routes
+// Do applies a command at most once, retrying until ctx ends. It fills in the command's routes
 // and slot, but a command without a route, such as a lone pop, goes to the slot that it has.
 //
 // Every error holds an *api.Error whose OutcomeUnknown can be trusted: it is false only if no
@@ -24,12 +24,26 @@ func (d *Driver) Do(ctx context.Context, cmd *api.Command) (*api.Reply, error) {
 
 // DoInTurn is Do for the command that a turn was taken for, and passes the turn on. That may be nil.
 func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*api.Reply, error) {
-	reply, _, err := d.do(ctx, cmd, turn, false)
+	return d.DoStep(ctx, cmd, turn, nil)
+}
+
+// DoStep is DoInTurn with memory for the reply, which may be nil.
+func (d *Driver) DoStep(ctx context.Context, cmd *api.Command, turn *Turn, into *StepReply) (*api.Reply, error) {
+	reply, _, err := d.do(ctx, cmd, sending{turn: turn, into: into})
 	return reply, err
 }
 
-// do also tells whether a copy of the command went unanswered. abandonOnClose is the field of api.Call.
-func (d *Driver) do(ctx context.Context, cmd *api.Command, turn *Turn, abandonOnClose bool) (_ *api.Reply, repeated bool, _ error) {
+// sending is how a command is sent. The zero value suits most.
+type sending struct {
+	turn *Turn
+	into *StepReply
+	// abandonOnClose is the field of api.Call.
+	abandonOnClose bool
+}
+
+// do also tells whether a copy of the command went unanswered.
+func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.Reply, repeated bool, _ error) {
+	turn := how.turn
 	defer turn.Pass()
 	cmd.EndsTurn = turn.numberToEnd()
 	size, refusal := prepare(cmd)
@@ -48,7 +62,7 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, turn *Turn, abandonOn
 
 	var pause Backoff
 	for {
-		reply, maybeApplied, err := d.submit(ctx, lane, cmd, turn, abandonOnClose)
+		reply, maybeApplied, err := d.submit(ctx, lane, cmd, how)
 		if err == nil {
 			return reply, maybeApplied, nil
 		}
@@ -79,8 +93,7 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 	if err != nil {
 		return 0, err
 	}
-	const widest = math.MaxInt64
-	cmd.Id = &api.RequestId{Session: noSession, Number: widest, DoneBelow: widest, FirstSentMs: widest}
+	cmd.Id = widestID
 	if err := cmd.Check(); err != nil {
 		return 0, err
 	}
@@ -93,14 +106,14 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 }
 
 // submit gives the command a new id, and settles it under that id.
-func (d *Driver) submit(
-	ctx context.Context, lane *lane, cmd *api.Command, turn *Turn, abandonOnClose bool,
-) (reply *api.Reply, maybeApplied bool, err error) {
+func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how sending) (reply *api.Reply, maybeApplied bool, err error) {
+	turn, c := how.turn, d.newCall(cmd.Slot, cmd.WaitMs)
+	defer d.recycle(c)
+	cmd.Id = &c.id
+	defer func() { cmd.Id = nil }() // The call will soon be another command's.
 	session := lane.assignID(cmd)
 	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockOffsetMs.Load()
-	c := d.newCall(cmd.Slot, cmd.WaitMs)
-	defer d.recycle(c)
-	c.wire.Command, c.wire.AbandonOnClose = c.encode(cmd), abandonOnClose
+	c.wire.Command, c.wire.AbandonOnClose, c.into = c.encode(cmd), how.abandonOnClose, how.into
 	// Until such a command arrives, others wait for its turn or may undo what it has read. Those that
 	// share a turn must also stay in order.
 	c.urgent = turn != nil || cmd.Step != nil && len(cmd.Conditions) > 0

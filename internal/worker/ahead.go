@@ -26,13 +26,16 @@ func (s *step) runAhead(cmd *api.Command) *api.Event {
 		return nil
 	}
 	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be a Codec's own memory, which the code can reach.
+	s.expected = api.Event{Place: &s.place, Name: s.name, Kind: s.kind, Result: cmd.Step.Result, Failure: cmd.Step.Failure}
+	s.retain()
 	s.pending.Store(&pendingCall{s, cmd})
-	return &api.Event{Place: &s.place, Name: s.name, Kind: s.kind, Result: cmd.Step.Result, Failure: cmd.Step.Failure}
+	return &s.expected
 }
 
 // recordPending returns once all that the branch's code has been given is recorded.
 func (b *Branch) recordPending() {
 	if call := b.pending.Swap(nil); call != nil {
+		defer call.release()
 		call.record()
 	}
 }
@@ -51,6 +54,7 @@ func (b *Branch) recordPendingAndFinish(finish *api.Finish) (finished bool) {
 	if call == nil {
 		return false
 	}
+	defer call.release()
 	call.cmd.Step.Finish = finish
 	outcome := call.do(call.cmd)
 	call.cmd.Step.Finish = nil

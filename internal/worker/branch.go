@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
@@ -12,8 +13,8 @@ import (
 // Branch is one line of a run's steps: the main line, or one arm of a parallel step. Its steps
 // follow one another, so their numbers are the same at every replay.
 //
-// A step returns the event that records it. If the run stops first, the step never returns: it
-// ends its goroutine. A step that is asked of a busy branch blocks the run, and its event has only a failure.
+// A step returns its recorded outcome. If the run stops first, the step never returns: it
+// ends its goroutine. A step that is asked of a busy branch blocks the run, and its outcome has only a failure.
 type Branch struct {
 	run   *run
 	path  string
@@ -32,13 +33,27 @@ type Branch struct {
 	// arms has this branch and its siblings. It is nil for the main line.
 	arms *arms
 	gone atomic.Bool
-	// busy is the step in progress, or ended.
-	busy atomic.Pointer[step]
+	// busy is the step in progress, or free, or ended.
+	busy   identity
+	busyMu sync.Mutex
 	// pending is a call that is not recorded yet. It is atomic only for code that misuses its Run from another goroutine.
 	pending atomic.Pointer[pendingCall]
 }
 
-var ended = new(step)
+// No step has these identities, since it has a kind.
+var free, ended = identity{}, identity{name: "ended"}
+
+// swapBusy replaces busy if that is free or if always is set, and returns what it was.
+func (b *Branch) swapBusy(to identity, always bool) (was identity) {
+	b.busyMu.Lock()
+	defer b.busyMu.Unlock()
+	if was = b.busy; always || was == free {
+		b.busy = to
+	}
+	return was
+}
+
+func (b *Branch) busyWith() identity { return b.swapBusy(free, false) }
 
 // RunID is the id of the branch's run.
 func (b *Branch) RunID() string { return b.run.Hold.RunId }
@@ -64,8 +79,8 @@ func (b *Branch) Bug(what string) {
 // Misuse is nil if the branch is free. Otherwise it blocks the run, and says why. It returns even then, since the
 // caller may be a goroutine that the workflow's code has started and is waiting for.
 func (b *Branch) Misuse(what string) *api.Failure {
-	busy := b.busy.Load()
-	if busy == nil {
+	busy := b.busyWith()
+	if busy == free {
 		return nil
 	}
 	failure := misuse(what, busy)
@@ -73,7 +88,7 @@ func (b *Branch) Misuse(what string) *api.Failure {
 	return failure
 }
 
-func misuse(what string, busy *step) *api.Failure {
+func misuse(what string, busy identity) *api.Failure {
 	problem := fmt.Sprintf("was started inside the step %q: a step's code cannot use its Run, so move it before or after", busy.name)
 	if busy == ended {
 		problem = "was given the Run of a branch that has ended: use the Run that was passed to the calling function"
@@ -84,25 +99,30 @@ func misuse(what string, busy *step) *api.Failure {
 }
 
 // doStep does one step: it returns the recorded event if there is one, and otherwise what live gives.
-func (b *Branch) doStep(s *step, live func() *api.Event) *api.Event {
+func (b *Branch) doStep(s *step, live func() *api.Event) Outcome {
 	return b.occupy(s, func() *api.Event {
 		b.assign(s)
-		if event := b.replay(s); event != nil {
-			return event
+		event := b.replay(s)
+		if event == nil {
+			event = live()
 		}
-		return live()
+		if s.kind == api.StepKind_STEP_KIND_WAIT && event.BeganMs != 0 {
+			s.traceWait(event)
+		}
+		return event
 	})
 }
 
-// occupy makes s the one step in progress in the branch while do runs, or refuses it.
-func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
+// occupy makes s the one step in progress in the branch while do runs, or refuses it. Either way it releases s.
+func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
+	defer s.release()
 	if !InBranch() {
-		return b.run.refuseOutsideBranch(s)
+		return outcomeOf(b.run.refuseOutsideBranch(s))
 	}
 	b.run.leaveIfStopped()
-	for !b.busy.CompareAndSwap(nil, s) {
+	for b.swapBusy(s.identity, false) != free {
 		if failure := b.Misuse("the step " + strconv.Quote(s.name)); failure != nil {
-			return &api.Event{Name: s.name, Kind: s.kind, Failure: failure}
+			return Outcome{Name: s.name, Kind: s.kind, Failure: failure}
 		}
 	}
 	s.Branch = b
@@ -112,8 +132,8 @@ func (b *Branch) occupy(s *step, do func() *api.Event) *api.Event {
 	}
 	event := do()
 	b.lastMs = max(b.lastMs, event.TimeMs)
-	b.busy.Store(nil)
-	return event
+	b.swapBusy(free, true)
+	return outcomeOf(event)
 }
 
 // assign gives the step the next place, which the history must not have given to another.
@@ -151,7 +171,7 @@ func (b *Branch) replay(s *step) *api.Event {
 // end closes a branch whose code has returned.
 func (b *Branch) end() {
 	b.run.leaveIfStopped()
-	if busy := b.busy.Swap(ended); busy != nil {
+	if busy := b.swapBusy(ended, true); busy != free {
 		panic(fmt.Sprintf("the workflow's code returned during the step %q: to do steps at the same time, use Parallel", busy.name))
 	}
 	if left := b.track.describeNext(); left != "" {
@@ -166,7 +186,7 @@ func (b *Branch) unwound(cause any) {
 		return
 	}
 	r := b.run
-	if b.arms == nil || cause != nil || b.busy.Load() != ended {
+	if b.arms == nil || cause != nil || b.busyWith() != ended {
 		r.stopAfterUnwinding(cause)
 	}
 	if b.arms == nil {

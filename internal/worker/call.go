@@ -8,8 +8,8 @@ import (
 )
 
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
-func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_CALL, name}}
+func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) Outcome {
+	s := newStep(api.StepKind_STEP_KIND_CALL, name)
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
 		s.checkForCancel()

@@ -22,8 +22,8 @@ const (
 // command will be sent to.
 func (b *Branch) Commit(
 	name string, policy Policy, code func(ctx context.Context, slot uint32) Attempt, lost func(context.Context, *api.Error),
-) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_COMMIT, name}}
+) Outcome {
+	s := newStep(api.StepKind_STEP_KIND_COMMIT, name)
 	return b.doStep(s, func() *api.Event {
 		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
 		return s.attemptUntilRecorded(func(conflict *api.Error) *api.Command {

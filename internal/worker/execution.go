@@ -119,6 +119,7 @@ func (x *executions) watchAll() (all []*execution) {
 	for e := x.first; e != nil; e = e.next {
 		if e.left == nil {
 			e.left = make(chan struct{})
+			e.step.retain() // It is never released, since clear may look at it after the watcher has ended.
 			go e.watch()
 		}
 		all = append(all, e)

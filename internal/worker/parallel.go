@@ -9,8 +9,8 @@ import (
 
 // Parallel runs n branches at once, and records a join when all have returned. If the run has no room for
 // them, none begins, and the join is recorded with a failure.
-func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_JOIN, name}}
+func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) Outcome {
+	s := newStep(api.StepKind_STEP_KIND_JOIN, name)
 	return b.occupy(s, func() *api.Event {
 		begun := b.passedBefore()
 		b.assign(s)

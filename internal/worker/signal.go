@@ -11,7 +11,7 @@ import (
 // same deadline.
 //
 // At a replay the history decides which signals were set aside, since other code may have judged them.
-func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.Failure) *api.Event {
+func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.Failure) Outcome {
 	for {
 		event := b.Wait(wait.Signal, wait)
 		if event.Failure != nil {
@@ -25,17 +25,17 @@ func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.
 			// A newer worker that was lost here may have decoded it, and begun a call.
 			if r := b.run; b.passedBefore() || r.NewestVersion > r.worker.versionOf(r.Workflow) {
 				b.Mismatch(fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s",
-					wait.Signal, PlaceName(event.Place), failure.Message))
+					wait.Signal, event.Place(), failure.Message))
 			}
 		}
 		b.setAside(wait.Signal, failure)
 		if event.DeadlineMs != 0 {
-			wait = &api.Wait{Signal: wait.Signal, UntilMs: &event.DeadlineMs}
+			wait = &api.Wait{Signal: wait.Signal, UntilMs: new(event.DeadlineMs)}
 		}
 	}
 }
 
 func (b *Branch) setAside(signal string, why *api.Failure) {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_SET_ASIDE, signal}}
+	s := newStep(api.StepKind_STEP_KIND_SET_ASIDE, signal)
 	b.doStep(s, func() *api.Event { return s.record(s.failed(why)) })
 }

@@ -14,6 +14,7 @@ import (
 
 // step is a step in progress. Its place is written once, so whatever happens to the worker, the
 // step either has one recorded outcome or none, and no further step starts until it has one.
+// Its memory is used again: see reuse.go.
 type step struct {
 	*Branch
 	identity
@@ -43,11 +44,13 @@ type step struct {
 	calling bool
 	// span is that of the attempt in progress, if the worker traces.
 	span trace.Span
+
+	stepMemory
 }
 
 // Record does a step whose result is known at once: a value, or the start of a child.
-func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*api.Effect) *api.Event {
-	s := &step{identity: identity{kind, name}}
+func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*api.Effect) Outcome {
+	s := newStep(kind, name)
 	return b.doStep(s, func() *api.Event {
 		cmd := s.command()
 		cmd.Step.Result, cmd.Step.Sent = result, sent
@@ -56,9 +59,9 @@ func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*
 }
 
 // Wait does a step that ends with a signal, a timer or a child.
-func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
-	s := &step{identity: identity{api.StepKind_STEP_KIND_WAIT, name}}
-	event := b.doStep(s, func() *api.Event {
+func (b *Branch) Wait(name string, wait *api.Wait) Outcome {
+	s := newStep(api.StepKind_STEP_KIND_WAIT, name)
+	return b.doStep(s, func() *api.Event {
 		if s.open != nil {
 			return s.eventOf(s.await(b.run.News, s.patienceUntil(s.open.WakeAtMs)))
 		}
@@ -66,10 +69,6 @@ func (b *Branch) Wait(name string, wait *api.Wait) *api.Event {
 		cmd.Step.Wait = wait
 		return s.record(cmd)
 	})
-	if event.BeganMs != 0 {
-		s.traceWait(event)
-	}
-	return event
 }
 
 // goLive returns once a step that has no record may begin.
@@ -100,12 +99,9 @@ func (s *step) standDown() {
 }
 
 func (s *step) command() *api.Command {
-	both := new(struct { // one allocation
-		cmd  api.Command
-		step api.Step
-	})
-	cmd, step := &both.cmd, &both.step
-	cmd.Namespace, cmd.Step, cmd.Trace = s.run.worker.Namespace, step, s.run.Trace
+	cmd := s.emptyCommand()
+	cmd.Namespace, cmd.Trace = s.run.worker.Namespace, s.run.Trace
+	step := cmd.Step
 	step.Hold = s.run.Hold
 	step.Place = &s.place
 	step.Name = s.name
@@ -201,7 +197,7 @@ func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 // do makes one request. If nothing is known of its outcome, it leaves the run.
 func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	r := s.run
-	reply, err := r.worker.Driver.DoInTurn(r.ctx, cmd, s.turn)
+	reply, err := r.worker.Driver.DoStep(r.ctx, cmd, s.turn, &s.reply)
 	var pause driver.Backoff
 	for again := false; reply.GetStep().GetTooEarly(); again = true {
 		_ = pause.Wait(r.ctx) // the next request looks at the context

@@ -41,7 +41,7 @@ func (s *step) beginVisit(cmd *api.Command) *api.StepOutcome {
 func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 	if route, _ := cmd.Site(); route == s.site {
 		if outcome := s.doAtSite(cmd); outcome.Event != nil || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
-			s.answeredBySite = &s.place
+			s.answeredBySite = &api.Place{Branch: s.place.Branch, Number: s.place.Number}
 			return outcome
 		}
 	}

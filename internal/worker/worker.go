@@ -9,6 +9,7 @@
 //   - run.go is one activation of a run, and branch.go matches its code with the steps in history.go.
 //   - step.go sends a new step, and waits for its outcome. attempt.go repeats one that has code, which
 //     is a commit (commit.go) or a call (call.go).
+//   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - ahead.go and visit.go are two short cuts, for a run's last call and for a step on a busy key.
 //   - execution.go watches a step's code that takes long, and probation.go isolates a run that may have killed a worker.
