@@ -955,7 +955,9 @@ type Work struct {
 	// Recorded in runs' histories.
 	Steps uint64 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Of each entry, from proposed to applied.
-	Commits       *Latency `protobuf:"bytes,3,opt,name=commits,proto3" json:"commits,omitempty"`
+	Commits *Latency `protobuf:"bytes,3,opt,name=commits,proto3" json:"commits,omitempty"`
+	// Only the causes that have been met.
+	Slow          []*SlowEntries `protobuf:"bytes,4,rep,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1011,6 +1013,76 @@ func (x *Work) GetCommits() *Latency {
 	return nil
 }
 
+func (x *Work) GetSlow() []*SlowEntries {
+	if x != nil {
+		return x.Slow
+	}
+	return nil
+}
+
+// SlowEntries took 10 ms or more, from the arrival of their oldest request until they were applied.
+type SlowEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What each spent most of its time on, as in docs/monitoring.md.
+	Cause   string `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"`
+	Entries uint64 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// Their times, added up.
+	TotalUs       uint64 `protobuf:"varint,3,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowEntries) Reset() {
+	*x = SlowEntries{}
+	mi := &file_api_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowEntries) ProtoMessage() {}
+
+func (x *SlowEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowEntries.ProtoReflect.Descriptor instead.
+func (*SlowEntries) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SlowEntries) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *SlowEntries) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *SlowEntries) GetTotalUs() uint64 {
+	if x != nil {
+		return x.TotalUs
+	}
+	return 0
+}
+
 // Latency is a histogram. counts[i] took more than bounds_us[i-1], and at most bounds_us[i]. One more count has the rest.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1022,7 +1094,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1106,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1119,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Latency) GetBoundsUs() []uint64 {
@@ -1085,7 +1157,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1169,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1182,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1188,7 +1260,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1272,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1285,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Build) GetVersion() string {
@@ -1248,7 +1320,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1332,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1345,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterStatus) GetLayout() *Layout {
@@ -1314,7 +1386,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1398,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1411,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Operation) GetKind() string {
@@ -1380,7 +1452,7 @@ type Operations struct {
 
 func (x *Operations) Reset() {
 	*x = Operations{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1464,7 @@ func (x *Operations) String() string {
 func (*Operations) ProtoMessage() {}
 
 func (x *Operations) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1477,7 @@ func (x *Operations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operations.ProtoReflect.Descriptor instead.
 func (*Operations) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Operations) GetLayoutVersion() uint64 {
@@ -1438,7 +1510,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1522,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1535,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Init) GetAddrs() []string {
@@ -1514,7 +1586,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1598,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1611,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Configure) GetWatchWindowMs() int64 {
@@ -1621,7 +1693,7 @@ type Zones struct {
 
 func (x *Zones) Reset() {
 	*x = Zones{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1705,7 @@ func (x *Zones) String() string {
 func (*Zones) ProtoMessage() {}
 
 func (x *Zones) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1718,7 @@ func (x *Zones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zones.ProtoReflect.Descriptor instead.
 func (*Zones) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Zones) GetNames() []string {
@@ -1669,7 +1741,7 @@ type SetDuty struct {
 
 func (x *SetDuty) Reset() {
 	*x = SetDuty{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1753,7 @@ func (x *SetDuty) String() string {
 func (*SetDuty) ProtoMessage() {}
 
 func (x *SetDuty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1766,7 @@ func (x *SetDuty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
 func (*SetDuty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetDuty) GetNode() uint32 {
@@ -1728,7 +1800,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1812,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1825,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetReplicas) GetReplicas() uint32 {
@@ -1776,7 +1848,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1860,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1873,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -1835,7 +1907,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1919,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1932,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -1881,7 +1953,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1965,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1978,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HandOver) GetPartition() uint32 {
@@ -1935,7 +2007,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2019,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2032,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Vouch) GetPartition() uint32 {
@@ -1978,7 +2050,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2062,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2075,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -2112,11 +2184,16 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18( \x01(\v2\x16.keelson.v1.QuarantineR\n" +
 	"quarantine\x12<\n" +
-	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverApplied\"g\n" +
+	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverApplied\"\x94\x01\n" +
 	"\x04Work\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
-	"\acommits\x18\x03 \x01(\v2\x13.keelson.v1.LatencyR\acommits\">\n" +
+	"\acommits\x18\x03 \x01(\v2\x13.keelson.v1.LatencyR\acommits\x12+\n" +
+	"\x04slow\x18\x04 \x03(\v2\x17.keelson.v1.SlowEntriesR\x04slow\"X\n" +
+	"\vSlowEntries\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x19\n" +
+	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd3\x02\n" +
@@ -2241,7 +2318,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
@@ -2251,89 +2328,91 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Settings)(nil),      // 5: keelson.v1.Settings
 	(*ReplicaStatus)(nil), // 6: keelson.v1.ReplicaStatus
 	(*Work)(nil),          // 7: keelson.v1.Work
-	(*Latency)(nil),       // 8: keelson.v1.Latency
-	(*NodeStatus)(nil),    // 9: keelson.v1.NodeStatus
-	(*Build)(nil),         // 10: keelson.v1.Build
-	(*ClusterStatus)(nil), // 11: keelson.v1.ClusterStatus
-	(*Operation)(nil),     // 12: keelson.v1.Operation
-	(*Operations)(nil),    // 13: keelson.v1.Operations
-	(*Init)(nil),          // 14: keelson.v1.Init
-	(*Configure)(nil),     // 15: keelson.v1.Configure
-	(*Zones)(nil),         // 16: keelson.v1.Zones
-	(*SetDuty)(nil),       // 17: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 18: keelson.v1.SetReplicas
-	(*Split)(nil),         // 19: keelson.v1.Split
-	(*Upgrade)(nil),       // 20: keelson.v1.Upgrade
-	(*HandOver)(nil),      // 21: keelson.v1.HandOver
-	(*Vouch)(nil),         // 22: keelson.v1.Vouch
-	(*Empty)(nil),         // 23: keelson.v1.Empty
-	(*Token)(nil),         // 24: keelson.v1.Token
-	(*EntryItem)(nil),     // 25: keelson.v1.EntryItem
-	(*Holding)(nil),       // 26: keelson.v1.Holding
-	(*Quarantine)(nil),    // 27: keelson.v1.Quarantine
-	(*AppliedBounds)(nil), // 28: keelson.v1.AppliedBounds
-	(*Recover)(nil),       // 29: keelson.v1.Recover
-	(*Refuse)(nil),        // 30: keelson.v1.Refuse
-	(*Reopen)(nil),        // 31: keelson.v1.Reopen
-	(*Recovery)(nil),      // 32: keelson.v1.Recovery
+	(*SlowEntries)(nil),   // 8: keelson.v1.SlowEntries
+	(*Latency)(nil),       // 9: keelson.v1.Latency
+	(*NodeStatus)(nil),    // 10: keelson.v1.NodeStatus
+	(*Build)(nil),         // 11: keelson.v1.Build
+	(*ClusterStatus)(nil), // 12: keelson.v1.ClusterStatus
+	(*Operation)(nil),     // 13: keelson.v1.Operation
+	(*Operations)(nil),    // 14: keelson.v1.Operations
+	(*Init)(nil),          // 15: keelson.v1.Init
+	(*Configure)(nil),     // 16: keelson.v1.Configure
+	(*Zones)(nil),         // 17: keelson.v1.Zones
+	(*SetDuty)(nil),       // 18: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 19: keelson.v1.SetReplicas
+	(*Split)(nil),         // 20: keelson.v1.Split
+	(*Upgrade)(nil),       // 21: keelson.v1.Upgrade
+	(*HandOver)(nil),      // 22: keelson.v1.HandOver
+	(*Vouch)(nil),         // 23: keelson.v1.Vouch
+	(*Empty)(nil),         // 24: keelson.v1.Empty
+	(*Token)(nil),         // 25: keelson.v1.Token
+	(*EntryItem)(nil),     // 26: keelson.v1.EntryItem
+	(*Holding)(nil),       // 27: keelson.v1.Holding
+	(*Quarantine)(nil),    // 28: keelson.v1.Quarantine
+	(*AppliedBounds)(nil), // 29: keelson.v1.AppliedBounds
+	(*Recover)(nil),       // 30: keelson.v1.Recover
+	(*Refuse)(nil),        // 31: keelson.v1.Refuse
+	(*Reopen)(nil),        // 32: keelson.v1.Reopen
+	(*Recovery)(nil),      // 33: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	24, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	25, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
 	0,  // 5: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	25, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	26, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
 	7,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	26, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	27, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	28, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
-	8,  // 11: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
-	3,  // 12: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	6,  // 13: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	10, // 14: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
-	1,  // 15: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	9,  // 16: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	12, // 17: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	12, // 18: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	16, // 19: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
-	0,  // 20: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	14, // 21: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	23, // 22: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	23, // 23: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	23, // 24: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	15, // 25: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	22, // 26: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	21, // 27: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	17, // 28: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	18, // 29: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	19, // 30: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	23, // 31: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	20, // 32: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	29, // 33: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	30, // 34: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	31, // 35: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 36: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	11, // 37: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	9,  // 38: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 39: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	5,  // 40: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	23, // 41: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	23, // 42: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 43: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 44: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 45: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	13, // 46: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 47: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	32, // 48: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	27, // 49: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 50: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	36, // [36:51] is the sub-list for method output_type
-	21, // [21:36] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	28, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	29, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	9,  // 11: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	8,  // 12: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
+	3,  // 13: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	6,  // 14: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	11, // 15: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
+	1,  // 16: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	10, // 17: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	13, // 18: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	13, // 19: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	17, // 20: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
+	0,  // 21: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	15, // 22: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	24, // 23: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	24, // 24: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	24, // 25: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	16, // 26: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	23, // 27: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	22, // 28: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	18, // 29: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	19, // 30: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	20, // 31: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	24, // 32: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	21, // 33: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	30, // 34: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	31, // 35: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	32, // 36: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 37: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	12, // 38: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	10, // 39: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 40: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 41: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	24, // 42: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	24, // 43: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 44: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 45: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 46: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	14, // 47: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 48: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	33, // 49: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	28, // 50: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 51: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2344,15 +2423,15 @@ func file_api_cluster_proto_init() {
 	file_api_access_proto_init()
 	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
-	file_api_cluster_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

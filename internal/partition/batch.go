@@ -17,7 +17,8 @@ type batch struct {
 	cut                      *Request // the order, if it is a backup's cut
 	relayed, commands, polls []*Request
 	riders                   []*Request
-	proposedAt               time.Duration
+	// arrivedAt is when the oldest of its commands was queued. A split or a cut has none.
+	arrivedAt, proposedAt time.Duration
 }
 
 // gather makes the next entry, or says how long that can wait.
@@ -66,7 +67,9 @@ func (l *leader) pace() time.Duration {
 // takeQueued fills an entry from the queue, and returns the topics that it will feed.
 func (l *leader) takeQueued(b *batch) (fed []state.Topic) {
 	var crews []state.Topic
+	b.arrivedAt = b.proposedAt
 	for _, r := range l.queue.take() {
+		b.arrivedAt = min(b.arrivedAt, r.since)
 		if r.isRelay {
 			b.relayed = append(b.relayed, r)
 			b.entry.Relayed = append(b.entry.Relayed, r.body)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -168,6 +169,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		now := l.host.Mono()
 		l.ration.observe(b.proposedAt, now, applied.Behind)
 		l.work.Commits.Add(now - b.proposedAt)
+		l.TimeEntry(cmp.Or(b.arrivedAt, b.proposedAt), b.proposedAt, now)
 	}
 	l.work.add(applied)
 	if b.cut != nil {

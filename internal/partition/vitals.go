@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/latency"
+	"keelson.dev/keelson/internal/slow"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 )
@@ -19,6 +20,7 @@ type Work struct {
 	Dropped     uint64
 	// Commits has each entry's time from proposed to applied.
 	Commits latency.Histogram
+	Slow    slow.Totals
 }
 
 func (w *Work) add(applied *view.Applied) {
@@ -35,7 +37,10 @@ func (w *Work) add(applied *view.Applied) {
 }
 
 // Work is as of the last entry.
-func (p *Partition) Work() Work { return p.work }
+func (p *Partition) Work() Work {
+	p.work.Slow = p.Timeline().Totals()
+	return p.work
+}
 
 // Backlog is what waits for a leader.
 type Backlog struct {

@@ -22,6 +22,7 @@ func (r *Replica) backlogged() bool {
 // queueApply takes a batch of committed entries. Raft hands out no more than
 // maxApplyBytes until it is told that they are applied.
 func (r *Replica) queueApply(m *raftpb.Message) {
+	r.timeCommit(m.Entries[0].GetIndex(), lastIndexOf(m))
 	if r.unapplied == nil {
 		r.unapplied = m
 		return
@@ -57,10 +58,14 @@ func (r *Replica) apply() {
 	if !r.mayApply() {
 		return
 	}
-	batch := r.unapplied
-	deadline := r.host.Mono() + maxApplyTime
+	batch, began := r.unapplied, r.host.Mono()
+	defer func() { r.timing.applying += r.host.Mono() - began }()
+	if r.awaitsFlush() {
+		r.timing.writeStall = began
+	}
+	deadline := began + maxApplyTime
 	if r.soft.RaftState == raft.StateFollower {
-		deadline = r.host.Mono() + followerApplyTime
+		deadline = began + followerApplyTime
 	}
 	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() && r.mayApplyEntry(batch.Entries[0]) {
 		e := batch.Entries[0]

@@ -12,6 +12,7 @@ type peer struct {
 	id       uint64
 	heardAt  int64  // the tick of its last sign of life
 	applied  uint64 // as of its last message
+	acked    uint64 // the index in its last acknowledgment
 	knows    uint32 // the newest format, as of the same
 	learner  bool
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them

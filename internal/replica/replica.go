@@ -69,6 +69,7 @@ type Replica struct {
 	digests  digests
 	forks    forks
 	counts   Counts
+	timing   timing
 	copies   copies
 
 	life     uint64    // tells this Open from every other
@@ -169,6 +170,7 @@ func (r *Replica) advance() {
 		r.drain()
 		r.checkIndexes()
 	}
+	r.timing.acks = r.timing.acks[:0]
 	r.startInstall()
 	r.refound()
 	r.checkRest()

@@ -33,6 +33,9 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
 		p.heardAt, p.applied, p.knows = r.ticks, w.Applied, w.Knows
+		if raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
+			r.timeAck(p, w)
+		}
 	}
 	r.step(fromWire(w))
 }
@@ -76,6 +79,8 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 			w.Commit = 0
 		}
 		w.Rest = r.rest.until != 0
+	case raftpb.MsgAppResp:
+		w.SyncingUs, w.StalledUs = uint32(r.timing.held.Syncing.Microseconds()), uint32(r.timing.held.Stalled.Microseconds())
 	case raftpb.MsgApp:
 		if p := r.peer(w.To); p != nil {
 			p.appends = append(slices.DeleteFunc(p.appends, isEmpty), w)

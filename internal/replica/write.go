@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/slow"
 	"keelson.dev/keelson/internal/witness"
 )
 
@@ -19,6 +20,8 @@ type writer struct {
 	kept    uint64            // nothing staged replaces an entry up to this index
 	// The sizes of the entries in the running write, and of those that wait for the next.
 	currentBytes, nextBytes int
+	// stagedAt is when the first of next was staged.
+	stagedAt time.Duration
 }
 
 // durable is the index up to which the disk holds the log as it is now.
@@ -41,6 +44,9 @@ func (r *Replica) stage(hard *raftpb.HardState, m *raftpb.Message) {
 			r.clock.newest, r.clock.arrived = position{e.GetTerm(), e.GetIndex()}, r.host.Mono().Microseconds()
 			break
 		}
+	}
+	if len(r.writer.next) == 0 {
+		r.writer.stagedAt = r.host.Mono()
 	}
 	for _, e := range m.Entries {
 		r.writer.nextBytes += len(e.Data)
@@ -72,6 +78,7 @@ func (r *Replica) startWrite() {
 	mark := r.stagedMark()
 	w.kept = mark.Index
 	var took time.Duration
+	stagedAt := w.stagedAt
 	r.background(func() error {
 		began := r.host.Mono()
 		err := write.Run()
@@ -82,9 +89,11 @@ func (r *Replica) startWrite() {
 		r.log.Done(write)
 		r.allowForVoters(r.writeTicks())
 		w.running, w.currentBytes = false, 0
+		r.timeSync(stagedAt)
 		r.noteSynced(mark)
 		r.writeFlush()
 		r.release(&w.current)
+		r.timing.held = slow.Held{}
 	})
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,6 +12,7 @@ import (
 // because the body of a scan may get.
 type files struct {
 	db             *pebble.DB
+	timer          *readTimer
 	start, end     []byte
 	points, ranges *pebble.Iterator
 	budget         scanBudget
@@ -18,6 +20,15 @@ type files struct {
 	stopped    bool
 	emptySince []byte
 }
+
+// readTimer adds up the time that a store's loop spends in Pebble. No answer depends on it.
+type readTimer struct {
+	opened time.Time
+	total  time.Duration
+}
+
+func (t *readTimer) start() { t.total -= time.Since(t.opened) }
+func (t *readTimer) stop()  { t.total += time.Since(t.opened) }
 
 // scanBudget ends a scan after some rows, counting the deleted ones that Pebble steps over by itself.
 //
@@ -54,6 +65,8 @@ func (f *files) open(skip func(key []byte) bool) *pebble.Iterator {
 
 // get seeks by prefix, which here is the whole key, since pebble.DB.Get ignores the last level's filters.
 func (f *files) get(key []byte) ([]byte, bool) {
+	f.timer.start()
+	defer f.timer.stop()
 	if f.points == nil {
 		f.points = f.open(nil)
 	}
@@ -67,6 +80,8 @@ func (f *files) get(key []byte) ([]byte, bool) {
 }
 
 func (f *files) scan(from, to []byte, visit visitor) bool {
+	f.timer.start()
+	defer f.timer.stop()
 	if f.ranges == nil {
 		f.ranges = f.open(f.budget.step)
 	}
@@ -78,7 +93,10 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 		}
 		value, err := it.ValueAndErr()
 		must(err)
-		if f.stopped = !visit(it.Key(), value); f.stopped {
+		f.timer.stop()
+		f.stopped = !visit(it.Key(), value)
+		f.timer.start()
+		if f.stopped {
 			return false
 		}
 		f.emptySince = append(append(f.emptySince[:0], it.Key()...), 0)

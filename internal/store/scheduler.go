@@ -41,6 +41,12 @@ func (s *scheduler) awaitCompaction() bool {
 	return running
 }
 
+func (s *scheduler) busy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.compacting
+}
+
 func (s *scheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
 
 func (s *scheduler) Unregister() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -47,6 +48,7 @@ type Store struct {
 
 	closing sync.WaitGroup // of old iterators
 
+	reads  readTimer
 	dirty  int
 	digest uint64
 
@@ -67,7 +69,7 @@ func Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 	if opts.RowCache == nil {
 		opts.RowCache = NewRowCache(defaultRowCacheBytes)
 	}
-	return &Store{disk: d, digest: digest, cache: opts.RowCache.share(), strict: opts.Strict}, nil
+	return &Store{disk: d, reads: readTimer{opened: time.Now()}, digest: digest, cache: opts.RowCache.share(), strict: opts.Strict}, nil
 }
 
 // NewMemory returns an empty store on an in-memory file system, which checks its inserts.
@@ -89,6 +91,12 @@ func (s *Store) Err() error { return s.disk.guard.err() }
 
 // Bytes is the size of what has been flushed, as of the last flush.
 func (s *Store) Bytes() uint64 { return s.disk.bytes.Load() }
+
+// ReadTime is how long gets and scans have spent in Pebble.
+func (s *Store) ReadTime() time.Duration { return s.reads.total }
+
+// Compacting tells whether a compaction is running.
+func (s *Store) Compacting() bool { return s.disk.scheduler.busy() }
 
 // Get returns the key's value, which must not be changed and stays valid for ever. An empty one
 // is nil wherever it was found, or replicas could tell what each of them has flushed.
@@ -182,7 +190,7 @@ func (s *Store) table(key []byte) *table {
 		panic(fmt.Sprintf("store: key %q must start with a table byte below %#x", key, ownTable))
 	}
 	if s.tables[key[0]] == nil {
-		s.tables[key[0]] = newTable(s.disk.db, int(key[0]))
+		s.tables[key[0]] = newTable(s.disk.db, &s.reads, int(key[0]))
 	}
 	return s.tables[key[0]]
 }

@@ -38,8 +38,8 @@ type table struct {
 	emptySince []byte // the scan has found no row of the base from here on
 }
 
-func newTable(db *pebble.DB, id int) *table {
-	return &table{active: new(layer), frozen: new(layer), files: files{db: db, start: tableStart(id), end: tableStart(id + 1)}}
+func newTable(db *pebble.DB, timer *readTimer, id int) *table {
+	return &table{active: new(layer), frozen: new(layer), files: files{db: db, timer: timer, start: tableStart(id), end: tableStart(id + 1)}}
 }
 
 // restore undoes a write, which may uncover a row of the base.

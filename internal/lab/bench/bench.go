@@ -83,6 +83,7 @@ type run struct {
 	costs      []figures.Cost
 	footprints []figures.Footprint
 	logs       figures.Logs
+	slow       figures.SlowEntries
 	drained    time.Time
 
 	mu     sync.Mutex // for Progress and faults
@@ -208,7 +209,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 			Costs: r.costs, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
 		})
 	}
-	result.Partitions, result.Logs = len(r.source.Driver.Layout().DataPartitions()), r.logs
+	result.Partitions, result.Logs, result.Slow = len(r.source.Driver.Layout().DataPartitions()), r.logs, r.slow
 	return result, nil
 }
 

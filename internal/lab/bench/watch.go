@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -73,7 +74,7 @@ func (r *run) watchFootprint(ctx context.Context) error {
 	return nil
 }
 
-// watchLogs tells whether the measured phases were long enough to pay for cutting the logs.
+// watchLogs tells whether the measured phases were long enough to pay for cutting the logs, and what made their slow entries slow.
 func (r *run) watchLogs(ctx context.Context) error {
 	first, last := -1, -1
 	for i, p := range r.Workload.Phases {
@@ -87,29 +88,58 @@ func (r *run) watchLogs(ctx context.Context) error {
 	if first < 0 {
 		return nil
 	}
-	before, after := r.logStarts(ctx, first), r.logStarts(ctx, last+1)
+	before, after := r.replicasAt(ctx, first), r.replicasAt(ctx, last+1)
 	r.logs.Replicas = len(before)
-	for replica, start := range before {
-		if after[replica] > start {
+	for replica, status := range before {
+		if after[replica].GetFirstIndex() > status.FirstIndex {
 			r.logs.Truncated++
 		}
+	}
+	r.slow.Causes = map[string]figures.SlowCause{}
+	for replica, status := range after {
+		addSlowEntries(&r.slow, before[replica].GetLed(), status.Led)
 	}
 	return context.Cause(ctx)
 }
 
-// logStarts are the first indexes, by node and partition, when a phase begins. Nodes that are down have none.
-func (r *run) logStarts(ctx context.Context, phase int) map[[2]uint32]uint64 {
+// addSlowEntries adds what a replica has led between two readings. Counts that have fallen were lost in a restart.
+func addSlowEntries(sum *figures.SlowEntries, before, after *api.Work) {
+	for _, n := range after.GetCommits().GetCounts() {
+		sum.Of += int64(n)
+	}
+	if before.GetCommands() > after.GetCommands() {
+		before = nil
+	}
+	for _, n := range before.GetCommits().GetCounts() {
+		sum.Of -= int64(n)
+	}
+	for _, now := range after.GetSlow() {
+		then := new(api.SlowEntries)
+		if i := slices.IndexFunc(before.GetSlow(), func(s *api.SlowEntries) bool { return s.Cause == now.Cause }); i >= 0 {
+			then = before.Slow[i]
+		}
+		if now.Entries > then.Entries && now.TotalUs > then.TotalUs {
+			cause := sum.Causes[now.Cause]
+			cause.Entries += int64(now.Entries - then.Entries)
+			cause.Ms += float64(now.TotalUs-then.TotalUs) / 1000
+			sum.Causes[now.Cause] = cause
+		}
+	}
+}
+
+// replicasAt gives the statuses of the data partitions' replicas, by node and partition, when a phase begins. Nodes that are down have none.
+func (r *run) replicasAt(ctx context.Context, phase int) map[[2]uint32]*api.ReplicaStatus {
 	_ = r.sleepUntil(ctx, r.Workload.PhaseStart(phase))
 	ctx, cancel := context.WithTimeout(ctx, aimTimeout)
 	defer cancel()
 	status, _ := r.admin().Status(ctx, &api.Empty{})
-	starts := map[[2]uint32]uint64{}
+	statuses := map[[2]uint32]*api.ReplicaStatus{}
 	for _, n := range status.GetNodes() {
 		for _, replica := range n.Replicas {
 			if replica.Partition != 0 {
-				starts[[2]uint32{n.Node.GetId(), replica.Partition}] = replica.FirstIndex
+				statuses[[2]uint32{n.Node.GetId(), replica.Partition}] = replica
 			}
 		}
 	}
-	return starts
+	return statuses
 }

@@ -130,7 +130,7 @@ func collectEarly(ctx context.Context, ground *ground) {
 		ground.prepare()
 		now := look()
 		if now.garbage > max(now.live/3, minGarbage) {
-			runtime.GC()
+			collect()
 		}
 		if now.at.Sub(before.at) >= calmTime {
 			calm := !now.isBusySince(before)

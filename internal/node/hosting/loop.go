@@ -44,6 +44,8 @@ type loop struct {
 	failure         error // why the replica has stopped
 	waitingBytes    int   // what this replica has of Config.Waiting
 
+	stopwatch stopwatch
+
 	// heldSyncs counts the commands that wait in holdForPositions.
 	heldSyncs atomic.Int32
 
@@ -121,6 +123,8 @@ func (l *loop) turn() (again bool) {
 	if l.failure != nil {
 		return false
 	}
+	l.beginTurn()
+	defer l.endTurn()
 	for range len(l.inbox) {
 		(<-l.inbox)()
 	}
@@ -202,6 +206,7 @@ func (l *loop) put(event func()) {
 }
 
 func (l *loop) nudge() {
+	l.noteNudge()
 	select {
 	case l.nudged <- struct{}{}:
 	default:

@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/internal/latency"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/slow"
 	"keelson.dev/keelson/internal/view"
 )
 
@@ -115,5 +116,11 @@ func publicWork(w partition.Work) *api.Work {
 	for _, bound := range latency.Bounds {
 		commits.BoundsUs = append(commits.BoundsUs, uint64(bound.Microseconds()))
 	}
-	return &api.Work{Commands: w.Commands, Steps: w.Steps, Commits: commits}
+	work := &api.Work{Commands: w.Commands, Steps: w.Steps, Commits: commits}
+	for cause, total := range w.Slow {
+		if total.Entries > 0 {
+			work.Slow = append(work.Slow, &api.SlowEntries{Cause: slow.Cause(cause).String(), Entries: total.Entries, TotalUs: uint64(total.Time.Microseconds())})
+		}
+	}
+	return work
 }

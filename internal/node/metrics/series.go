@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/slow"
 )
 
 func (s series) node(n *Node) {
@@ -58,6 +59,9 @@ func (s series) replica(v *hosting.Vitals) {
 	s.histogram("fsync_seconds", &v.Syncs, "How long a write and sync of its log takes.")
 
 	s.histogram("commit_seconds", &v.Commits, "How long the entries that it has led took, from proposed to applied.")
+	for cause, total := range v.Slow {
+		s.with("cause", slow.Cause(cause)).counter("slow_entries_total", total.Entries, "Entries that took 10 ms or more while it led, by what they waited for the longest.")
+	}
 	s.counter("commands_total", v.Commands, "Commands applied while it led.")
 	s.counter("steps_total", v.Steps, "Workflow steps recorded while it led.")
 	s.counter("runs_started_total", v.Started, "Runs that started while it led.")

@@ -145,7 +145,10 @@ type Raft struct {
 	// The newest format that the sender knows.
 	Knows uint32 `protobuf:"varint,13,opt,name=knows,proto3" json:"knows,omitempty"`
 	// In a heartbeat: the group is idle, and the next may be a rest away.
-	Rest          bool `protobuf:"varint,15,opt,name=rest,proto3" json:"rest,omitempty"`
+	Rest bool `protobuf:"varint,15,opt,name=rest,proto3" json:"rest,omitempty"`
+	// In an acknowledgment: for how long the entries waited for the sender's disk, and for its loop. These only explain slow entries.
+	SyncingUs     uint32 `protobuf:"varint,30,opt,name=syncing_us,json=syncingUs,proto3" json:"syncing_us,omitempty"`
+	StalledUs     uint32 `protobuf:"varint,31,opt,name=stalled_us,json=stalledUs,proto3" json:"stalled_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +279,20 @@ func (x *Raft) GetRest() bool {
 		return x.Rest
 	}
 	return false
+}
+
+func (x *Raft) GetSyncingUs() uint32 {
+	if x != nil {
+		return x.SyncingUs
+	}
+	return 0
+}
+
+func (x *Raft) GetStalledUs() uint32 {
+	if x != nil {
+		return x.StalledUs
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1407,7 +1424,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12,\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
-	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xe4\x02\n" +
+	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xa2\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1424,7 +1441,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aentries\x18\v \x03(\v2\x16.keelson.replica.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05knows\x18\r \x01(\rR\x05knows\x12\x12\n" +
-	"\x04rest\x18\x0f \x01(\bR\x04rest\"X\n" +
+	"\x04rest\x18\x0f \x01(\bR\x04rest\x12\x1d\n" +
+	"\n" +
+	"syncing_us\x18\x1e \x01(\rR\tsyncingUs\x12\x1d\n" +
+	"\n" +
+	"stalled_us\x18\x1f \x01(\rR\tstalledUs\"X\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +

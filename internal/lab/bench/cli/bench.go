@@ -51,6 +51,7 @@ func benchCommand() *cobra.Command {
 			if result.Figures != nil {
 				result.PrintPhases(opts.Progress)
 				result.PrintHeadlines(opts.Progress)
+				result.Slow.Print(opts.Progress)
 			}
 			fmt.Fprintln(opts.Progress, result.Summary())
 			return errors.Join(saveResult(result, out), verdict(result))

@@ -11,6 +11,7 @@ type Result struct {
 	*Figures
 	Partitions int         `json:"partitions"`
 	Logs       Logs        `json:"logs"`
+	Slow       SlowEntries `json:"slow_entries"`
 	Phases     []Phase     `json:"phases,omitempty"`
 	Seconds    []Second    `json:"seconds,omitempty"`
 	Footprints []Footprint `json:"footprints,omitempty"`

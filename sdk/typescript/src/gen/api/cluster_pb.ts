@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/cluster.proto.
  */
 export const file_api_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIpECCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMSFAoMbGVhZGVyX3pvbmVzGAogAygJIrQECg1SZXBsaWNhU3RhdHVzEhEKCXBhcnRpdGlvbhgBIAEoDRIMCgRyb2xlGAIgASgJEhEKCW1lbWJlcl9pZBgDIAEoBBIMCgR0ZXJtGAQgASgEEhMKC2ZpcnN0X2luZGV4GAUgASgEEhQKDGNvbW1pdF9pbmRleBgGIAEoBBIVCg1hcHBsaWVkX2luZGV4GAcgASgEEg4KBmRpZ2VzdBhaIAEoBhIPCgdwcm9ibGVtGAggASgJEhAKCGNvbW1hbmRzGAkgASgEEg4KBnBsYWNlZBgKIAEoBBIMCgRzbG90GAsgASgNEhAKCHNsb3RfZW5kGAwgASgNEhAKCHN3ZWVwaW5nGA0gASgIEhYKDmNvbW1hbmRzX3Blcl9zGA4gASgEEg0KBWJ5dGVzGA8gASgEEg4KBmJlaGluZBgQIAMoDRITCgttaWRkbGVfc2xvdBgRIAEoDRIcChRzbWFsbGVyX2hhbGZfcGVyY2VudBgSIAEoDRIdCgNsZWQYEyABKAsyEC5rZWVsc29uLnYxLldvcmsSDgoGbGVhZGVyGBQgASgNEiQKB2hvbGRpbmcYHiABKAsyEy5rZWVsc29uLnYxLkhvbGRpbmcSDgoGZm9ybWF0GB8gASgNEioKCnF1YXJhbnRpbmUYKCABKAsyFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSLwoMZXZlcl9hcHBsaWVkGCkgASgLMhkua2VlbHNvbi52MS5BcHBsaWVkQm91bmRzIk0KBFdvcmsSEAoIY29tbWFuZHMYASABKAQSDQoFc3RlcHMYAiABKAQSJAoHY29tbWl0cxgDIAEoCzITLmtlZWxzb24udjEuTGF0ZW5jeSIsCgdMYXRlbmN5EhEKCWJvdW5kc191cxgBIAMoBBIOCgZjb3VudHMYAiADKAQi9QEKCk5vZGVTdGF0dXMSHgoEbm9kZRgBIAEoCzIQLmtlZWxzb24udjEuTm9kZRISCgpjbHVzdGVyX2lkGAIgASgJEisKCHJlcGxpY2FzGAMgAygLMhkua2VlbHNvbi52MS5SZXBsaWNhU3RhdHVzEg0KBWVycm9yGAQgASgJEhAKCHN0b3BwaW5nGAUgASgIEhYKDmxheW91dF92ZXJzaW9uGAYgASgEEiAKBWJ1aWxkGB4gASgLMhEua2VlbHNvbi52MS5CdWlsZBIXCg9sYXlvdXRfdGltZWxpbmUYUCABKAYSEgoKZGl2ZXJnZW5jZRhRIAEoCSI/CgVCdWlsZBIPCgd2ZXJzaW9uGAEgASgJEg4KBmNvbW1pdBgCIAEoCRIVCg1uZXdlc3RfZm9ybWF0GAMgASgNIoUBCg1DbHVzdGVyU3RhdHVzEiIKBmxheW91dBgBIAEoCzISLmtlZWxzb24udjEuTGF5b3V0EiUKBW5vZGVzGAIgAygLMhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEikKCm9wZXJhdGlvbnMYAyADKAsyFS5rZWVsc29uLnYxLk9wZXJhdGlvbiJNCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIPCgdzdWJqZWN0GAIgASgNEhAKCHByb2dyZXNzGAMgASgJEg8KB3dhaXRpbmcYBCABKAkiTwoKT3BlcmF0aW9ucxIWCg5sYXlvdXRfdmVyc2lvbhgBIAEoBBIpCgpvcGVyYXRpb25zGAIgAygLMhUua2VlbHNvbi52MS5PcGVyYXRpb24iUQoESW5pdBINCgVhZGRycxgBIAMoCRISCgpwYXJ0aXRpb25zGAIgASgNEhAKCHJlcGxpY2FzGAMgASgNEhQKDGxlYWRlcl96b25lcxgEIAMoCSKWBAoJQ29uZmlndXJlEhwKD3dhdGNoX3dpbmRvd19tcxgBIAEoA0gAiAEBEiUKGGlkZW1wb3RlbmN5X3JldGVudGlvbl9tcxgCIAEoA0gBiAEBEh0KEHJ1bl9yZXRlbnRpb25fbXMYAyABKANIAogBARIgChNzdHJlYW1fcmV0ZW50aW9uX21zGAQgASgDSAOIAQESHQoQcmVwbGFjZV9hZnRlcl9tcxgFIAEoA0gEiAEBEh0KEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKANIBYgBARIbCg5zcGxpdF9hZnRlcl9tcxgHIAEoA0gGiAEBEiEKFHNwbGl0X2NvbW1hbmRzX3Blcl9zGAggASgDSAeIAQESGAoLc3BsaXRfYnl0ZXMYCSABKANICIgBARInCgxsZWFkZXJfem9uZXMYCiABKAsyES5rZWVsc29uLnYxLlpvbmVzQhIKEF93YXRjaF93aW5kb3dfbXNCGwoZX2lkZW1wb3RlbmN5X3JldGVudGlvbl9tc0ITChFfcnVuX3JldGVudGlvbl9tc0IWChRfc3RyZWFtX3JldGVudGlvbl9tc0ITChFfcmVwbGFjZV9hZnRlcl9tc0ITChFfYmFsYW5jZV9hZnRlcl9tc0IRCg9fc3BsaXRfYWZ0ZXJfbXNCFwoVX3NwbGl0X2NvbW1hbmRzX3Blcl9zQg4KDF9zcGxpdF9ieXRlcyIWCgVab25lcxINCgVuYW1lcxgBIAMoCSJGCgdTZXREdXR5EgwKBG5vZGUYASABKA0SHgoEZHV0eRgCIAEoDjIQLmtlZWxzb24udjEuRHV0eRINCgVmb3JjZRgDIAEoCCIfCgtTZXRSZXBsaWNhcxIQCghyZXBsaWNhcxgBIAEoDSI7CgVTcGxpdBIRCglwYXJ0aXRpb24YASABKA0SCgoCYXQYAiABKA0SEwoLaWZfc2xvdF9lbmQYAyABKA0iGQoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0iLgoISGFuZE92ZXISEQoJcGFydGl0aW9uGAEgASgNEg8KB3RvX25vZGUYAiABKA0iLQoFVm91Y2gSFgoJcGFydGl0aW9uGAEgASgNSACIAQFCDAoKX3BhcnRpdGlvbiIHCgVFbXB0eSo2CgREdXR5Eg0KCURVVFlfSE9TVBAAEg4KCkRVVFlfRFJBSU4QARIPCgtEVVRZX1JFTU9WRRACMqoGCgdDbHVzdGVyEiwKBEluaXQSEC5rZWVsc29uLnYxLkluaXQaEi5rZWVsc29uLnYxLkxheW91dBI2CgZTdGF0dXMSES5rZWVsc29uLnYxLkVtcHR5Ghkua2VlbHNvbi52MS5DbHVzdGVyU3RhdHVzEjgKC0xvY2FsU3RhdHVzEhEua2VlbHNvbi52MS5FbXB0eRoWLmtlZWxzb24udjEuTm9kZVN0YXR1cxIyCglHZXRMYXlvdXQSES5rZWVsc29uLnYxLkVtcHR5GhIua2VlbHNvbi52MS5MYXlvdXQSOAoJQ29uZmlndXJlEhUua2VlbHNvbi52MS5Db25maWd1cmUaFC5rZWVsc29uLnYxLlNldHRpbmdzEi0KBVZvdWNoEhEua2VlbHNvbi52MS5Wb3VjaBoRLmtlZWxzb24udjEuRW1wdHkSMwoISGFuZE92ZXISFC5rZWVsc29uLnYxLkhhbmRPdmVyGhEua2VlbHNvbi52MS5FbXB0eRIyCgdTZXREdXR5EhMua2VlbHNvbi52MS5TZXREdXR5GhIua2VlbHNvbi52MS5MYXlvdXQSOgoLU2V0UmVwbGljYXMSFy5rZWVsc29uLnYxLlNldFJlcGxpY2FzGhIua2VlbHNvbi52MS5MYXlvdXQSLgoFU3BsaXQSES5rZWVsc29uLnYxLlNwbGl0GhIua2VlbHNvbi52MS5MYXlvdXQSOwoOTGlzdE9wZXJhdGlvbnMSES5rZWVsc29uLnYxLkVtcHR5GhYua2VlbHNvbi52MS5PcGVyYXRpb25zEjIKB1VwZ3JhZGUSEy5rZWVsc29uLnYxLlVwZ3JhZGUaEi5rZWVsc29uLnYxLkxheW91dBI0CgdSZWNvdmVyEhMua2VlbHNvbi52MS5SZWNvdmVyGhQua2VlbHNvbi52MS5SZWNvdmVyeRI0CgZSZWZ1c2USEi5rZWVsc29uLnYxLlJlZnVzZRoWLmtlZWxzb24udjEuUXVhcmFudGluZRIwCgZSZW9wZW4SEi5rZWVsc29uLnYxLlJlb3BlbhoSLmtlZWxzb24udjEuTGF5b3V0QhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_access, file_api_quarantine, file_api_recovery]);
+  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIpECCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMSFAoMbGVhZGVyX3pvbmVzGAogAygJIrQECg1SZXBsaWNhU3RhdHVzEhEKCXBhcnRpdGlvbhgBIAEoDRIMCgRyb2xlGAIgASgJEhEKCW1lbWJlcl9pZBgDIAEoBBIMCgR0ZXJtGAQgASgEEhMKC2ZpcnN0X2luZGV4GAUgASgEEhQKDGNvbW1pdF9pbmRleBgGIAEoBBIVCg1hcHBsaWVkX2luZGV4GAcgASgEEg4KBmRpZ2VzdBhaIAEoBhIPCgdwcm9ibGVtGAggASgJEhAKCGNvbW1hbmRzGAkgASgEEg4KBnBsYWNlZBgKIAEoBBIMCgRzbG90GAsgASgNEhAKCHNsb3RfZW5kGAwgASgNEhAKCHN3ZWVwaW5nGA0gASgIEhYKDmNvbW1hbmRzX3Blcl9zGA4gASgEEg0KBWJ5dGVzGA8gASgEEg4KBmJlaGluZBgQIAMoDRITCgttaWRkbGVfc2xvdBgRIAEoDRIcChRzbWFsbGVyX2hhbGZfcGVyY2VudBgSIAEoDRIdCgNsZWQYEyABKAsyEC5rZWVsc29uLnYxLldvcmsSDgoGbGVhZGVyGBQgASgNEiQKB2hvbGRpbmcYHiABKAsyEy5rZWVsc29uLnYxLkhvbGRpbmcSDgoGZm9ybWF0GB8gASgNEioKCnF1YXJhbnRpbmUYKCABKAsyFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSLwoMZXZlcl9hcHBsaWVkGCkgASgLMhkua2VlbHNvbi52MS5BcHBsaWVkQm91bmRzInQKBFdvcmsSEAoIY29tbWFuZHMYASABKAQSDQoFc3RlcHMYAiABKAQSJAoHY29tbWl0cxgDIAEoCzITLmtlZWxzb24udjEuTGF0ZW5jeRIlCgRzbG93GAQgAygLMhcua2VlbHNvbi52MS5TbG93RW50cmllcyI/CgtTbG93RW50cmllcxINCgVjYXVzZRgBIAEoCRIPCgdlbnRyaWVzGAIgASgEEhAKCHRvdGFsX3VzGAMgASgEIiwKB0xhdGVuY3kSEQoJYm91bmRzX3VzGAEgAygEEg4KBmNvdW50cxgCIAMoBCL1AQoKTm9kZVN0YXR1cxIeCgRub2RlGAEgASgLMhAua2VlbHNvbi52MS5Ob2RlEhIKCmNsdXN0ZXJfaWQYAiABKAkSKwoIcmVwbGljYXMYAyADKAsyGS5rZWVsc29uLnYxLlJlcGxpY2FTdGF0dXMSDQoFZXJyb3IYBCABKAkSEAoIc3RvcHBpbmcYBSABKAgSFgoObGF5b3V0X3ZlcnNpb24YBiABKAQSIAoFYnVpbGQYHiABKAsyES5rZWVsc29uLnYxLkJ1aWxkEhcKD2xheW91dF90aW1lbGluZRhQIAEoBhISCgpkaXZlcmdlbmNlGFEgASgJIj8KBUJ1aWxkEg8KB3ZlcnNpb24YASABKAkSDgoGY29tbWl0GAIgASgJEhUKDW5ld2VzdF9mb3JtYXQYAyABKA0ihQEKDUNsdXN0ZXJTdGF0dXMSIgoGbGF5b3V0GAEgASgLMhIua2VlbHNvbi52MS5MYXlvdXQSJQoFbm9kZXMYAiADKAsyFi5rZWVsc29uLnYxLk5vZGVTdGF0dXMSKQoKb3BlcmF0aW9ucxgDIAMoCzIVLmtlZWxzb24udjEuT3BlcmF0aW9uIk0KCU9wZXJhdGlvbhIMCgRraW5kGAEgASgJEg8KB3N1YmplY3QYAiABKA0SEAoIcHJvZ3Jlc3MYAyABKAkSDwoHd2FpdGluZxgEIAEoCSJPCgpPcGVyYXRpb25zEhYKDmxheW91dF92ZXJzaW9uGAEgASgEEikKCm9wZXJhdGlvbnMYAiADKAsyFS5rZWVsc29uLnYxLk9wZXJhdGlvbiJRCgRJbml0Eg0KBWFkZHJzGAEgAygJEhIKCnBhcnRpdGlvbnMYAiABKA0SEAoIcmVwbGljYXMYAyABKA0SFAoMbGVhZGVyX3pvbmVzGAQgAygJIpYECglDb25maWd1cmUSHAoPd2F0Y2hfd2luZG93X21zGAEgASgDSACIAQESJQoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDSAGIAQESHQoQcnVuX3JldGVudGlvbl9tcxgDIAEoA0gCiAEBEiAKE3N0cmVhbV9yZXRlbnRpb25fbXMYBCABKANIA4gBARIdChByZXBsYWNlX2FmdGVyX21zGAUgASgDSASIAQESHQoQYmFsYW5jZV9hZnRlcl9tcxgGIAEoA0gFiAEBEhsKDnNwbGl0X2FmdGVyX21zGAcgASgDSAaIAQESIQoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKANIB4gBARIYCgtzcGxpdF9ieXRlcxgJIAEoA0gIiAEBEicKDGxlYWRlcl96b25lcxgKIAEoCzIRLmtlZWxzb24udjEuWm9uZXNCEgoQX3dhdGNoX3dpbmRvd19tc0IbChlfaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zQhMKEV9ydW5fcmV0ZW50aW9uX21zQhYKFF9zdHJlYW1fcmV0ZW50aW9uX21zQhMKEV9yZXBsYWNlX2FmdGVyX21zQhMKEV9iYWxhbmNlX2FmdGVyX21zQhEKD19zcGxpdF9hZnRlcl9tc0IXChVfc3BsaXRfY29tbWFuZHNfcGVyX3NCDgoMX3NwbGl0X2J5dGVzIhYKBVpvbmVzEg0KBW5hbWVzGAEgAygJIkYKB1NldER1dHkSDAoEbm9kZRgBIAEoDRIeCgRkdXR5GAIgASgOMhAua2VlbHNvbi52MS5EdXR5Eg0KBWZvcmNlGAMgASgIIh8KC1NldFJlcGxpY2FzEhAKCHJlcGxpY2FzGAEgASgNIjsKBVNwbGl0EhEKCXBhcnRpdGlvbhgBIAEoDRIKCgJhdBgCIAEoDRITCgtpZl9zbG90X2VuZBgDIAEoDSIZCgdVcGdyYWRlEg4KBmZvcm1hdBgBIAEoDSIuCghIYW5kT3ZlchIRCglwYXJ0aXRpb24YASABKA0SDwoHdG9fbm9kZRgCIAEoDSItCgVWb3VjaBIWCglwYXJ0aXRpb24YASABKA1IAIgBAUIMCgpfcGFydGl0aW9uIgcKBUVtcHR5KjYKBER1dHkSDQoJRFVUWV9IT1NUEAASDgoKRFVUWV9EUkFJThABEg8KC0RVVFlfUkVNT1ZFEAIyqgYKB0NsdXN0ZXISLAoESW5pdBIQLmtlZWxzb24udjEuSW5pdBoSLmtlZWxzb24udjEuTGF5b3V0EjYKBlN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaGS5rZWVsc29uLnYxLkNsdXN0ZXJTdGF0dXMSOAoLTG9jYWxTdGF0dXMSES5rZWVsc29uLnYxLkVtcHR5GhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEjIKCUdldExheW91dBIRLmtlZWxzb24udjEuRW1wdHkaEi5rZWVsc29uLnYxLkxheW91dBI4CglDb25maWd1cmUSFS5rZWVsc29uLnYxLkNvbmZpZ3VyZRoULmtlZWxzb24udjEuU2V0dGluZ3MSLQoFVm91Y2gSES5rZWVsc29uLnYxLlZvdWNoGhEua2VlbHNvbi52MS5FbXB0eRIzCghIYW5kT3ZlchIULmtlZWxzb24udjEuSGFuZE92ZXIaES5rZWVsc29uLnYxLkVtcHR5EjIKB1NldER1dHkSEy5rZWVsc29uLnYxLlNldER1dHkaEi5rZWVsc29uLnYxLkxheW91dBI6CgtTZXRSZXBsaWNhcxIXLmtlZWxzb24udjEuU2V0UmVwbGljYXMaEi5rZWVsc29uLnYxLkxheW91dBIuCgVTcGxpdBIRLmtlZWxzb24udjEuU3BsaXQaEi5rZWVsc29uLnYxLkxheW91dBI7Cg5MaXN0T3BlcmF0aW9ucxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk9wZXJhdGlvbnMSMgoHVXBncmFkZRITLmtlZWxzb24udjEuVXBncmFkZRoSLmtlZWxzb24udjEuTGF5b3V0EjQKB1JlY292ZXISEy5rZWVsc29uLnYxLlJlY292ZXIaFC5rZWVsc29uLnYxLlJlY292ZXJ5EjQKBlJlZnVzZRISLmtlZWxzb24udjEuUmVmdXNlGhYua2VlbHNvbi52MS5RdWFyYW50aW5lEjAKBlJlb3BlbhISLmtlZWxzb24udjEuUmVvcGVuGhIua2VlbHNvbi52MS5MYXlvdXRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_access, file_api_quarantine, file_api_recovery]);
 
 /**
  * Layout is the directory's one record: the nodes, who owns which slots, and the settings.
@@ -604,6 +604,13 @@ export type Work = Message<"keelson.v1.Work"> & {
    * @generated from field: keelson.v1.Latency commits = 3;
    */
   commits?: Latency | undefined;
+
+  /**
+   * Only the causes that have been met.
+   *
+   * @generated from field: repeated keelson.v1.SlowEntries slow = 4;
+   */
+  slow: SlowEntries[];
 };
 
 /**
@@ -612,6 +619,39 @@ export type Work = Message<"keelson.v1.Work"> & {
  */
 export const WorkSchema: GenMessage<Work> = /*@__PURE__*/
   messageDesc(file_api_cluster, 6);
+
+/**
+ * SlowEntries took 10 ms or more, from the arrival of their oldest request until they were applied.
+ *
+ * @generated from message keelson.v1.SlowEntries
+ */
+export type SlowEntries = Message<"keelson.v1.SlowEntries"> & {
+  /**
+   * What each spent most of its time on, as in docs/monitoring.md.
+   *
+   * @generated from field: string cause = 1;
+   */
+  cause: string;
+
+  /**
+   * @generated from field: uint64 entries = 2;
+   */
+  entries: bigint;
+
+  /**
+   * Their times, added up.
+   *
+   * @generated from field: uint64 total_us = 3;
+   */
+  totalUs: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.SlowEntries.
+ * Use `create(SlowEntriesSchema)` to create a new message.
+ */
+export const SlowEntriesSchema: GenMessage<SlowEntries> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 7);
 
 /**
  * Latency is a histogram. counts[i] took more than bounds_us[i-1], and at most bounds_us[i]. One more count has the rest.
@@ -635,7 +675,7 @@ export type Latency = Message<"keelson.v1.Latency"> & {
  * Use `create(LatencySchema)` to create a new message.
  */
 export const LatencySchema: GenMessage<Latency> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 7);
+  messageDesc(file_api_cluster, 8);
 
 /**
  * @generated from message keelson.v1.NodeStatus
@@ -700,7 +740,7 @@ export type NodeStatus = Message<"keelson.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 8);
+  messageDesc(file_api_cluster, 9);
 
 /**
  * Build is the program that a node runs.
@@ -729,7 +769,7 @@ export type Build = Message<"keelson.v1.Build"> & {
  * Use `create(BuildSchema)` to create a new message.
  */
 export const BuildSchema: GenMessage<Build> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 9);
+  messageDesc(file_api_cluster, 10);
 
 /**
  * @generated from message keelson.v1.ClusterStatus
@@ -756,7 +796,7 @@ export type ClusterStatus = Message<"keelson.v1.ClusterStatus"> & {
  * Use `create(ClusterStatusSchema)` to create a new message.
  */
 export const ClusterStatusSchema: GenMessage<ClusterStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 10);
+  messageDesc(file_api_cluster, 11);
 
 /**
  * Operation is a change that the layout asks for, and that is not complete.
@@ -798,7 +838,7 @@ export type Operation = Message<"keelson.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 11);
+  messageDesc(file_api_cluster, 12);
 
 /**
  * @generated from message keelson.v1.Operations
@@ -820,7 +860,7 @@ export type Operations = Message<"keelson.v1.Operations"> & {
  * Use `create(OperationsSchema)` to create a new message.
  */
 export const OperationsSchema: GenMessage<Operations> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 12);
+  messageDesc(file_api_cluster, 13);
 
 /**
  * Init founds a cluster on running nodes, all of which must be empty.
@@ -860,7 +900,7 @@ export type Init = Message<"keelson.v1.Init"> & {
  * Use `create(InitSchema)` to create a new message.
  */
 export const InitSchema: GenMessage<Init> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 13);
+  messageDesc(file_api_cluster, 14);
 
 /**
  * Configure changes the settings that are set.
@@ -926,7 +966,7 @@ export type Configure = Message<"keelson.v1.Configure"> & {
  * Use `create(ConfigureSchema)` to create a new message.
  */
 export const ConfigureSchema: GenMessage<Configure> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 14);
+  messageDesc(file_api_cluster, 15);
 
 /**
  * @generated from message keelson.v1.Zones
@@ -943,7 +983,7 @@ export type Zones = Message<"keelson.v1.Zones"> & {
  * Use `create(ZonesSchema)` to create a new message.
  */
 export const ZonesSchema: GenMessage<Zones> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 15);
+  messageDesc(file_api_cluster, 16);
 
 /**
  * SetDuty drains a node, removes it, or takes either back.
@@ -974,7 +1014,7 @@ export type SetDuty = Message<"keelson.v1.SetDuty"> & {
  * Use `create(SetDutySchema)` to create a new message.
  */
 export const SetDutySchema: GenMessage<SetDuty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 16);
+  messageDesc(file_api_cluster, 17);
 
 /**
  * @generated from message keelson.v1.SetReplicas
@@ -993,7 +1033,7 @@ export type SetReplicas = Message<"keelson.v1.SetReplicas"> & {
  * Use `create(SetReplicasSchema)` to create a new message.
  */
 export const SetReplicasSchema: GenMessage<SetReplicas> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 17);
+  messageDesc(file_api_cluster, 18);
 
 /**
  * @generated from message keelson.v1.Split
@@ -1024,7 +1064,7 @@ export type Split = Message<"keelson.v1.Split"> & {
  * Use `create(SplitSchema)` to create a new message.
  */
 export const SplitSchema: GenMessage<Split> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 18);
+  messageDesc(file_api_cluster, 19);
 
 /**
  * Upgrade raises the cluster's format for good. It is refused unless every node answers, and knows it.
@@ -1043,7 +1083,7 @@ export type Upgrade = Message<"keelson.v1.Upgrade"> & {
  * Use `create(UpgradeSchema)` to create a new message.
  */
 export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 19);
+  messageDesc(file_api_cluster, 20);
 
 /**
  * HandOver asks a partition's leader to pass the lead on.
@@ -1067,7 +1107,7 @@ export type HandOver = Message<"keelson.v1.HandOver"> & {
  * Use `create(HandOverSchema)` to create a new message.
  */
 export const HandOverSchema: GenMessage<HandOver> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 20);
+  messageDesc(file_api_cluster, 21);
 
 /**
  * Vouch is an operator's word that a node's disk holds all that its replica ever acknowledged.
@@ -1089,7 +1129,7 @@ export type Vouch = Message<"keelson.v1.Vouch"> & {
  * Use `create(VouchSchema)` to create a new message.
  */
 export const VouchSchema: GenMessage<Vouch> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 21);
+  messageDesc(file_api_cluster, 22);
 
 /**
  * @generated from message keelson.v1.Empty
@@ -1102,7 +1142,7 @@ export type Empty = Message<"keelson.v1.Empty"> & {
  * Use `create(EmptySchema)` to create a new message.
  */
 export const EmptySchema: GenMessage<Empty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 22);
+  messageDesc(file_api_cluster, 23);
 
 /**
  * Duty is what an operator wants of a node.
