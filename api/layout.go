@@ -37,14 +37,7 @@ func (l *Layout) Node(id uint32) *Node {
 }
 
 // Zone is empty if the node names none, or is not in the layout.
-func (l *Layout) Zone(node uint32) string {
-	for _, n := range l.GetNodes() {
-		if n.Id == node {
-			return n.Zone
-		}
-	}
-	return ""
-}
+func (l *Layout) Zone(node uint32) string { return l.Node(node).GetZone() }
 
 // Zones are those that the nodes name, in order.
 func (l *Layout) Zones() (zones []string) {

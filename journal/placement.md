@@ -25,7 +25,7 @@ In this order, with at most 2 moves for each node and 32 for the cluster:
    weaken its group. Every other move waits until all of the group's replicas are well.
 3. Groups get the right number of replicas, and leave drained nodes.
 4. A replica leaves a zone that has two more of its group than another has.
-5. A replica or a lead moves if that has paid for all of `balance_after`.
+5. A replica or a lead moves if that has paid for all of `balance_after`. [Zones](zones.md) adds where leads go, and which of a group's zones it must have.
 
 A replica always goes to the lightest node in the zones that have the fewest of its group. It weighs 1, and 1 more for each 2,000
 commands a second and each 2 GiB. Those two rates are guesses, not measurements: they make a partition at peak weigh about ten idle ones.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -33,6 +34,8 @@ const (
 //     who come, and no partition loses a worker that it needs, except by a fault.
 //   - A worker that joins a short-handed partition has learned that workers are few, or that some
 //     have died. It offers itself to all others at once, and those that are short-handed take it.
+//   - The few that it serves in any case are those led in its own zone, if there are enough. Its tour stays random,
+//     since that is how the partitions of a zone whose workers have all died are found.
 type chooser struct {
 	*worker
 	stop        context.CancelFunc
@@ -67,6 +70,7 @@ func (c *chooser) run(ctx context.Context) error {
 		layout, changed := c.Driver.FollowLayout()
 		all := partitionsOf(layout, c.Namespace)
 		c.joinNew(ctx, all)
+		c.joinNear(ctx, layout, all)
 		for range min(fewPartitions, len(all)) - c.servedCount() {
 			c.joinNext(ctx, all)
 		}
@@ -101,6 +105,41 @@ func (c *chooser) joinNew(ctx context.Context, all []*api.Partition) {
 		}
 		c.known[p.Id] = true
 	}
+}
+
+// joinNear joins partitions that are led in the worker's zone, while it serves fewer than it should. Where it
+// has not heard from the leader yet, it goes by the first of the partition's nodes, which led at first.
+func (c *chooser) joinNear(ctx context.Context, layout *api.Layout, all []*api.Partition) {
+	zone := c.Driver.Zone()
+	if zone == "" || c.servedCount() >= min(fewPartitions, len(all)) {
+		return
+	}
+	for _, i := range rand.Perm(len(all)) {
+		p := all[i]
+		if len(p.Nodes) > 0 && c.servedCount() < fewPartitions && cmp.Or(c.Driver.LeaderZone(p.Id), layout.Zone(p.Nodes[0])) == zone {
+			c.join(ctx, p, false)
+		}
+	}
+}
+
+// canSpare tells whether the worker has enough other partitions to do without one. Only near ones make up for a near one.
+func (c *chooser) canSpare(partition uint32) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	others, near := 0, c.isNear(partition)
+	for id := range c.served {
+		if id != partition && (!near || c.isNear(id)) {
+			if others++; others == fewPartitions {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isNear tells whether a partition was led in the worker's zone when it last answered.
+func (w *worker) isNear(partition uint32) bool {
+	return w.Driver.Zone() != "" && w.Driver.LeaderZone(partition) == w.Driver.Zone()
 }
 
 // joinNext joins the next partition that the worker does not serve, if there is one.
@@ -159,7 +198,7 @@ func (c *chooser) servedCount() int {
 // serve holds one lease after another on a partition, until that has enough other workers.
 func (c *chooser) serve(ctx context.Context, p *api.Partition, spare bool) error {
 	for {
-		err := c.holdLease(ctx, p.Slot, spare)
+		err := c.holdLease(ctx, p, spare)
 		if ctx.Err() != nil || errors.Is(err, errSpare) {
 			return nil
 		}
@@ -178,8 +217,8 @@ func (c *chooser) serve(ctx context.Context, p *api.Partition, spare bool) error
 }
 
 // holdLease opens a lease, and returns why it claims no more.
-func (c *chooser) holdLease(ctx context.Context, slot uint32, spare bool) error {
-	l, shortHanded, err := c.openLease(ctx, slot, &api.Renew{
+func (c *chooser) holdLease(ctx context.Context, p *api.Partition, spare bool) error {
+	l, shortHanded, err := c.openLease(ctx, p, &api.Renew{
 		Worker: c.Name, Workflows: slices.Sorted(maps.Keys(c.Handlers)), Crew: c.crew, CodeId: c.codeID, Spare: spare,
 	})
 	if err != nil {
@@ -188,7 +227,7 @@ func (c *chooser) holdLease(ctx context.Context, slot uint32, spare bool) error 
 	if shortHanded && !spare {
 		nudge(c.shortHanded)
 	}
-	c.running.Go(func() { l.work(ctx, func() bool { return c.servedCount() > fewPartitions }) })
+	c.running.Go(func() { l.work(ctx, func() bool { return c.canSpare(p.Id) }) })
 	select {
 	case <-l.split:
 		return errSplit

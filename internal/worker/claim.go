@@ -48,13 +48,11 @@ func (l *lease) keepClaiming(extra bool) {
 	}
 }
 
-// claimMore parks one more claim, if the worker may be in the leader's zone. The leader keeps no work back for a near
+// claimMore parks one more claim, if the worker is in the leader's zone. The leader keeps no work back for a near
 // worker, which therefore needs a claim for each entry that is on its way, or its work goes to far ones.
 func (l *lease) claimMore() {
-	if l.Driver.Zone() == "" || !l.credit.plenty() {
-		return
-	}
-	if n := l.extraClaims.Load(); n < maxExtraClaims && l.extraClaims.CompareAndSwap(n, n+1) {
+	n := l.extraClaims.Load()
+	if n < maxExtraClaims && l.credit.plenty() && l.isNear(l.partition) && l.extraClaims.CompareAndSwap(n, n+1) {
 		l.claims.Go(func() { l.keepClaiming(true) })
 	}
 }

@@ -26,6 +26,7 @@ import (
 //     granted it. The lease then claims no more, and ends with its last run.
 type lease struct {
 	*worker
+	partition uint32
 	// The partition had the slots from slot to below slotEnd when the lease was opened. That is its own
 	// word, since the worker's layout may be ahead of it.
 	slot, slotEnd uint32
@@ -63,9 +64,9 @@ var (
 	errSpare = errors.New("the partition has enough other workers")
 )
 
-// openLease takes out a lease on the partition that owns a slot, and tells whether that was short-handed.
-func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew) (l *lease, shortHanded bool, err error) {
-	l = &lease{worker: w, slot: slot, opened: time.Now(), split: make(chan struct{}), gotRuns: make(chan struct{}, 1)}
+// openLease takes out a lease on a partition, and tells whether that was short-handed.
+func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.Renew) (l *lease, shortHanded bool, err error) {
+	l = &lease{worker: w, partition: p.Id, slot: p.Slot, opened: time.Now(), split: make(chan struct{}), gotRuns: make(chan struct{}, 1)}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
 	opening.DozeMs = TimerMillis(dozeTime)
@@ -76,7 +77,7 @@ func (w *worker) openLease(ctx context.Context, slot uint32, opening *api.Renew)
 	l.id = result.GetLease()
 	l.slot = result.GetSlot()
 	l.slotEnd = result.GetSlotEnd()
-	l.aheadOfSplit = l.slot != slot
+	l.aheadOfSplit = l.slot != p.Slot
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
 	return l, result.GetShortHanded(), nil
 }

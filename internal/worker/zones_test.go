@@ -82,3 +82,46 @@ func TestANearWorkerWithoutRoomForCallsLeavesRunsToOthers(t *testing.T) {
 		}
 	}
 }
+
+// A worker that chose at random would serve two far partitions for each near one.
+func TestAWorkerAmongManyPartitionsBeginsWithNearOnes(t *testing.T) {
+	opts := nodetest.Options{Nodes: 3, Replicas: 1, Partitions: wide, Configure: func(i int, cfg *node.Config) {
+		cfg.Zone = []string{"a", "b", "c"}[i]
+		nodetest.InMemory(i, cfg)
+	}}
+	s := &wideSite{site: site{Cluster: nodetest.Start(t, opts)}.in(t, "default"), ctx: t.Context()}
+	hire := func(name, zone string) {
+		s.from(zone).serve(keelson.WorkerOptions{}, func(*keelson.Run, string) (string, error) { return name, nil })
+	}
+	// With a full crew in each partition, none is short-handed and takes the new worker unasked.
+	for _, name := range []string{"first", "second", "third"} {
+		hire(name, "elsewhere")
+		s.inEach(func(p int) error {
+			for {
+				if by, err := s.runIn(p, 6, name); err != nil || by[name] > 0 {
+					return err
+				}
+			}
+		})
+	}
+	hire("new", "a")
+	for {
+		var near, far atomic.Int64
+		s.inEach(func(p int) error {
+			by, err := s.runIn(p, 12, "new")
+			switch {
+			case by["new"] == 0:
+			case s.Layout.Zone(s.Layout.Partitions[p].Nodes[0]) == "a":
+				near.Add(1)
+			default:
+				far.Add(1)
+			}
+			return err
+		})
+		if far.Load() > 12 {
+			t.Fatalf("it serves %d near partitions and %d far ones", near.Load(), far.Load())
+		} else if near.Load() >= 8 {
+			return
+		}
+	}
+}
