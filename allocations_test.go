@@ -60,7 +60,7 @@ func TestARunAllocatesLittle(t *testing.T) {
 	go func() { stopped <- worker.Run(t.Context()) }()
 	t.Cleanup(func() { <-stopped })
 
-	checkAllocations(t, allocations{objects: 215, bytes: 14500}, func(i int) error {
+	checkAllocations(t, allocations{objects: 200, bytes: 13500}, func(i int) error {
 		id := "{truck}/" + strconv.Itoa(i)
 		if _, err := orders.Push(t.Context(), env.Client, order{"{truck}", "{truck}"}, keelson.PushOptions{RunID: id}); err != nil {
 			return err

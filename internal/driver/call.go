@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -17,7 +16,7 @@ const (
 	// not buried in copies.
 	firstPatience = 2500 * time.Millisecond
 	maxPatience   = 20 * time.Second
-	// maxPooledBytes bounds an encoding buffer that is kept for the next request.
+	// maxPooledBytes bounds the buffers of a call that is kept for the next request.
 	maxPooledBytes = 16 << 10
 	// A reply of up to smallReplyBytes needs no ReplyRoom.
 	smallReplyBytes = 2 << 10
@@ -28,6 +27,7 @@ type call struct {
 	wire     api.Call
 	body     []byte
 	id       api.RequestId
+	received []byte // the last attempt's reply
 	wait     time.Duration
 	patience time.Duration
 	// maybeApplied is set once any copy of a command may have been applied without our hearing of it.
@@ -65,14 +65,15 @@ type answer struct {
 	withheld int
 }
 
-// admit drops a reply for which there is no room. A small one is copied, or it would pin the large ones that it came with.
+// admit drops a reply for which there is no room. It copies any other out of the connection's buffer, which the next
+// read overwrites, unless the reply is so large that it came in a buffer of its own.
 func (c *call) admit(a answer) answer {
-	switch {
-	case c.room == nil:
-	case len(a.reply) <= smallReplyBytes:
-		a.reply = bytes.Clone(a.reply)
-	case !c.room.Admit(len(a.reply)):
+	if c.room != nil && len(a.reply) > smallReplyBytes && !c.room.Admit(len(a.reply)) {
 		return answer{withheld: len(a.reply)}
+	}
+	if len(a.reply) <= transport.LargeBytes {
+		c.received = append(c.received[:0], a.reply...)
+		a.reply = c.received
 	}
 	return a
 }
@@ -86,8 +87,8 @@ func (d *Driver) newCall(slot, waitMs uint32) *call {
 }
 
 func (d *Driver) recycle(c *call) {
-	if cap(c.body) <= maxPooledBytes {
-		*c = call{body: c.body, ended: c.ended}
+	if cap(c.body)+cap(c.received) <= maxPooledBytes {
+		*c = call{body: c.body, received: c.received, ended: c.ended}
 		d.calls.Put(c)
 	}
 }

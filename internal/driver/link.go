@@ -38,13 +38,15 @@ func (d *Driver) receive(l *link) {
 	defer close(l.broken)
 	var a api.Answer
 	var err error
-	for messages := l.early; err == nil; messages, err = l.conn.Receive() {
+	for messages := l.early; err == nil; messages, err = l.conn.Borrow() {
 		for _, message := range messages {
 			a = api.Answer{}
 			if a.UnmarshalVTUnsafe(message) != nil {
 				return
 			}
 			if a.Layout != nil {
+				a = api.Answer{}
+				_ = a.UnmarshalVT(message) // The layout is kept, so it needs a copy of what it has borrowed.
 				l.version.Store(a.Layout.Version)
 				d.adoptLayout(a.Layout)
 			} else if lane := d.routes.Load().lanes[laneOf(a.Tag)]; lane != nil {

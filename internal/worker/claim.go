@@ -59,7 +59,7 @@ func (l *lease) claimMore() {
 
 // execute is the goroutine of a run's main line.
 func (l *lease) execute(activation *api.Activation) {
-	growStack()
+	growStack(false)
 	r := newRun(l.ctx, l.worker, l, activation)
 	defer func() { r.main.unwound(recover()) }()
 	r.awaitProbation()
@@ -78,9 +78,11 @@ func (l *lease) letGo(r *run) {
 // about half of that, which leaves the rest for the user's code.
 //
 //go:noinline
-func growStack() {
-	var frame [8 << 10]byte
-	runtime.KeepAlive(&frame)
+func growStack(use bool) {
+	if use { // The frame counts even if it is never touched, and clearing it would cost more than the growth.
+		var frame [8 << 10]byte
+		runtime.KeepAlive(&frame)
+	}
 }
 
 // release tells the partition how the worker's hold on a run has ended.
