@@ -66,7 +66,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		} else {
 			tx = tx.next()
 		}
-		tx.ctx, tx.stepSlot = ctx, slot
+		tx.ctx, tx.stepSlot, tx.firstReads = ctx, slot, run.branch.FirstReads()
 		var result []byte
 		sendable, err := tx.run(func(tx *Tx) error {
 			value, err := fn(tx)
@@ -85,6 +85,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		attempt.Sent = tx.sent
 		attempt.Turn = tx.turn
 		attempt.ReadBusyKey = tx.readBusyKey
+		attempt.NeedsVersions, attempt.ReadLargeValue = tx.needsVersions, tx.readLargeValue
 		return attempt
 	}, func(ctx context.Context, conflict *api.Error) {
 		if tx != nil {

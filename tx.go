@@ -13,6 +13,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/worker"
 )
 
 // eagerReruns is how often a Tx may lose a conflict before it starts to back off.
@@ -46,6 +47,8 @@ type Tx struct {
 	use atomic.Pointer[clientUse]
 	// stepSlot is where a step's command will be sent.
 	stepSlot uint32
+	// firstReads has the keys that came with a run's claim. It is nil but for the first attempt after that.
+	firstReads *worker.FirstReads
 
 	// running is true until the function has returned. A goroutine that has outlived the function may read it.
 	running atomic.Bool
@@ -63,6 +66,8 @@ type Tx struct {
 	unreadable error    // the first value that was read and could not be decoded
 	// readBusyKey is set by a read for which the step could take no turn.
 	readBusyKey bool
+	// readLargeValue is set by a read that no claim would bring.
+	readLargeValue bool
 
 	rerunState
 }
@@ -278,14 +283,20 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 		tx.keys = map[string]*api.KeyValue{}
 	}
 	tx.keys[key] = kv
+	tx.readLargeValue = tx.readLargeValue || len(kv.Value) > api.MaxPrefetchedBytes
 	tx.conditions = append(tx.conditions, kv.Unchanged())
 	return kv, nil
 }
 
-// fetch takes a turn on one key of each run: the one that it last lost on, or else its first. It
-// takes none if the function looks at versions, which swaps on their way don't have yet. If the
+// fetch reads a key, unless a claim has brought it. It takes a turn on one key of each run: the one that it last lost on, or else its first.
+// It takes none if the function looks at versions, which swaps on their way don't have yet. If the
 // command would reach the key only through the relay, it only finds out whether the key is busy.
-func (tx *Tx) fetch(key string) (kv *api.KeyValue, err error) {
+func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
+	kv, turn, err := tx.firstReads.Read(tx.ctx, key, tx.turn == nil && !tx.needsVersions)
+	if kv != nil || err != nil {
+		tx.turn = cmp.Or(tx.turn, turn)
+		return kv, publicError(err)
+	}
 	c := tx.client
 	wantsTurn := key == tx.contended || tx.contended == "" && len(tx.keys) == 0
 	if !wantsTurn || tx.needsVersions {

@@ -105,6 +105,12 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 			k.name("workflow", source.Workflow)
 			k.optionalName("queue", source.Queue)
 		}
+		k.atMost("keys to prefetch", len(kind.Claim.Prefetch), MaxPrefetches)
+		for _, prefetch := range kind.Claim.Prefetch {
+			k.name("workflow", prefetch.Workflow)
+			k.optionalName("beginning of a key", prefetch.Before)
+			k.optionalName("end of a key", prefetch.After)
+		}
 	case *Effect_Renew:
 		k.leaseTime(kind.Renew.LeaseMs, MaxMemberLease)
 		k.leaseTime(kind.Renew.DozeMs, MaxMemberLease)

@@ -89,6 +89,11 @@ const (
 	MaxDigestBytes = 64
 	// CrewSize is how many workers of one kind a partition keeps while it has no work for them.
 	CrewSize = 3
+	// MaxPrefetches bounds the patterns of keys in one claim. Each run gets up to MaxPrefetchedKeys,
+	// and none whose value has more than MaxPrefetchedBytes.
+	MaxPrefetches      = 64
+	MaxPrefetchedKeys  = 4
+	MaxPrefetchedBytes = 4 << 10
 	// MaxFollowers bounds the runs that wait for the end of one run.
 	MaxFollowers = 64
 

@@ -70,7 +70,7 @@ func (x ProbationTerms_Isolation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ProbationTerms_Isolation.Descriptor instead.
 func (ProbationTerms_Isolation) EnumDescriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_workers_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Renew opens, renews or gives up a worker's one lease on a partition. When a lease ends, every
@@ -271,7 +271,9 @@ type Claim struct {
 	Sources []*Claim_Source        `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	Limit   uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The worker is short of room for outside calls. Until a claim under this lease says otherwise, it is not preferred for its zone.
-	Busy          bool `protobuf:"varint,20,opt,name=busy,proto3" json:"busy,omitempty"`
+	Busy bool `protobuf:"varint,20,opt,name=busy,proto3" json:"busy,omitempty"`
+	// The keys that the runs will probably read first. Only a claim that waits gets them.
+	Prefetch      []*Prefetch `protobuf:"bytes,30,rep,name=prefetch,proto3" json:"prefetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,16 +336,178 @@ func (x *Claim) GetBusy() bool {
 	return false
 }
 
+func (x *Claim) GetPrefetch() []*Prefetch {
+	if x != nil {
+		return x.Prefetch
+	}
+	return nil
+}
+
+// Prefetch names a key of each run's own route, which the leader then sends with the run: before, the run's route, and after.
+type Prefetch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	// It is for the activations whose field "first" is equal to this.
+	First  bool   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Before string `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	After  string `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// The run's whole id stands in the middle, in place of its route.
+	WholeId bool `protobuf:"varint,5,opt,name=whole_id,json=wholeId,proto3" json:"whole_id,omitempty"`
+	// The step will write the key too, and so wants a turn on it. See Turn.
+	Swaps         bool `protobuf:"varint,6,opt,name=swaps,proto3" json:"swaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefetch) Reset() {
+	*x = Prefetch{}
+	mi := &file_api_workers_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefetch) ProtoMessage() {}
+
+func (x *Prefetch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_workers_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
+func (*Prefetch) Descriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Prefetch) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Prefetch) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *Prefetch) GetBefore() string {
+	if x != nil {
+		return x.Before
+	}
+	return ""
+}
+
+func (x *Prefetch) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *Prefetch) GetWholeId() bool {
+	if x != nil {
+		return x.WholeId
+	}
+	return false
+}
+
+func (x *Prefetch) GetSwaps() bool {
+	if x != nil {
+		return x.Swaps
+	}
+	return false
+}
+
+// Prefetched is what a Get with CONSISTENCY_HINT would have answered when the claim was answered.
+type Prefetched struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *KeyValue              `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The worker has this turn, and must end it.
+	Turn uint64 `protobuf:"varint,2,opt,name=turn,proto3" json:"turn,omitempty"`
+	// The worker still had the turn with this number, which the new one takes the place of. The key then has only
+	// its name, since its value is whatever the worker's own last swap leaves.
+	Follows       uint64 `protobuf:"varint,3,opt,name=follows,proto3" json:"follows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefetched) Reset() {
+	*x = Prefetched{}
+	mi := &file_api_workers_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefetched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefetched) ProtoMessage() {}
+
+func (x *Prefetched) ProtoReflect() protoreflect.Message {
+	mi := &file_api_workers_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefetched.ProtoReflect.Descriptor instead.
+func (*Prefetched) Descriptor() ([]byte, []int) {
+	return file_api_workers_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Prefetched) GetKey() *KeyValue {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Prefetched) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+func (x *Prefetched) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
 type ClaimResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*Activation          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*Activation          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// If keys were prefetched: the entry after which they were read, and whose log that is.
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Partition     uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimResult) Reset() {
 	*x = ClaimResult{}
-	mi := &file_api_workers_proto_msgTypes[3]
+	mi := &file_api_workers_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +519,7 @@ func (x *ClaimResult) String() string {
 func (*ClaimResult) ProtoMessage() {}
 
 func (x *ClaimResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[3]
+	mi := &file_api_workers_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +532,7 @@ func (x *ClaimResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResult.ProtoReflect.Descriptor instead.
 func (*ClaimResult) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{3}
+	return file_api_workers_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClaimResult) GetRuns() []*Activation {
@@ -376,6 +540,20 @@ func (x *ClaimResult) GetRuns() []*Activation {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *ClaimResult) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ClaimResult) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
 }
 
 // Hold proves that a worker holds a run. Every claim raises the epoch, which fences the last holder.
@@ -389,7 +567,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_workers_proto_msgTypes[4]
+	mi := &file_api_workers_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +579,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[4]
+	mi := &file_api_workers_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +592,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{4}
+	return file_api_workers_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Hold) GetRunId() string {
@@ -465,13 +643,15 @@ type Activation struct {
 	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
 	// The highest version among this worker, and the earlier holders that may have begun a call which is not recorded.
 	NewestVersion uint32 `protobuf:"varint,73,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
+	Prefetched    []*Prefetched `protobuf:"bytes,80,rep,name=prefetched,proto3" json:"prefetched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_api_workers_proto_msgTypes[5]
+	mi := &file_api_workers_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +663,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[5]
+	mi := &file_api_workers_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +676,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{5}
+	return file_api_workers_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Activation) GetHold() *Hold {
@@ -625,6 +805,13 @@ func (x *Activation) GetNewestVersion() uint32 {
 	return 0
 }
 
+func (x *Activation) GetPrefetched() []*Prefetched {
+	if x != nil {
+		return x.Prefetched
+	}
+	return nil
+}
+
 // ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
 type ProbationTerms struct {
 	state     protoimpl.MessageState   `protogen:"open.v1"`
@@ -637,7 +824,7 @@ type ProbationTerms struct {
 
 func (x *ProbationTerms) Reset() {
 	*x = ProbationTerms{}
-	mi := &file_api_workers_proto_msgTypes[6]
+	mi := &file_api_workers_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +836,7 @@ func (x *ProbationTerms) String() string {
 func (*ProbationTerms) ProtoMessage() {}
 
 func (x *ProbationTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[6]
+	mi := &file_api_workers_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +849,7 @@ func (x *ProbationTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbationTerms.ProtoReflect.Descriptor instead.
 func (*ProbationTerms) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{6}
+	return file_api_workers_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProbationTerms) GetIsolation() ProbationTerms_Isolation {
@@ -698,7 +885,7 @@ type Probation struct {
 
 func (x *Probation) Reset() {
 	*x = Probation{}
-	mi := &file_api_workers_proto_msgTypes[7]
+	mi := &file_api_workers_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +897,7 @@ func (x *Probation) String() string {
 func (*Probation) ProtoMessage() {}
 
 func (x *Probation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[7]
+	mi := &file_api_workers_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +910,7 @@ func (x *Probation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probation.ProtoReflect.Descriptor instead.
 func (*Probation) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{7}
+	return file_api_workers_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probation) GetHold() *Hold {
@@ -808,7 +995,7 @@ type ProbationResult struct {
 
 func (x *ProbationResult) Reset() {
 	*x = ProbationResult{}
-	mi := &file_api_workers_proto_msgTypes[8]
+	mi := &file_api_workers_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +1007,7 @@ func (x *ProbationResult) String() string {
 func (*ProbationResult) ProtoMessage() {}
 
 func (x *ProbationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[8]
+	mi := &file_api_workers_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +1020,7 @@ func (x *ProbationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbationResult.ProtoReflect.Descriptor instead.
 func (*ProbationResult) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{8}
+	return file_api_workers_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProbationResult) GetCancelRequested() bool {
@@ -874,7 +1061,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_workers_proto_msgTypes[9]
+	mi := &file_api_workers_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1073,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[9]
+	mi := &file_api_workers_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1086,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{9}
+	return file_api_workers_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Event) GetPlace() *Place {
@@ -1030,7 +1217,7 @@ type EffectRecord struct {
 
 func (x *EffectRecord) Reset() {
 	*x = EffectRecord{}
-	mi := &file_api_workers_proto_msgTypes[10]
+	mi := &file_api_workers_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1229,7 @@ func (x *EffectRecord) String() string {
 func (*EffectRecord) ProtoMessage() {}
 
 func (x *EffectRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[10]
+	mi := &file_api_workers_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1242,7 @@ func (x *EffectRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectRecord.ProtoReflect.Descriptor instead.
 func (*EffectRecord) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{10}
+	return file_api_workers_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EffectRecord) GetKind() string {
@@ -1123,7 +1310,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_workers_proto_msgTypes[11]
+	mi := &file_api_workers_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1322,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[11]
+	mi := &file_api_workers_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1335,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{11}
+	return file_api_workers_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Wait) GetSignal() string {
@@ -1200,7 +1387,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_api_workers_proto_msgTypes[12]
+	mi := &file_api_workers_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1399,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[12]
+	mi := &file_api_workers_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1412,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{12}
+	return file_api_workers_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retry) GetError() string {
@@ -1273,7 +1460,7 @@ type StepOutcome struct {
 
 func (x *StepOutcome) Reset() {
 	*x = StepOutcome{}
-	mi := &file_api_workers_proto_msgTypes[13]
+	mi := &file_api_workers_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1472,7 @@ func (x *StepOutcome) String() string {
 func (*StepOutcome) ProtoMessage() {}
 
 func (x *StepOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[13]
+	mi := &file_api_workers_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1485,7 @@ func (x *StepOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepOutcome.ProtoReflect.Descriptor instead.
 func (*StepOutcome) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{13}
+	return file_api_workers_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StepOutcome) GetEvent() *Event {
@@ -1375,7 +1562,7 @@ type AwaitStep struct {
 
 func (x *AwaitStep) Reset() {
 	*x = AwaitStep{}
-	mi := &file_api_workers_proto_msgTypes[14]
+	mi := &file_api_workers_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1574,7 @@ func (x *AwaitStep) String() string {
 func (*AwaitStep) ProtoMessage() {}
 
 func (x *AwaitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[14]
+	mi := &file_api_workers_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1587,7 @@ func (x *AwaitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitStep.ProtoReflect.Descriptor instead.
 func (*AwaitStep) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{14}
+	return file_api_workers_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AwaitStep) GetHold() *Hold {
@@ -1457,7 +1644,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_api_workers_proto_msgTypes[15]
+	mi := &file_api_workers_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1656,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[15]
+	mi := &file_api_workers_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1669,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{15}
+	return file_api_workers_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Yield) GetHold() *Hold {
@@ -1579,7 +1766,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_workers_proto_msgTypes[16]
+	mi := &file_api_workers_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1778,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[16]
+	mi := &file_api_workers_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1791,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{16}
+	return file_api_workers_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Finish) GetHold() *Hold {
@@ -1689,7 +1876,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_workers_proto_msgTypes[17]
+	mi := &file_api_workers_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1888,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[17]
+	mi := &file_api_workers_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1901,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{17}
+	return file_api_workers_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *History) GetRunId() string {
@@ -1743,7 +1930,7 @@ type HistoryResult struct {
 
 func (x *HistoryResult) Reset() {
 	*x = HistoryResult{}
-	mi := &file_api_workers_proto_msgTypes[18]
+	mi := &file_api_workers_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1942,7 @@ func (x *HistoryResult) String() string {
 func (*HistoryResult) ProtoMessage() {}
 
 func (x *HistoryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[18]
+	mi := &file_api_workers_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1955,7 @@ func (x *HistoryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResult.ProtoReflect.Descriptor instead.
 func (*HistoryResult) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{18}
+	return file_api_workers_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryResult) GetRun() *RunInfo {
@@ -1813,7 +2000,7 @@ type Claim_Source struct {
 
 func (x *Claim_Source) Reset() {
 	*x = Claim_Source{}
-	mi := &file_api_workers_proto_msgTypes[19]
+	mi := &file_api_workers_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2012,7 @@ func (x *Claim_Source) String() string {
 func (*Claim_Source) ProtoMessage() {}
 
 func (x *Claim_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[19]
+	mi := &file_api_workers_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2061,7 @@ type Probation_Attempt struct {
 
 func (x *Probation_Attempt) Reset() {
 	*x = Probation_Attempt{}
-	mi := &file_api_workers_proto_msgTypes[20]
+	mi := &file_api_workers_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2073,7 @@ func (x *Probation_Attempt) String() string {
 func (*Probation_Attempt) ProtoMessage() {}
 
 func (x *Probation_Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_workers_proto_msgTypes[20]
+	mi := &file_api_workers_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2086,7 @@ func (x *Probation_Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probation_Attempt.ProtoReflect.Descriptor instead.
 func (*Probation_Attempt) Descriptor() ([]byte, []int) {
-	return file_api_workers_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_workers_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Probation_Attempt) GetStep() string {
@@ -1921,7 +2108,7 @@ var File_api_workers_proto protoreflect.FileDescriptor
 const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/workers.proto\x12\n" +
-	"keelson.v1\x1a\x10api/errors.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xe3\x01\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xe3\x01\n" +
 	"\x05Renew\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
@@ -1936,21 +2123,36 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
-	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\xd1\x01\n" +
+	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\x83\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04busy\x18\x14 \x01(\bR\x04busy\x1aT\n" +
+	"\x04busy\x18\x14 \x01(\bR\x04busy\x120\n" +
+	"\bprefetch\x18\x1e \x03(\v2\x14.keelson.v1.PrefetchR\bprefetch\x1aT\n" +
 	"\x06Source\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\rR\aversion\"9\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\"\x9b\x01\n" +
+	"\bPrefetch\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\tR\x06before\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\tR\x05after\x12\x19\n" +
+	"\bwhole_id\x18\x05 \x01(\bR\awholeId\x12\x14\n" +
+	"\x05swaps\x18\x06 \x01(\bR\x05swaps\"b\n" +
+	"\n" +
+	"Prefetched\x12&\n" +
+	"\x03key\x18\x01 \x01(\v2\x14.keelson.v1.KeyValueR\x03key\x12\x12\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x18\n" +
+	"\afollows\x18\x03 \x01(\x04R\afollows\"m\n" +
 	"\vClaimResult\x12*\n" +
-	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\"3\n" +
+	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8a\x05\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc2\x05\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -1973,7 +2175,10 @@ const file_api_workers_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
 	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12(\n" +
 	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\x12%\n" +
-	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\"\xba\x01\n" +
+	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x126\n" +
+	"\n" +
+	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
+	"prefetched\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
 	"\tisolation\x18\x01 \x01(\x0e2$.keelson.v1.ProbationTerms.IsolationR\tisolation\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"G\n" +
@@ -2086,71 +2291,77 @@ func file_api_workers_proto_rawDescGZIP() []byte {
 }
 
 var file_api_workers_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_workers_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_workers_proto_goTypes = []any{
 	(ProbationTerms_Isolation)(0), // 0: keelson.v1.ProbationTerms.Isolation
 	(*Renew)(nil),                 // 1: keelson.v1.Renew
 	(*RenewResult)(nil),           // 2: keelson.v1.RenewResult
 	(*Claim)(nil),                 // 3: keelson.v1.Claim
-	(*ClaimResult)(nil),           // 4: keelson.v1.ClaimResult
-	(*Hold)(nil),                  // 5: keelson.v1.Hold
-	(*Activation)(nil),            // 6: keelson.v1.Activation
-	(*ProbationTerms)(nil),        // 7: keelson.v1.ProbationTerms
-	(*Probation)(nil),             // 8: keelson.v1.Probation
-	(*ProbationResult)(nil),       // 9: keelson.v1.ProbationResult
-	(*Event)(nil),                 // 10: keelson.v1.Event
-	(*EffectRecord)(nil),          // 11: keelson.v1.EffectRecord
-	(*Wait)(nil),                  // 12: keelson.v1.Wait
-	(*Retry)(nil),                 // 13: keelson.v1.Retry
-	(*StepOutcome)(nil),           // 14: keelson.v1.StepOutcome
-	(*AwaitStep)(nil),             // 15: keelson.v1.AwaitStep
-	(*Yield)(nil),                 // 16: keelson.v1.Yield
-	(*Finish)(nil),                // 17: keelson.v1.Finish
-	(*History)(nil),               // 18: keelson.v1.History
-	(*HistoryResult)(nil),         // 19: keelson.v1.HistoryResult
-	(*Claim_Source)(nil),          // 20: keelson.v1.Claim.Source
-	(*Probation_Attempt)(nil),     // 21: keelson.v1.Probation.Attempt
-	(*OpenStep)(nil),              // 22: keelson.v1.OpenStep
-	(*Trace)(nil),                 // 23: keelson.v1.Trace
-	(*Place)(nil),                 // 24: keelson.v1.Place
-	(StepKind)(0),                 // 25: keelson.v1.StepKind
-	(*Failure)(nil),               // 26: keelson.v1.Failure
-	(*Job)(nil),                   // 27: keelson.v1.Job
-	(*Error)(nil),                 // 28: keelson.v1.Error
-	(*RunInfo)(nil),               // 29: keelson.v1.RunInfo
+	(*Prefetch)(nil),              // 4: keelson.v1.Prefetch
+	(*Prefetched)(nil),            // 5: keelson.v1.Prefetched
+	(*ClaimResult)(nil),           // 6: keelson.v1.ClaimResult
+	(*Hold)(nil),                  // 7: keelson.v1.Hold
+	(*Activation)(nil),            // 8: keelson.v1.Activation
+	(*ProbationTerms)(nil),        // 9: keelson.v1.ProbationTerms
+	(*Probation)(nil),             // 10: keelson.v1.Probation
+	(*ProbationResult)(nil),       // 11: keelson.v1.ProbationResult
+	(*Event)(nil),                 // 12: keelson.v1.Event
+	(*EffectRecord)(nil),          // 13: keelson.v1.EffectRecord
+	(*Wait)(nil),                  // 14: keelson.v1.Wait
+	(*Retry)(nil),                 // 15: keelson.v1.Retry
+	(*StepOutcome)(nil),           // 16: keelson.v1.StepOutcome
+	(*AwaitStep)(nil),             // 17: keelson.v1.AwaitStep
+	(*Yield)(nil),                 // 18: keelson.v1.Yield
+	(*Finish)(nil),                // 19: keelson.v1.Finish
+	(*History)(nil),               // 20: keelson.v1.History
+	(*HistoryResult)(nil),         // 21: keelson.v1.HistoryResult
+	(*Claim_Source)(nil),          // 22: keelson.v1.Claim.Source
+	(*Probation_Attempt)(nil),     // 23: keelson.v1.Probation.Attempt
+	(*KeyValue)(nil),              // 24: keelson.v1.KeyValue
+	(*OpenStep)(nil),              // 25: keelson.v1.OpenStep
+	(*Trace)(nil),                 // 26: keelson.v1.Trace
+	(*Place)(nil),                 // 27: keelson.v1.Place
+	(StepKind)(0),                 // 28: keelson.v1.StepKind
+	(*Failure)(nil),               // 29: keelson.v1.Failure
+	(*Job)(nil),                   // 30: keelson.v1.Job
+	(*Error)(nil),                 // 31: keelson.v1.Error
+	(*RunInfo)(nil),               // 32: keelson.v1.RunInfo
 }
 var file_api_workers_proto_depIdxs = []int32{
-	20, // 0: keelson.v1.Claim.sources:type_name -> keelson.v1.Claim.Source
-	6,  // 1: keelson.v1.ClaimResult.runs:type_name -> keelson.v1.Activation
-	5,  // 2: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
-	10, // 3: keelson.v1.Activation.history:type_name -> keelson.v1.Event
-	22, // 4: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
-	7,  // 5: keelson.v1.Activation.probation:type_name -> keelson.v1.ProbationTerms
-	23, // 6: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
-	0,  // 7: keelson.v1.ProbationTerms.isolation:type_name -> keelson.v1.ProbationTerms.Isolation
-	5,  // 8: keelson.v1.Probation.hold:type_name -> keelson.v1.Hold
-	21, // 9: keelson.v1.Probation.attempt:type_name -> keelson.v1.Probation.Attempt
-	24, // 10: keelson.v1.Event.place:type_name -> keelson.v1.Place
-	25, // 11: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
-	26, // 12: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
-	11, // 13: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
-	23, // 14: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
-	27, // 15: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
-	10, // 16: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
-	28, // 17: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
-	5,  // 18: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
-	24, // 19: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
-	5,  // 20: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	26, // 21: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
-	5,  // 22: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	26, // 23: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	29, // 24: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	10, // 25: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 0: keelson.v1.Claim.sources:type_name -> keelson.v1.Claim.Source
+	4,  // 1: keelson.v1.Claim.prefetch:type_name -> keelson.v1.Prefetch
+	24, // 2: keelson.v1.Prefetched.key:type_name -> keelson.v1.KeyValue
+	8,  // 3: keelson.v1.ClaimResult.runs:type_name -> keelson.v1.Activation
+	7,  // 4: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
+	12, // 5: keelson.v1.Activation.history:type_name -> keelson.v1.Event
+	25, // 6: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
+	9,  // 7: keelson.v1.Activation.probation:type_name -> keelson.v1.ProbationTerms
+	26, // 8: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
+	5,  // 9: keelson.v1.Activation.prefetched:type_name -> keelson.v1.Prefetched
+	0,  // 10: keelson.v1.ProbationTerms.isolation:type_name -> keelson.v1.ProbationTerms.Isolation
+	7,  // 11: keelson.v1.Probation.hold:type_name -> keelson.v1.Hold
+	23, // 12: keelson.v1.Probation.attempt:type_name -> keelson.v1.Probation.Attempt
+	27, // 13: keelson.v1.Event.place:type_name -> keelson.v1.Place
+	28, // 14: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
+	29, // 15: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
+	13, // 16: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
+	26, // 17: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
+	30, // 18: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
+	12, // 19: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
+	31, // 20: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
+	7,  // 21: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
+	27, // 22: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
+	7,  // 23: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
+	29, // 24: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
+	7,  // 25: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	29, // 26: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	32, // 27: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	12, // 28: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }
@@ -2159,20 +2370,21 @@ func file_api_workers_proto_init() {
 		return
 	}
 	file_api_errors_proto_init()
+	file_api_keys_proto_init()
 	file_api_queues_proto_init()
 	file_api_runs_proto_init()
-	file_api_workers_proto_msgTypes[7].OneofWrappers = []any{
+	file_api_workers_proto_msgTypes[9].OneofWrappers = []any{
 		(*Probation_Begin)(nil),
 		(*Probation_Attempt_)(nil),
 		(*Probation_Survived)(nil),
 	}
-	file_api_workers_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_workers_proto_msgTypes[15].OneofWrappers = []any{
+	file_api_workers_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_workers_proto_msgTypes[17].OneofWrappers = []any{
 		(*Yield_Waiting)(nil),
 		(*Yield_HandBack)(nil),
 		(*Yield_Blocked)(nil),
 	}
-	file_api_workers_proto_msgTypes[16].OneofWrappers = []any{
+	file_api_workers_proto_msgTypes[18].OneofWrappers = []any{
 		(*Finish_Result)(nil),
 		(*Finish_Failure)(nil),
 		(*Finish_ContinueAsNew)(nil),
@@ -2183,7 +2395,7 @@ func file_api_workers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_workers_proto_rawDesc), len(file_api_workers_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

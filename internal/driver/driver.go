@@ -80,6 +80,8 @@ type Driver struct {
 	// effectsHeard counts the answers that told of a step's effects. Those may lie in another partition than
 	// the one that answered, whose index is then unknown. So the next stale read in each is made linearizable.
 	effectsHeard atomic.Uint64
+	// prefetches is set once a claim has brought keys.
+	prefetches atomic.Bool
 	// popLatency is how long it has lately taken to log a pop and hear of it.
 	popLatency  atomic.Int64
 	calls       sync.Pool

@@ -28,8 +28,9 @@ type lane struct {
 	partition         uint32
 	sessionPrefix     []byte
 	room, waitingRoom *semaphore.Weighted
-	index             atomic.Uint64 // the highest in any answer
-	effectsCovered    atomic.Uint64 // how many of Driver.effectsHeard are known to lie at or below index
+	index             atomic.Uint64             // the highest in any answer
+	effectsCovered    atomic.Uint64             // how many of Driver.effectsHeard are known to lie at or below index
+	keysHeard         atomic.Pointer[keysHeard] // nil until a claim has brought keys
 	trouble           streak
 	leader            leaderHint
 	stranded          atomic.Bool // a link has been retired since the last success

@@ -30,6 +30,7 @@ func (d *Driver) DoInTurn(ctx context.Context, cmd *api.Command, turn *Turn) (*a
 // DoStep is DoInTurn with memory for the reply, which may be nil.
 func (d *Driver) DoStep(ctx context.Context, cmd *api.Command, turn *Turn, into *StepReply) (*api.Reply, error) {
 	reply, _, err := d.do(ctx, cmd, sending{turn: turn, into: into})
+	turn.answered(err == nil && !reply.GetStep().GetTooEarly())
 	return reply, err
 }
 
@@ -121,6 +122,7 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how s
 		c.onSent = func() { turn.passAfter(cmd) }
 	}
 	reply, err = d.settle(ctx, lane, c)
+	d.noteCommand(lane, cmd, turn)
 	if err != nil && c.maybeApplied && isLonePop(cmd) {
 		d.abandon(lane, cmd, session)
 	} else {
@@ -185,6 +187,7 @@ func (d *Driver) askOnce(ctx context.Context, q *api.Query, urgent bool) (*api.R
 	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
 	c.wire.Query, c.urgent = c.encode(q), urgent
 	reply, err := d.settle(ctx, lane, c)
+	lane.noteQuery(q)
 	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {
 		raiseTo(&lane.effectsCovered, heard)
 	}

@@ -9,43 +9,72 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// The leader gives turns on a busy key one round trip apart, which alone would cap the key at about
-// a thousand swaps a second. So a Driver asks for one turn for all of its readers of the key. Each
-// sends its command, and hands the next the value that the command will leave. The last one's
-// command ends the turn.
+// To pass a turn from one client to another takes a round trip, which alone would cap a key at a few hundred swaps a
+// second. So one turn serves all of a Driver's readers of the key. Each sends its command, and hands the next the value
+// that the command will leave. The last one's command ends the turn. A turn comes either because the first reader in
+// line has asked for it, or with a claim (prefetch.go). All of this is only a hint, and a mistake costs conflicts.
 
 const (
 	// shareTime is for how long one turn is handed on.
 	shareTime = api.TurnTime / 2
 	// linePatience is how long a reader waits behind others of this Driver before it asks for itself.
 	linePatience = 2 * time.Second
+	// reorderPatience is how long a turn waits for the one that it follows, which another goroutine is about to bring.
+	reorderPatience = 5 * time.Millisecond
 )
 
-// turnLines are the readers that wait behind the one who is asking for a turn, or has it.
+// turnLines has a line for each key that is being read for a swap. Its mutex guards the lines too.
 type turnLines struct {
-	mu      sync.Mutex
-	waiting map[keyName][]chan handover
+	mu    sync.Mutex
+	lines map[keyName]*turnLine
 }
 
 type keyName struct{ namespace, key string }
 
-// handover is what a reader gets from the one before. Without a key, it is to ask the leader itself.
-type handover struct {
-	key    *api.KeyValue
-	number uint64
+// turnLine is a Driver's readers of one key, and its turn on that key.
+type turnLine struct {
+	keyName
+	driver  *Driver
+	waiting []chan handover
+	// expected counts the runs that a claim has brought the turn for, and that have not read the key yet.
+	expected int
+	// asking is set while a reader asks the leader, and inUse from when one is given the value until it has sent its command.
+	asking, inUse bool
+	// unanswered counts the commands on their way. The line outlives them, since a later turn may go on from what they leave.
+	unanswered int
+
+	// value is what the commands so far will leave, or nil if that is not known. They are one chain, each
+	// resting on the one before. chain counts those, and index is the entry after which this one began.
+	value *api.KeyValue
+	chain int
+	index uint64
+
+	// latest is the number of the latest turn, and held says that nothing has been sent to end it. It came at
+	// since, and shares is how many more may use it: those who were waiting or expected then.
+	latest uint64
+	held   bool
 	since  time.Time
-	// sharers is how many more of those who were waiting when the turn came may have it.
-	sharers int
+	shares int
+	// early are turns that follow one which has not come yet. Answers are handled by goroutines of their own, in any order.
+	early []*api.Prefetched
+}
+
+// handover is what a reader gets when it is first in line. Without a key, it is to ask the leader.
+type handover struct {
+	key   *api.KeyValue
+	chain int
+	// ends is a turn that the reader is to end, when it asks.
+	ends uint64
 }
 
 // Turn is one reader's, and is for one goroutine. It must be given to DoInTurn, or passed.
 type Turn struct {
-	handover
-	driver *Driver
-	name   keyName
-	// inLine is false for a reader who has left its line, and has nobody to pass to.
-	inLine bool
-	passed bool
+	line  *turnLine
+	chain int
+	// ends is the number that its command carries.
+	ends uint64
+	// passed is set once the next reader may go on, and unanswered while its command counts in the line.
+	passed, unanswered bool
 }
 
 // Swap is a key that is about to be read and then written.
@@ -56,29 +85,55 @@ type Swap struct {
 	InStep bool
 }
 
-// TakeTurn reads a key for a swap, as a hint. The Turn is nil unless the key is busy.
+// TakeTurn reads a key for a swap, as a hint. The Turn is nil unless others may be swapping the key too.
 func (d *Driver) TakeTurn(ctx context.Context, swap Swap) (*api.KeyValue, *Turn, error) {
-	name := keyName{swap.Namespace, swap.Key}
-	h, inLine := d.turnLines.wait(ctx, name)
-	if h.key == nil {
-		q := name.hintQuery()
-		q.Turn = api.Turn_TURN_IF_BUSY
+	d.turnLines.mu.Lock()
+	return d.lineOf(keyName{swap.Namespace, swap.Key}).take(ctx, swap)
+}
+
+// lineOf is for a caller who holds the mutex, as are the methods of a line unless they say otherwise.
+func (d *Driver) lineOf(name keyName) *turnLine {
+	l := d.turnLines.lines[name]
+	if l == nil {
+		if d.turnLines.lines == nil {
+			d.turnLines.lines = map[keyName]*turnLine{}
+		}
+		l = &turnLine{keyName: name, driver: d}
+		d.turnLines.lines[name] = l
+	}
+	return l
+}
+
+func (l *turnLine) lock()   { l.driver.turnLines.mu.Lock() }
+func (l *turnLine) unlock() { l.driver.turnLines.mu.Unlock() }
+
+// take is TakeTurn in a line. It releases the mutex.
+func (l *turnLine) take(ctx context.Context, swap Swap) (*api.KeyValue, *Turn, error) {
+	h, inLine := l.wait(ctx, len(l.waiting))
+	for h.key == nil {
+		q := l.hintQuery()
+		q.Turn, q.EndsTurn = api.Turn_TURN_IF_BUSY, h.ends
 		if swap.AfterConflict {
 			q.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
-		reply, err := d.ask(ctx, q, swap.InStep)
+		reply, err := l.driver.ask(ctx, q, swap.InStep)
 		if reply.GetTurn() == 0 {
 			if inLine {
-				d.turnLines.dissolve(name)
+				l.dissolve()
 			}
 			return reply.GetKey(), nil, err
 		}
-		h = (handover{key: reply.GetKey(), number: reply.Turn, since: time.Now()})
+		l.lock()
 		if inLine {
-			h.sharers = d.turnLines.length(name)
+			l.asking = false
+		} else {
+			l = l.driver.lineOf(l.keyName)
 		}
+		l.begin(reply.GetKey(), reply.Turn, l.driver.lane(q.Slot).index.Load())
+		l.shares++ // for this reader
+		h, inLine = l.wait(ctx, 0)
 	}
-	return h.key, &Turn{handover: h, driver: d, name: name, inLine: inLine}, nil
+	return h.key, &Turn{line: l, chain: h.chain}, nil
 }
 
 func (n keyName) hintQuery() *api.Query {
@@ -86,69 +141,15 @@ func (n keyName) hintQuery() *api.Query {
 	return &api.Query{Namespace: n.namespace, Consistency: api.Consistency_CONSISTENCY_HINT, Kind: get}
 }
 
-// shared tells whether the next in line may have this turn too.
-func (t *Turn) shared() bool { return t.sharers > 0 && time.Since(t.since) < shareTime }
-
-// numberToEnd gives the number that the turn's command must carry: 0 if others will share the turn.
-func (t *Turn) numberToEnd() uint64 {
-	if t == nil || t.passed || t.shared() {
-		return 0
-	}
-	return t.number
-}
-
-// passAfter passes the turn once its command has a place on the connection.
-func (t *Turn) passAfter(cmd *api.Command) {
-	if !t.passed {
-		t.key = cmd.Leaves(t.key)
-		if cmd.EndsTurn != 0 {
-			t.handover = handover{}
-		}
-		t.Pass()
-	}
-}
-
-// Pass lets the next reader go on. It does nothing the second time, or to a nil Turn.
-func (t *Turn) Pass() {
-	if t == nil || t.passed {
-		return
-	}
-	t.passed = true
-	var next handover
-	if t.shared() {
-		next = t.handover
-		next.sharers--
-	}
-	taken := t.inLine && t.driver.turnLines.pass(t.name, next)
-	goesOn := taken && next.number != 0
-	if t.number != 0 && !goesOn {
-		go t.driver.endTurn(t.name, t.number)
-	}
-}
-
-func (d *Driver) endTurn(name keyName, number uint64) {
-	ctx, cancel := context.WithTimeout(d.life, api.TurnTime)
-	defer cancel()
-	q := name.hintQuery()
-	q.EndsTurn = number
-	_, _ = d.Ask(ctx, q) // it runs out in any case
-}
-
-// wait returns at once for the first in line. It reports false for one who has left the line.
-func (l *turnLines) wait(ctx context.Context, name keyName) (h handover, inLine bool) {
-	l.mu.Lock()
-	before, taken := l.waiting[name]
-	if !taken {
-		if l.waiting == nil {
-			l.waiting = map[keyName][]chan handover{}
-		}
-		l.waiting[name] = nil
-		l.mu.Unlock()
-		return handover{}, true
+// wait joins the line at a position, and releases the mutex. It reports false for a reader who has left the line again.
+func (l *turnLine) wait(ctx context.Context, position int) (h handover, inLine bool) {
+	if position == 0 && l.canServe() {
+		defer l.unlock()
+		return l.serve(), true
 	}
 	own := make(chan handover, 1)
-	l.waiting[name] = append(before, own)
-	l.mu.Unlock()
+	l.waiting = slices.Insert(l.waiting, position, own)
+	l.unlock()
 
 	patience := time.NewTimer(linePatience)
 	defer patience.Stop()
@@ -158,42 +159,193 @@ func (l *turnLines) wait(ctx context.Context, name keyName) (h handover, inLine 
 	case <-patience.C:
 	case <-ctx.Done():
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.Index(l.waiting[name], own); i >= 0 {
-		l.waiting[name] = slices.Delete(l.waiting[name], i, i+1)
+	l.lock()
+	defer l.unlock()
+	if i := slices.Index(l.waiting, own); i >= 0 {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
+		l.advance()
 		return handover{}, false
 	}
 	h, inLine = <-own
 	return h, inLine
 }
 
-func (l *turnLines) length(name keyName) int {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.waiting[name])
+// canShare tells whether another reader may use the turn.
+func (l *turnLine) canShare() bool {
+	return l.held && l.value != nil && l.shares > 0 && time.Since(l.since) < shareTime
 }
 
-// pass reports whether anyone was waiting.
-func (l *turnLines) pass(name keyName, h handover) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	waiting := l.waiting[name]
-	if len(waiting) == 0 {
-		delete(l.waiting, name)
-		return false
-	}
-	waiting[0] <- h
-	l.waiting[name] = waiting[1:]
-	return true
+// canServe tells whether the first in line can go on, with the value or to ask for it.
+func (l *turnLine) canServe() bool {
+	return !l.inUse && (!l.asking && len(l.early) == 0 || l.canShare())
 }
 
-// dissolve sends everyone in a line to ask for themselves, as nobody needs to wait for a key that is not busy.
-func (l *turnLines) dissolve(name keyName) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, own := range l.waiting[name] {
-		close(own)
+func (l *turnLine) serve() handover {
+	if l.canShare() {
+		l.inUse = true
+		l.shares--
+		return handover{key: l.value, chain: l.chain}
 	}
-	delete(l.waiting, name)
+	l.asking = true
+	return handover{ends: l.letGo()}
+}
+
+// letGo gives the number of the turn that is held, or 0. The caller must end that turn.
+func (l *turnLine) letGo() uint64 {
+	if !l.held {
+		return 0
+	}
+	l.held = false
+	return l.latest
+}
+
+// advance is called after every change. It lets the next reader go on, hands back a turn that is of no more use, and forgets an idle line.
+func (l *turnLine) advance() {
+	if len(l.waiting) > 0 && l.canServe() {
+		l.waiting[0] <- l.serve()
+		l.waiting = l.waiting[1:]
+	}
+	if l.held && !l.inUse && !l.isStillWanted() {
+		go l.driver.endTurn(l.keyName, l.letGo())
+	}
+	if !l.inUse && !l.asking && len(l.waiting)+l.expected+l.unanswered+len(l.early) == 0 && l.driver.turnLines.lines[l.keyName] == l {
+		delete(l.driver.turnLines.lines, l.keyName)
+	}
+}
+
+func (l *turnLine) isStillWanted() bool { return len(l.waiting)+l.expected > 0 && l.canShare() }
+
+// begin starts a new chain from a value that the leader has given with a turn.
+func (l *turnLine) begin(value *api.KeyValue, turn, index uint64) {
+	l.value, l.index = value, index
+	l.chain++
+	l.hold(turn)
+}
+
+// hold takes a turn, and any that follow it and have come early.
+func (l *turnLine) hold(turn uint64) {
+	l.latest, l.held, l.since, l.shares = turn, true, time.Now(), len(l.waiting)+l.expected
+	if i := slices.IndexFunc(l.early, func(p *api.Prefetched) bool { return p.Follows == turn }); i >= 0 {
+		next := l.early[i].Turn
+		l.early = slices.Delete(l.early, i, i+1)
+		l.hold(next)
+	}
+}
+
+// receive takes a turn that has come with a claim, for one more run.
+func (l *turnLine) receive(p *api.Prefetched, index uint64) {
+	l.expected++
+	switch p.Follows {
+	case 0:
+		l.begin(p.Key, p.Turn, index)
+	case l.latest:
+		l.hold(p.Turn)
+	default:
+		l.early = append(l.early, p)
+		time.AfterFunc(reorderPatience, func() { l.giveUpOn(p) })
+	}
+	l.advance()
+}
+
+// giveUpOn takes a turn that is still early, without a value. The one before it was lost, or was handed back unused. It takes the mutex.
+func (l *turnLine) giveUpOn(p *api.Prefetched) {
+	l.lock()
+	defer l.unlock()
+	if i := slices.Index(l.early, p); i >= 0 {
+		l.early = slices.Delete(l.early, i, i+1)
+		l.breakChain()
+		l.hold(p.Turn)
+		l.advance()
+	}
+}
+
+// breakChain makes the next reader ask the leader, since the value is wrong.
+func (l *turnLine) breakChain() {
+	l.value = nil
+	l.chain++
+}
+
+// dissolve is for a reader who has asked, and got no turn. It sends the others to ask for themselves,
+// as nobody needs to wait for a key that is not busy. It takes the mutex.
+func (l *turnLine) dissolve() {
+	l.lock()
+	defer l.unlock()
+	l.asking = false
+	if !l.held && !l.inUse {
+		for _, own := range l.waiting {
+			close(own)
+		}
+		l.waiting = nil
+	}
+	l.advance()
+}
+
+// numberToEnd gives the number that the turn's command must carry: 0 if others will share the turn.
+func (t *Turn) numberToEnd() uint64 {
+	if t == nil || t.passed {
+		return 0
+	}
+	t.line.lock()
+	defer t.line.unlock()
+	if !t.line.isStillWanted() {
+		t.ends = t.line.letGo()
+	}
+	return t.ends
+}
+
+// passAfter passes the turn once its command has a place on the connection.
+func (t *Turn) passAfter(cmd *api.Command) {
+	if t.passed {
+		return
+	}
+	t.passed, t.unanswered = true, true
+	l := t.line
+	l.lock()
+	defer l.unlock()
+	if l.chain == t.chain {
+		l.value = cmd.Leaves(l.value)
+	}
+	l.inUse = false
+	l.unanswered++
+	l.advance()
+}
+
+// answered takes the outcome of the turn's command. If that was not applied, neither will be those that rest on it.
+func (t *Turn) answered(applied bool) {
+	if t == nil || !t.unanswered {
+		return
+	}
+	t.unanswered = false
+	l := t.line
+	l.lock()
+	defer l.unlock()
+	if !applied && l.chain == t.chain {
+		l.breakChain()
+	}
+	l.unanswered--
+	l.advance()
+}
+
+// Pass lets the next reader go on. It does nothing the second time, or to a nil Turn.
+func (t *Turn) Pass() {
+	if t == nil || t.passed {
+		return
+	}
+	t.passed = true
+	l := t.line
+	l.lock()
+	defer l.unlock()
+	if t.ends != 0 { // The command that was to carry it has not been sent.
+		go l.driver.endTurn(l.keyName, t.ends)
+	}
+	l.inUse = false
+	l.advance()
+}
+
+func (d *Driver) endTurn(name keyName, number uint64) {
+	ctx, cancel := context.WithTimeout(d.life, api.TurnTime)
+	defer cancel()
+	q := name.hintQuery()
+	q.EndsTurn = number
+	_, _ = d.ask(ctx, q, true) // it runs out in any case
 }

@@ -35,7 +35,9 @@ func (l *leader) gather() (*batch, time.Duration) {
 	entry := &viewpb.Entry{Config: l.newConfig(), DeadlineRows: l.ration.rows()}
 	b := &batch{entry: entry, proposedAt: l.host.Mono()}
 	fed := l.takeQueued(b)
+	l.putFavoritesFirst()
 	l.takePolls(b, fed)
+	l.chooseFavorites(b.polls)
 	if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
 		// An empty entry is made only for what is due, to begin a term, or to bring a new config.
 		if len(l.inFlight) > 0 {

@@ -61,6 +61,7 @@ type leader struct {
 	ration      deadlineRation
 	courier     *courier
 	turns       *turns
+	favorites   []favorite
 }
 
 func newLeader(p *Partition) *leader {

@@ -100,6 +100,13 @@ const (
 
 	// A key stays busy for this long after readers last met on it.
 	busyTime = 10 * time.Second
+	// The prefetched keys of one claim take up to this much work, which counts their bytes.
+	prefetchWork = 512 << 10
+	// While runs have met on a key within the last meetingMemory, one worker is given the new runs for favoriteTime.
+	// That is done for up to maxFavorites crews at once.
+	meetingMemory = time.Second
+	favoriteTime  = 50 * time.Millisecond
+	maxFavorites  = 16
 	// Past these, readers are answered without a turn.
 	busyKeys     = 4096
 	turnsInLine  = 4096

@@ -227,7 +227,10 @@ func (l *leader) answerPoll(r *Request, reply []byte, index uint64) {
 		}
 		return
 	}
-	l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, reply), Index: index})
+	reply = l.views.CompleteReplyWith(r.command, reply, func(claimed *api.ClaimResult, keys view.KeyReader) {
+		l.prefetch(r, claimed, keys, index)
+	})
+	l.out.add(r, &api.Answer{Reply: reply, Index: index})
 	if r.worker != nil {
 		r.worker.noteAnswer(l.host.Mono())
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
 )
 
 // turns keep read-then-swap loops on a busy key from undoing each other.
@@ -14,6 +15,9 @@ import (
 // readers of a busy key are answered one at a time, each with the key as the commands on their way
 // through the log will leave it. A turn ends when the reader's command arrives, and not when it
 // commits. Nothing here is needed for a right answer: a wrong guess costs one conflict.
+//
+// A key that comes with a claim has a turn too (prefetch.go). Unless another reader meets it there, it is
+// forgotten as soon as its swap has been applied.
 type turns struct {
 	*Partition
 	busy map[keyName]*busyKey
@@ -23,6 +27,8 @@ type turns struct {
 
 	last    uint64 // the number of the latest turn
 	sweptAt time.Duration
+	// meetingUntil is meetingMemory after a claimed run last found others at work on its key.
+	meetingUntil time.Duration
 	// For one call of grant: the bytes of its answers, and of the writes and values that it has gone through for its guesses.
 	answered, guessed int
 }
@@ -30,12 +36,13 @@ type turns struct {
 type keyName struct{ namespace, key string }
 
 type busyKey struct {
-	namespace string
-	line      []*Request
+	keyName
+	line []*Request
 	// writes are queued or in flight, in the order of the log.
 	writes []*Request
 	// turn is the one that is out, or 0.
 	turn      uint64
+	holder    clientID
 	turnUntil time.Duration
 	busyUntil time.Duration
 }
@@ -49,10 +56,9 @@ func (t *turns) join(r *Request) bool {
 	name := keyName{r.query.Namespace, r.query.GetGet().Key}
 	lost := r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
 	k := t.busy[name]
-	if k == nil && lost && len(t.busy) < busyKeys {
+	if k == nil && lost {
 		// The names lie in a buffer that should not be kept for long.
-		k = &busyKey{namespace: strings.Clone(name.namespace)}
-		t.busy[keyName{k.namespace, strings.Clone(name.key)}] = k
+		k = t.track(keyName{strings.Clone(name.namespace), strings.Clone(name.key)})
 	}
 	if k == nil || len(k.line) >= turnsInLine {
 		return false
@@ -71,6 +77,58 @@ func (t *turns) join(r *Request) bool {
 	return true
 }
 
+// track begins to keep turns for a key. It gives nil if there are too many such keys.
+func (t *turns) track(name keyName) *busyKey {
+	if len(t.busy) >= busyKeys {
+		return nil
+	}
+	k := &busyKey{keyName: name}
+	t.busy[name] = k
+	return k
+}
+
+func (k *busyKey) isHeld(now time.Duration) bool { return k.turn != 0 && now < k.turnUntil }
+
+// give begins a turn for the client of a request, in place of any that is out.
+func (t *turns) give(k *busyKey, r *Request, now time.Duration) (turn uint64) {
+	delete(t.held, k.turn)
+	t.last++
+	k.turn, k.turnUntil, k.holder = t.last, now+api.TurnTime, clientID{r.caller, r.client}
+	t.held[k.turn] = k
+	return k.turn
+}
+
+// lend gives a claimed run its key with a turn, if it need not wait for that. Otherwise it gives nil, and the step will ask.
+//
+// A worker that has the turn already need not wait, unless others do. The leader cannot know what the swaps that
+// the worker has yet to send will leave. But the worker can, so it is told to go on from its own last swap.
+func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time.Duration) *api.Prefetched {
+	k := t.busy[name]
+	if k != nil && (k.turn != 0 || len(k.writes)+len(k.line) > 0) {
+		k.busyUntil, t.meetingUntil = now+busyTime, now+meetingMemory
+		switch held := k.isHeld(now); {
+		case len(k.line) > 0, held && k.holder != clientID{claim.caller, claim.client}:
+			return nil
+		case held:
+			follows := k.turn
+			return &api.Prefetched{Key: &api.KeyValue{Key: name.key}, Turn: t.give(k, claim, now), Follows: follows}
+		}
+	}
+	kv := keys.Get(name.key)
+	if k != nil {
+		kv = t.guess(k, kv)
+	}
+	if len(kv.Value) > api.MaxPrefetchedBytes {
+		return nil
+	}
+	if k == nil {
+		if k = t.track(name); k == nil {
+			return &api.Prefetched{Key: kv}
+		}
+	}
+	return &api.Prefetched{Key: kv, Turn: t.give(k, claim, now)}
+}
+
 // grant answers the first in each line whose turn is free.
 func (t *turns) grant() {
 	now := t.host.Mono()
@@ -80,12 +138,8 @@ func (t *turns) grant() {
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
 			t.answerFirst(k, 0)
 		}
-		if len(k.line) > 0 && (k.turn == 0 || now >= k.turnUntil) {
-			t.end(k.namespace, k.turn)
-			t.last++
-			k.turn, k.turnUntil = t.last, now+api.TurnTime
-			t.held[k.turn] = k
-			t.answerFirst(k, k.turn)
+		if len(k.line) > 0 && !k.isHeld(now) {
+			t.answerFirst(k, t.give(k, k.line[0], now))
 		}
 		return len(k.line) == 0
 	})
@@ -97,11 +151,16 @@ func (t *turns) grant() {
 // sweep forgets the keys that are busy no longer.
 func (t *turns) sweep(now time.Duration) {
 	t.sweptAt = now
-	for name, k := range t.busy {
-		if now >= k.busyUntil && len(k.line) == 0 {
-			t.end(k.namespace, k.turn)
-			delete(t.busy, name)
-		}
+	for _, k := range t.busy {
+		t.forgetIfQuiet(k, now)
+	}
+}
+
+// forgetIfQuiet may be given a time that is a little old, which spares a look at the clock. The next sweep then does the rest.
+func (t *turns) forgetIfQuiet(k *busyKey, now time.Duration) {
+	if now >= k.busyUntil && !k.isHeld(now) && len(k.line)+len(k.writes) == 0 {
+		delete(t.held, k.turn)
+		delete(t.busy, k.keyName)
 	}
 }
 
@@ -141,18 +200,19 @@ func (t *turns) end(namespace string, turn uint64) {
 	if k := t.held[turn]; k != nil && k.namespace == namespace {
 		delete(t.held, turn)
 		k.turn = 0
+		t.forgetIfQuiet(k, t.sweptAt)
 	}
 }
 
 // queued takes note of a command that is on its way into the log.
 func (t *turns) queued(r *Request) {
 	cmd := r.command
-	t.end(cmd.GetNamespace(), cmd.GetEndsTurn())
 	t.eachWritten(cmd, func(k *busyKey) {
 		if n := len(k.writes); n == 0 || k.writes[n-1] != r {
 			k.writes = append(k.writes, r)
 		}
 	})
+	t.end(cmd.GetNamespace(), cmd.GetEndsTurn())
 }
 
 // settled undoes queued, for a command that has been applied or turned away.
@@ -160,6 +220,7 @@ func (t *turns) settled(r *Request) {
 	t.eachWritten(r.command, func(k *busyKey) {
 		if i := slices.Index(k.writes, r); i >= 0 {
 			k.writes = slices.Delete(k.writes, i, i+1)
+			t.forgetIfQuiet(k, t.sweptAt)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/kv"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
@@ -107,6 +108,17 @@ func IsClaim(cmd *api.Command) bool { return len(cmd.Effects) == 1 && cmd.Effect
 // CompleteReply adds to a command's reply what was left out of the stored one because the leader can
 // read it when it answers: the histories of claimed runs.
 func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
+	return m.CompleteReplyWith(cmd, reply, nil)
+}
+
+// KeyReader reads the keys of a claim's namespace, while its reply is being completed.
+type KeyReader struct{ tx *state.Tx }
+
+// Get reads a key, which must lie in this partition.
+func (r KeyReader) Get(key string) *api.KeyValue { return kv.Get(r.tx, key) }
+
+// CompleteReplyWith is CompleteReply for a leader that adds more to the result of a claim.
+func (m *Machine) CompleteReplyWith(cmd *api.Command, reply []byte, add func(*api.ClaimResult, KeyReader)) []byte {
 	if !IsClaim(cmd) {
 		return reply
 	}
@@ -119,7 +131,14 @@ func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
 		return reply
 	}
 	m.tx.Enter(cmd.Namespace)
-	if err := guarded(m.tx, func() *api.Error { return workflow.CompleteClaim(m.tx, claimed) }); err != nil {
+	err := guarded(m.tx, func() *api.Error {
+		err := workflow.CompleteClaim(m.tx, claimed)
+		if err == nil && add != nil {
+			add(claimed, KeyReader{m.tx})
+		}
+		return err
+	})
+	if err != nil {
 		err.OutcomeUnknown = true
 		return err.Encoded()
 	}

@@ -51,6 +51,8 @@ type Attempt struct {
 	Turn          *driver.Turn
 	// ReadBusyKey says that the code has read a busy key at which the step is not open.
 	ReadBusyKey bool
+	// NeedsVersions says that it has looked at a key's version, and ReadLargeValue that it has read one too large to be prefetched.
+	NeedsVersions, ReadLargeValue bool
 }
 
 // attemptUntilRecorded sends attempts until one is recorded, or is sure to be.
@@ -101,6 +103,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	attempt := s.execute(policy, code)
 	s.attempted(attempt)
 	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
+	s.endFirstReads(&attempt)
 	r.leaveIfStopped()
 	return attempt
 }
@@ -139,6 +142,7 @@ func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 func (s *step) postponed(why string) *api.Command {
 	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
 	cmd := s.command()
+	s.endFirstReads(&Attempt{})
 	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
 	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: TimerMillis(delay), Postponed: true}
 	return cmd

@@ -23,7 +23,10 @@ func (l *lease) keepClaiming(extra bool) {
 		if limit == 0 || l.isStopping() || isClosed(l.split) {
 			return
 		}
-		claim := &api.Claim{Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Busy: l.Driver.Zone() != "" && l.calls.areScarce()}
+		claim := &api.Claim{
+			Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Prefetch: *l.prefetcher.asked.Load(),
+			Busy: l.Driver.Zone() != "" && l.calls.areScarce(),
+		}
 		wait := l.untilOwnMoment(dozeTime, claimLag)
 		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
 		if err != nil {
@@ -37,30 +40,34 @@ func (l *lease) keepClaiming(extra bool) {
 		if len(activations) > 0 {
 			nudge(l.gotRuns)
 		}
+		keys, claimed := l.Driver.ReceivePrefetched(l.Namespace, result.GetClaim()), time.Now()
 		for _, activation := range activations {
-			go l.execute(activation)
+			n := len(activation.Prefetched)
+			go l.execute(activation, keys[:n], claimed)
+			keys = keys[n:]
 		}
 		if len(activations) > 0 {
-			l.claimMore()
+			l.claimMore(activations)
 		} else if extra {
 			return
 		}
 	}
 }
 
-// claimMore parks one more claim, if the worker is in the leader's zone. The leader keeps no work back for a near
-// worker, which therefore needs a claim for each entry that is on its way, or its work goes to far ones.
-func (l *lease) claimMore() {
+// claimMore parks one more claim, if the leader prefers this worker: for its zone, or because it keeps the turn on a busy key.
+// The leader keeps no work back for such a worker, which therefore needs a claim for each entry that is on its way.
+func (l *lease) claimMore(claimed []*api.Activation) {
 	n := l.extraClaims.Load()
-	if n < maxExtraClaims && l.credit.plenty() && l.isNear(l.partition) && l.extraClaims.CompareAndSwap(n, n+1) {
+	if n < maxExtraClaims && l.credit.plenty() && (l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
 		l.claims.Go(func() { l.keepClaiming(true) })
 	}
 }
 
 // execute is the goroutine of a run's main line.
-func (l *lease) execute(activation *api.Activation) {
+func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, claimed time.Time) {
 	growStack(false)
 	r := newRun(l.ctx, l.worker, l, activation)
+	r.firstReads.keys, r.firstReads.claimed = keys, claimed
 	defer func() { r.main.unwound(recover()) }()
 	r.awaitProbation()
 	r.play()
@@ -68,6 +75,7 @@ func (l *lease) execute(activation *api.Activation) {
 
 // letGo is for a run whose branches have all unwound.
 func (l *lease) letGo(r *run) {
+	r.dropFirstReads()
 	l.release(r)
 	r.endProbation()
 	l.credit.add(1)

@@ -40,7 +40,8 @@ type run struct {
 	// standingDown is set once a branch waits for the others to finish their steps, so that the run can be handed back.
 	standingDown atomic.Bool
 	// probation is set before the code begins, if the activation asks for one.
-	probation *probation
+	probation  *probation
+	firstReads FirstReads
 
 	mu      sync.Mutex
 	stopped bool

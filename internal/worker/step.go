@@ -79,6 +79,7 @@ func (s *step) goLive() {
 	}
 	s.run.awaitReplay(s)
 	s.ready = time.Now()
+	s.beginFirstReads()
 	s.leaveIfStopping()
 }
 
@@ -127,6 +128,7 @@ func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 			s.abandon(outcome.Refusal)
 		}
 	}
+	s.endFirstReads(&Attempt{}) // It may have been canceled before its first attempt.
 	if s.called {
 		s.run.unrecordedCalls.Add(-1)
 	}

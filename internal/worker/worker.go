@@ -11,7 +11,7 @@
 //     is a commit (commit.go) or a call (call.go).
 //   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
-//   - ahead.go and visit.go are two short cuts, for a run's last call and for a step on a busy key.
+//   - prefetch.go, ahead.go and visit.go are short cuts: for a run's first reads, its last call, and a step on a busy key.
 //   - execution.go watches a step's code that takes long, and probation.go isolates a run that may have killed a worker.
 //
 // observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.
@@ -89,6 +89,7 @@ type worker struct {
 	calls      callSlots
 	executions executions
 	isolation  isolation
+	prefetcher prefetcher
 	// running counts the goroutines of partitions and of leases.
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.
@@ -106,6 +107,7 @@ func Run(ctx context.Context, config Config) error {
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
 	w.executions.abandoned = map[string]int{}
 	w.isolation.init()
+	w.prefetcher.init(config.Handlers)
 	return newChooser(w, stop).run(ctx)
 }
 

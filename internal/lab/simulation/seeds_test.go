@@ -90,7 +90,7 @@ func TestSeeds(t *testing.T) {
 		return err == nil || !*failFast
 	})
 	if *seeds >= 12 && !t.Failed() {
-		for _, name := range []string{"faults", "digests", "key operations", "records", "ages", "job leases", "runs", "fenced steps", "turns", "attempts at the site",
+		for _, name := range []string{"faults", "digests", "key operations", "records", "ages", "job leases", "runs", "fenced steps", "turns", "prefetched keys", "attempts at the site",
 			"visits asked for", "waits for a message", "visible effects", "moves", "splits", "folders deleted", "cuts", "cuts refused", "limits reached",
 			"signals read", "undelivered signals", "replaced runs"} {
 			if total[name] == 0 {

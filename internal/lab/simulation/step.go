@@ -104,7 +104,10 @@ func (s *liveStep) reserve(cmd *api.Command) {
 			read.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
 	}
-	reply := s.ask(read)
+	reply := s.takePrefetched(read.GetGet().Key)
+	if reply == nil {
+		reply = s.ask(read)
+	}
 	s.busy = reply.Busy && read.Turn == api.Turn_TURN_NOT_YET
 	cmd.EndsTurn = reply.Turn
 	if reply.Turn != 0 {
@@ -122,6 +125,18 @@ func (s *liveStep) reserve(cmd *api.Command) {
 	cmd.Conditions, cmd.Effects = []*api.Condition{kv.Unchanged()}, []*api.Effect{{Kind: &api.Effect_Put{Put: put}}, mark}
 	cmd.Conditions = append(cmd.Conditions, s.alsoReads...)
 	cmd.Step.Result, cmd.Step.Sent = []byte(e.token), []*api.Effect{sent}
+}
+
+// takePrefetched gives a key that has come with the claim, as the reply to a read, or else nil. A real worker uses
+// it in the first step only, and hands back a turn that it cannot use. Here it may be of any age, and such a turn runs out.
+func (s *liveStep) takePrefetched(key string) *api.Reply {
+	if len(s.Prefetched) == 0 || s.Prefetched[0].Key.Key != key || s.Prefetched[0].Follows != 0 {
+		return nil
+	}
+	p := s.Prefetched[0]
+	s.Prefetched = nil
+	s.c.counts["prefetched keys"]++
+	return &api.Reply{Turn: p.Turn, Kind: &api.Reply_Key{Key: p.Key}}
 }
 
 // send returns once the step has an event or may be tried again, or the worker has left.

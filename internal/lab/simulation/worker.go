@@ -88,6 +88,9 @@ func (t *task) awaitRenewal(l *lease) {
 func (t *task) claim(l *lease) {
 	for !l.ended && !l.split {
 		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}, {Workflow: cartWorkflow}}}
+		for _, first := range []bool{true, false} {
+			claim.Prefetch = append(claim.Prefetch, &api.Prefetch{Workflow: workflow, First: first, Before: "{", After: "}/counter", Swaps: first})
+		}
 		cmd := command(&api.Effect{Kind: &api.Effect_Claim{Claim: claim}})
 		cmd.Slot, cmd.WaitMs, cmd.Zone = l.slot, 1000, zoneOf(t.id)
 		claim.Busy = claim.Limit == 1

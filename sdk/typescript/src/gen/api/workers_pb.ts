@@ -6,6 +6,8 @@ import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2"
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Error } from "./errors_pb.js";
 import { file_api_errors } from "./errors_pb.js";
+import type { KeyValue } from "./keys_pb.js";
+import { file_api_keys } from "./keys_pb.js";
 import type { Job } from "./queues_pb.js";
 import { file_api_queues } from "./queues_pb.js";
 import type { Failure, OpenStep, Place, RunInfo, StepKind, Trace } from "./runs_pb.js";
@@ -16,7 +18,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/workers.proto.
  */
 export const file_api_workers: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvd29ya2Vycy5wcm90bxIKa2VlbHNvbi52MSKbAQoFUmVuZXcSDQoFbGVhc2UYASABKAQSEAoIbGVhc2VfbXMYAiABKAMSDwoHZ2l2ZV91cBgDIAEoCBIOCgZ3b3JrZXIYBCABKAkSEQoJd29ya2Zsb3dzGAUgAygJEgwKBGNyZXcYBiABKAYSDQoFc3BhcmUYByABKAgSDwoHZG96ZV9tcxgIIAEoAxIPCgdjb2RlX2lkGEYgASgGIlIKC1JlbmV3UmVzdWx0Eg0KBWxlYXNlGAEgASgEEgwKBHNsb3QYBCABKA0SEAoIc2xvdF9lbmQYAiABKA0SFAoMc2hvcnRfaGFuZGVkGAMgASgIIpoBCgVDbGFpbRINCgVsZWFzZRgBIAEoBBIpCgdzb3VyY2VzGAIgAygLMhgua2VlbHNvbi52MS5DbGFpbS5Tb3VyY2USDQoFbGltaXQYAyABKA0SDAoEYnVzeRgUIAEoCBo6CgZTb3VyY2USEAoId29ya2Zsb3cYASABKAkSDQoFcXVldWUYAiABKAkSDwoHdmVyc2lvbhgDIAEoDSIzCgtDbGFpbVJlc3VsdBIkCgRydW5zGAEgAygLMhYua2VlbHNvbi52MS5BY3RpdmF0aW9uIiUKBEhvbGQSDgoGcnVuX2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIs0DCgpBY3RpdmF0aW9uEh4KBGhvbGQYASABKAsyEC5rZWVsc29uLnYxLkhvbGQSEAoId29ya2Zsb3cYAiABKAkSEwoLaW5jYXJuYXRpb24YAyABKAwSDQoFaW5wdXQYBCABKAwSIgoHaGlzdG9yeRgFIAMoCzIRLmtlZWxzb24udjEuRXZlbnQSKAoKb3Blbl9zdGVwcxgGIAMoCzIULmtlZWxzb24udjEuT3BlblN0ZXASGAoQY2FuY2VsX3JlcXVlc3RlZBgHIAEoCBItCglwcm9iYXRpb24YPCABKAsyGi5rZWVsc29uLnYxLlByb2JhdGlvblRlcm1zEgwKBG5ld3MYCCABKAQSFQoNY3JlYXRlZF9hdF9tcxgKIAEoAxINCgVmaXJzdBgLIAEoCBIgCgV0cmFjZRgMIAEoCzIRLmtlZWxzb24udjEuVHJhY2USDAoEc2VlbhgNIAEoDRIUCgxkdWVfc2luY2VfbXMYDiABKAMSDwoHdmVyc2lvbhhGIAEoDRIVCg1uZWVkc192ZXJzaW9uGEcgASgNEhgKEG9wZW5fY2FsbHNfZmlyc3QYSCABKAgSFgoObmV3ZXN0X3ZlcnNpb24YSSABKA0ipQEKDlByb2JhdGlvblRlcm1zEjcKCWlzb2xhdGlvbhgBIAEoDjIkLmtlZWxzb24udjEuUHJvYmF0aW9uVGVybXMuSXNvbGF0aW9uEhEKCWxlbmd0aF9tcxgCIAEoAyJHCglJc29sYXRpb24SEgoOSVNPTEFUSU9OX05PTkUQABIRCg1JU09MQVRJT05fRkVXEAESEwoPSVNPTEFUSU9OX0FMT05FEAIiwwEKCVByb2JhdGlvbhIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEg8KBWJlZ2luGAIgASgISAASMAoHYXR0ZW1wdBgDIAEoCzIdLmtlZWxzb24udjEuUHJvYmF0aW9uLkF0dGVtcHRIABISCghzdXJ2aXZlZBgEIAEoCEgAEg8KB2Nyb3dkZWQYBSABKAgaJQoHQXR0ZW1wdBIMCgRzdGVwGAEgASgJEgwKBGxhc3QYAiABKAhCBwoFc3RhZ2UiKwoPUHJvYmF0aW9uUmVzdWx0EhgKEGNhbmNlbF9yZXF1ZXN0ZWQYASABKAgi9QIKBUV2ZW50EiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg8KB3RpbWVfbXMYBCABKAMSDgoGcmVzdWx0GAUgASgMEiQKB2ZhaWx1cmUYBiABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKQoHZWZmZWN0cxgHIAMoCzIYLmtlZWxzb24udjEuRWZmZWN0UmVjb3JkEhQKDGNvbXBlbnNhdGluZxgIIAEoCBIgCgV0cmFjZRgJIAEoCzIRLmtlZWxzb24udjEuVHJhY2USEAoIYmVnYW5fbXMYCiABKAMSDwoHdmVyc2lvbhhGIAEoDRISCgpzaWduYWxfa2V5GDIgASgJEhMKC2RlYWRsaW5lX21zGDMgASgDEhIKCmZyb21fY2hpbGQYNCABKAgSDgoGc2lnbmFsGDUgASgJIoYBCgxFZmZlY3RSZWNvcmQSDAoEa2luZBgBIAEoCRIMCgRuYW1lGAIgASgJEgwKBHNlbnQYAyABKAgSEAoIcG9zaXRpb24YBCABKAQSDgoGbnVtYmVyGAUgASgDEh0KBGpvYnMYBiADKAsyDy5rZWVsc29uLnYxLkpvYhILCgN1aWQYMiABKAkigwEKBFdhaXQSDgoGc2lnbmFsGAEgASgJEhQKDGNoaWxkX3J1bl9pZBgCIAEoCRIVCgh1bnRpbF9tcxgDIAEoA0gAiAEBEhMKBmZvcl9tcxgEIAEoA0gBiAEBEhEKCWNoaWxkX3VpZBgyIAEoCUILCglfdW50aWxfbXNCCQoHX2Zvcl9tcyI7CgVSZXRyeRINCgVlcnJvchgBIAEoCRIQCghhZnRlcl9tcxgCIAEoAxIRCglwb3N0cG9uZWQYAyABKAgiyAEKC1N0ZXBPdXRjb21lEiAKBWV2ZW50GAEgASgLMhEua2VlbHNvbi52MS5FdmVudBIiCgdyZWZ1c2FsGAIgASgLMhEua2VlbHNvbi52MS5FcnJvchIRCglyZXRyeV9ub3cYAyABKAgSDwoHeWllbGRlZBgEIAEoCBIYChBjYW5jZWxfcmVxdWVzdGVkGAUgASgIEgwKBG5ld3MYBiABKAQSFAoMb3Blbl9hdF9zaXRlGAcgASgIEhEKCXRvb19lYXJseRgIIAEoCCKAAQoJQXdhaXRTdGVwEh4KBGhvbGQYASABKAsyEC5rZWVsc29uLnYxLkhvbGQSIAoFcGxhY2UYAiABKAsyES5rZWVsc29uLnYxLlBsYWNlEhEKCXBhc3Rfc2l0ZRgDIAEoCBINCgVlYXJseRgEIAEoCBIPCgdhdF9zaXRlGAUgASgIIpIBCgVZaWVsZBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhEKB3dhaXRpbmcYAiABKARIABITCgloYW5kX2JhY2sYAyABKAhIABImCgdibG9ja2VkGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlSAASDwoHc2V0dGxlZBhGIAEoCEIICgZyZWFzb24iowEKBkZpbmlzaBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEhAKBnJlc3VsdBgCIAEoDEgAEiYKB2ZhaWx1cmUYAyABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmVIABIZCg9jb250aW51ZV9hc19uZXcYBCABKAxIABIZChFoYXNfY29tcGVuc2F0aW9ucxgFIAEoCEIJCgdvdXRjb21lIiYKB0hpc3RvcnkSDgoGcnVuX2lkGAEgASgJEgsKA3VpZBgCIAEoCSJ4Cg1IaXN0b3J5UmVzdWx0EiAKA3J1bhgBIAEoCzITLmtlZWxzb24udjEuUnVuSW5mbxITCgtpbmNhcm5hdGlvbhgCIAEoDBINCgVpbnB1dBgDIAEoDBIhCgZldmVudHMYBCADKAsyES5rZWVsc29uLnYxLkV2ZW50QhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_errors, file_api_queues, file_api_runs]);
+  fileDesc("ChFhcGkvd29ya2Vycy5wcm90bxIKa2VlbHNvbi52MSKbAQoFUmVuZXcSDQoFbGVhc2UYASABKAQSEAoIbGVhc2VfbXMYAiABKAMSDwoHZ2l2ZV91cBgDIAEoCBIOCgZ3b3JrZXIYBCABKAkSEQoJd29ya2Zsb3dzGAUgAygJEgwKBGNyZXcYBiABKAYSDQoFc3BhcmUYByABKAgSDwoHZG96ZV9tcxgIIAEoAxIPCgdjb2RlX2lkGEYgASgGIlIKC1JlbmV3UmVzdWx0Eg0KBWxlYXNlGAEgASgEEgwKBHNsb3QYBCABKA0SEAoIc2xvdF9lbmQYAiABKA0SFAoMc2hvcnRfaGFuZGVkGAMgASgIIsIBCgVDbGFpbRINCgVsZWFzZRgBIAEoBBIpCgdzb3VyY2VzGAIgAygLMhgua2VlbHNvbi52MS5DbGFpbS5Tb3VyY2USDQoFbGltaXQYAyABKA0SDAoEYnVzeRgUIAEoCBImCghwcmVmZXRjaBgeIAMoCzIULmtlZWxzb24udjEuUHJlZmV0Y2gaOgoGU291cmNlEhAKCHdvcmtmbG93GAEgASgJEg0KBXF1ZXVlGAIgASgJEg8KB3ZlcnNpb24YAyABKA0iawoIUHJlZmV0Y2gSEAoId29ya2Zsb3cYASABKAkSDQoFZmlyc3QYAiABKAgSDgoGYmVmb3JlGAMgASgJEg0KBWFmdGVyGAQgASgJEhAKCHdob2xlX2lkGAUgASgIEg0KBXN3YXBzGAYgASgIIk4KClByZWZldGNoZWQSIQoDa2V5GAEgASgLMhQua2VlbHNvbi52MS5LZXlWYWx1ZRIMCgR0dXJuGAIgASgEEg8KB2ZvbGxvd3MYAyABKAQiVQoLQ2xhaW1SZXN1bHQSJAoEcnVucxgBIAMoCzIWLmtlZWxzb24udjEuQWN0aXZhdGlvbhINCgVpbmRleBgCIAEoBBIRCglwYXJ0aXRpb24YAyABKA0iJQoESG9sZBIOCgZydW5faWQYASABKAkSDQoFZXBvY2gYAiABKAQi+QMKCkFjdGl2YXRpb24SHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIQCgh3b3JrZmxvdxgCIAEoCRITCgtpbmNhcm5hdGlvbhgDIAEoDBINCgVpbnB1dBgEIAEoDBIiCgdoaXN0b3J5GAUgAygLMhEua2VlbHNvbi52MS5FdmVudBIoCgpvcGVuX3N0ZXBzGAYgAygLMhQua2VlbHNvbi52MS5PcGVuU3RlcBIYChBjYW5jZWxfcmVxdWVzdGVkGAcgASgIEi0KCXByb2JhdGlvbhg8IAEoCzIaLmtlZWxzb24udjEuUHJvYmF0aW9uVGVybXMSDAoEbmV3cxgIIAEoBBIVCg1jcmVhdGVkX2F0X21zGAogASgDEg0KBWZpcnN0GAsgASgIEiAKBXRyYWNlGAwgASgLMhEua2VlbHNvbi52MS5UcmFjZRIMCgRzZWVuGA0gASgNEhQKDGR1ZV9zaW5jZV9tcxgOIAEoAxIPCgd2ZXJzaW9uGEYgASgNEhUKDW5lZWRzX3ZlcnNpb24YRyABKA0SGAoQb3Blbl9jYWxsc19maXJzdBhIIAEoCBIWCg5uZXdlc3RfdmVyc2lvbhhJIAEoDRIqCgpwcmVmZXRjaGVkGFAgAygLMhYua2VlbHNvbi52MS5QcmVmZXRjaGVkIqUBCg5Qcm9iYXRpb25UZXJtcxI3Cglpc29sYXRpb24YASABKA4yJC5rZWVsc29uLnYxLlByb2JhdGlvblRlcm1zLklzb2xhdGlvbhIRCglsZW5ndGhfbXMYAiABKAMiRwoJSXNvbGF0aW9uEhIKDklTT0xBVElPTl9OT05FEAASEQoNSVNPTEFUSU9OX0ZFVxABEhMKD0lTT0xBVElPTl9BTE9ORRACIsMBCglQcm9iYXRpb24SHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIPCgViZWdpbhgCIAEoCEgAEjAKB2F0dGVtcHQYAyABKAsyHS5rZWVsc29uLnYxLlByb2JhdGlvbi5BdHRlbXB0SAASEgoIc3Vydml2ZWQYBCABKAhIABIPCgdjcm93ZGVkGAUgASgIGiUKB0F0dGVtcHQSDAoEc3RlcBgBIAEoCRIMCgRsYXN0GAIgASgIQgcKBXN0YWdlIisKD1Byb2JhdGlvblJlc3VsdBIYChBjYW5jZWxfcmVxdWVzdGVkGAEgASgIIvUCCgVFdmVudBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIPCgd0aW1lX21zGAQgASgDEg4KBnJlc3VsdBgFIAEoDBIkCgdmYWlsdXJlGAYgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEikKB2VmZmVjdHMYByADKAsyGC5rZWVsc29uLnYxLkVmZmVjdFJlY29yZBIUCgxjb21wZW5zYXRpbmcYCCABKAgSIAoFdHJhY2UYCSABKAsyES5rZWVsc29uLnYxLlRyYWNlEhAKCGJlZ2FuX21zGAogASgDEg8KB3ZlcnNpb24YRiABKA0SEgoKc2lnbmFsX2tleRgyIAEoCRITCgtkZWFkbGluZV9tcxgzIAEoAxISCgpmcm9tX2NoaWxkGDQgASgIEg4KBnNpZ25hbBg1IAEoCSKGAQoMRWZmZWN0UmVjb3JkEgwKBGtpbmQYASABKAkSDAoEbmFtZRgCIAEoCRIMCgRzZW50GAMgASgIEhAKCHBvc2l0aW9uGAQgASgEEg4KBm51bWJlchgFIAEoAxIdCgRqb2JzGAYgAygLMg8ua2VlbHNvbi52MS5Kb2ISCwoDdWlkGDIgASgJIoMBCgRXYWl0Eg4KBnNpZ25hbBgBIAEoCRIUCgxjaGlsZF9ydW5faWQYAiABKAkSFQoIdW50aWxfbXMYAyABKANIAIgBARITCgZmb3JfbXMYBCABKANIAYgBARIRCgljaGlsZF91aWQYMiABKAlCCwoJX3VudGlsX21zQgkKB19mb3JfbXMiOwoFUmV0cnkSDQoFZXJyb3IYASABKAkSEAoIYWZ0ZXJfbXMYAiABKAMSEQoJcG9zdHBvbmVkGAMgASgIIsgBCgtTdGVwT3V0Y29tZRIgCgVldmVudBgBIAEoCzIRLmtlZWxzb24udjEuRXZlbnQSIgoHcmVmdXNhbBgCIAEoCzIRLmtlZWxzb24udjEuRXJyb3ISEQoJcmV0cnlfbm93GAMgASgIEg8KB3lpZWxkZWQYBCABKAgSGAoQY2FuY2VsX3JlcXVlc3RlZBgFIAEoCBIMCgRuZXdzGAYgASgEEhQKDG9wZW5fYXRfc2l0ZRgHIAEoCBIRCgl0b29fZWFybHkYCCABKAgigAEKCUF3YWl0U3RlcBIeCgRob2xkGAEgASgLMhAua2VlbHNvbi52MS5Ib2xkEiAKBXBsYWNlGAIgASgLMhEua2VlbHNvbi52MS5QbGFjZRIRCglwYXN0X3NpdGUYAyABKAgSDQoFZWFybHkYBCABKAgSDwoHYXRfc2l0ZRgFIAEoCCKSAQoFWWllbGQSHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIRCgd3YWl0aW5nGAIgASgESAASEwoJaGFuZF9iYWNrGAMgASgISAASJgoHYmxvY2tlZBgEIAEoCzITLmtlZWxzb24udjEuRmFpbHVyZUgAEg8KB3NldHRsZWQYRiABKAhCCAoGcmVhc29uIqMBCgZGaW5pc2gSHgoEaG9sZBgBIAEoCzIQLmtlZWxzb24udjEuSG9sZBIQCgZyZXN1bHQYAiABKAxIABImCgdmYWlsdXJlGAMgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlSAASGQoPY29udGludWVfYXNfbmV3GAQgASgMSAASGQoRaGFzX2NvbXBlbnNhdGlvbnMYBSABKAhCCQoHb3V0Y29tZSImCgdIaXN0b3J5Eg4KBnJ1bl9pZBgBIAEoCRILCgN1aWQYAiABKAkieAoNSGlzdG9yeVJlc3VsdBIgCgNydW4YASABKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEwoLaW5jYXJuYXRpb24YAiABKAwSDQoFaW5wdXQYAyABKAwSIQoGZXZlbnRzGAQgAygLMhEua2VlbHNvbi52MS5FdmVudEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_errors, file_api_keys, file_api_queues, file_api_runs]);
 
 /**
  * Renew opens, renews or gives up a worker's one lease on a partition. When a lease ends, every
@@ -159,6 +161,13 @@ export type Claim = Message<"keelson.v1.Claim"> & {
    * @generated from field: bool busy = 20;
    */
   busy: boolean;
+
+  /**
+   * The keys that the runs will probably read first. Only a claim that waits gets them.
+   *
+   * @generated from field: repeated keelson.v1.Prefetch prefetch = 30;
+   */
+  prefetch: Prefetch[];
 };
 
 /**
@@ -201,6 +210,90 @@ export const Claim_SourceSchema: GenMessage<Claim_Source> = /*@__PURE__*/
   messageDesc(file_api_workers, 2, 0);
 
 /**
+ * Prefetch names a key of each run's own route, which the leader then sends with the run: before, the run's route, and after.
+ *
+ * @generated from message keelson.v1.Prefetch
+ */
+export type Prefetch = Message<"keelson.v1.Prefetch"> & {
+  /**
+   * @generated from field: string workflow = 1;
+   */
+  workflow: string;
+
+  /**
+   * It is for the activations whose field "first" is equal to this.
+   *
+   * @generated from field: bool first = 2;
+   */
+  first: boolean;
+
+  /**
+   * @generated from field: string before = 3;
+   */
+  before: string;
+
+  /**
+   * @generated from field: string after = 4;
+   */
+  after: string;
+
+  /**
+   * The run's whole id stands in the middle, in place of its route.
+   *
+   * @generated from field: bool whole_id = 5;
+   */
+  wholeId: boolean;
+
+  /**
+   * The step will write the key too, and so wants a turn on it. See Turn.
+   *
+   * @generated from field: bool swaps = 6;
+   */
+  swaps: boolean;
+};
+
+/**
+ * Describes the message keelson.v1.Prefetch.
+ * Use `create(PrefetchSchema)` to create a new message.
+ */
+export const PrefetchSchema: GenMessage<Prefetch> = /*@__PURE__*/
+  messageDesc(file_api_workers, 3);
+
+/**
+ * Prefetched is what a Get with CONSISTENCY_HINT would have answered when the claim was answered.
+ *
+ * @generated from message keelson.v1.Prefetched
+ */
+export type Prefetched = Message<"keelson.v1.Prefetched"> & {
+  /**
+   * @generated from field: keelson.v1.KeyValue key = 1;
+   */
+  key?: KeyValue | undefined;
+
+  /**
+   * The worker has this turn, and must end it.
+   *
+   * @generated from field: uint64 turn = 2;
+   */
+  turn: bigint;
+
+  /**
+   * The worker still had the turn with this number, which the new one takes the place of. The key then has only
+   * its name, since its value is whatever the worker's own last swap leaves.
+   *
+   * @generated from field: uint64 follows = 3;
+   */
+  follows: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.Prefetched.
+ * Use `create(PrefetchedSchema)` to create a new message.
+ */
+export const PrefetchedSchema: GenMessage<Prefetched> = /*@__PURE__*/
+  messageDesc(file_api_workers, 4);
+
+/**
  * @generated from message keelson.v1.ClaimResult
  */
 export type ClaimResult = Message<"keelson.v1.ClaimResult"> & {
@@ -208,6 +301,18 @@ export type ClaimResult = Message<"keelson.v1.ClaimResult"> & {
    * @generated from field: repeated keelson.v1.Activation runs = 1;
    */
   runs: Activation[];
+
+  /**
+   * If keys were prefetched: the entry after which they were read, and whose log that is.
+   *
+   * @generated from field: uint64 index = 2;
+   */
+  index: bigint;
+
+  /**
+   * @generated from field: uint32 partition = 3;
+   */
+  partition: number;
 };
 
 /**
@@ -215,7 +320,7 @@ export type ClaimResult = Message<"keelson.v1.ClaimResult"> & {
  * Use `create(ClaimResultSchema)` to create a new message.
  */
 export const ClaimResultSchema: GenMessage<ClaimResult> = /*@__PURE__*/
-  messageDesc(file_api_workers, 3);
+  messageDesc(file_api_workers, 5);
 
 /**
  * Hold proves that a worker holds a run. Every claim raises the epoch, which fences the last holder.
@@ -239,7 +344,7 @@ export type Hold = Message<"keelson.v1.Hold"> & {
  * Use `create(HoldSchema)` to create a new message.
  */
 export const HoldSchema: GenMessage<Hold> = /*@__PURE__*/
-  messageDesc(file_api_workers, 4);
+  messageDesc(file_api_workers, 6);
 
 /**
  * Activation is all that a worker needs to replay a run and go on with it.
@@ -360,6 +465,13 @@ export type Activation = Message<"keelson.v1.Activation"> & {
    * @generated from field: uint32 newest_version = 73;
    */
   newestVersion: number;
+
+  /**
+   * Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
+   *
+   * @generated from field: repeated keelson.v1.Prefetched prefetched = 80;
+   */
+  prefetched: Prefetched[];
 };
 
 /**
@@ -367,7 +479,7 @@ export type Activation = Message<"keelson.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_api_workers, 5);
+  messageDesc(file_api_workers, 7);
 
 /**
  * ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
@@ -393,7 +505,7 @@ export type ProbationTerms = Message<"keelson.v1.ProbationTerms"> & {
  * Use `create(ProbationTermsSchema)` to create a new message.
  */
 export const ProbationTermsSchema: GenMessage<ProbationTerms> = /*@__PURE__*/
-  messageDesc(file_api_workers, 6);
+  messageDesc(file_api_workers, 8);
 
 /**
  * @generated from enum keelson.v1.ProbationTerms.Isolation
@@ -425,7 +537,7 @@ export enum ProbationTerms_Isolation {
  * Describes the enum keelson.v1.ProbationTerms.Isolation.
  */
 export const ProbationTerms_IsolationSchema: GenEnum<ProbationTerms_Isolation> = /*@__PURE__*/
-  enumDesc(file_api_workers, 6, 0);
+  enumDesc(file_api_workers, 8, 0);
 
 /**
  * Probation tells a run's home how the probation that an activation asked for is going. If the
@@ -479,7 +591,7 @@ export type Probation = Message<"keelson.v1.Probation"> & {
  * Use `create(ProbationSchema)` to create a new message.
  */
 export const ProbationSchema: GenMessage<Probation> = /*@__PURE__*/
-  messageDesc(file_api_workers, 7);
+  messageDesc(file_api_workers, 9);
 
 /**
  * An attempt at a step is about to begin. It is sent only for a run that is alone on its worker.
@@ -505,7 +617,7 @@ export type Probation_Attempt = Message<"keelson.v1.Probation.Attempt"> & {
  * Use `create(Probation_AttemptSchema)` to create a new message.
  */
 export const Probation_AttemptSchema: GenMessage<Probation_Attempt> = /*@__PURE__*/
-  messageDesc(file_api_workers, 7, 0);
+  messageDesc(file_api_workers, 9, 0);
 
 /**
  * @generated from message keelson.v1.ProbationResult
@@ -524,7 +636,7 @@ export type ProbationResult = Message<"keelson.v1.ProbationResult"> & {
  * Use `create(ProbationResultSchema)` to create a new message.
  */
 export const ProbationResultSchema: GenMessage<ProbationResult> = /*@__PURE__*/
-  messageDesc(file_api_workers, 8);
+  messageDesc(file_api_workers, 10);
 
 /**
  * Event is one recorded step.
@@ -627,7 +739,7 @@ export type Event = Message<"keelson.v1.Event"> & {
  * Use `create(EventSchema)` to create a new message.
  */
 export const EventSchema: GenMessage<Event> = /*@__PURE__*/
-  messageDesc(file_api_workers, 9);
+  messageDesc(file_api_workers, 11);
 
 /**
  * EffectRecord says what one effect of a step did, without its payload.
@@ -690,7 +802,7 @@ export type EffectRecord = Message<"keelson.v1.EffectRecord"> & {
  * Use `create(EffectRecordSchema)` to create a new message.
  */
 export const EffectRecordSchema: GenMessage<EffectRecord> = /*@__PURE__*/
-  messageDesc(file_api_workers, 10);
+  messageDesc(file_api_workers, 12);
 
 /**
  * Wait leaves a step open until the first of its set fields comes about. A signal's payload or a
@@ -732,7 +844,7 @@ export type Wait = Message<"keelson.v1.Wait"> & {
  * Use `create(WaitSchema)` to create a new message.
  */
 export const WaitSchema: GenMessage<Wait> = /*@__PURE__*/
-  messageDesc(file_api_workers, 11);
+  messageDesc(file_api_workers, 13);
 
 /**
  * Retry notes a failed attempt, and leaves the step open until the next may begin.
@@ -764,7 +876,7 @@ export type Retry = Message<"keelson.v1.Retry"> & {
  * Use `create(RetrySchema)` to create a new message.
  */
 export const RetrySchema: GenMessage<Retry> = /*@__PURE__*/
-  messageDesc(file_api_workers, 12);
+  messageDesc(file_api_workers, 14);
 
 /**
  * StepOutcome has an event, a refusal or a retry_now, or else the step is still open.
@@ -830,7 +942,7 @@ export type StepOutcome = Message<"keelson.v1.StepOutcome"> & {
  * Use `create(StepOutcomeSchema)` to create a new message.
  */
 export const StepOutcomeSchema: GenMessage<StepOutcome> = /*@__PURE__*/
-  messageDesc(file_api_workers, 13);
+  messageDesc(file_api_workers, 15);
 
 /**
  * AwaitStep waits for an open step's outcome while the worker keeps the run.
@@ -876,7 +988,7 @@ export type AwaitStep = Message<"keelson.v1.AwaitStep"> & {
  * Use `create(AwaitStepSchema)` to create a new message.
  */
 export const AwaitStepSchema: GenMessage<AwaitStep> = /*@__PURE__*/
-  messageDesc(file_api_workers, 14);
+  messageDesc(file_api_workers, 16);
 
 /**
  * Yield lets go of a run. A worker that is told LEASE_LOST about a run must still yield it: after a
@@ -934,7 +1046,7 @@ export type Yield = Message<"keelson.v1.Yield"> & {
  * Use `create(YieldSchema)` to create a new message.
  */
 export const YieldSchema: GenMessage<Yield> = /*@__PURE__*/
-  messageDesc(file_api_workers, 15);
+  messageDesc(file_api_workers, 17);
 
 /**
  * Finish ends a run, or begins it again with an empty history.
@@ -986,7 +1098,7 @@ export type Finish = Message<"keelson.v1.Finish"> & {
  * Use `create(FinishSchema)` to create a new message.
  */
 export const FinishSchema: GenMessage<Finish> = /*@__PURE__*/
-  messageDesc(file_api_workers, 16);
+  messageDesc(file_api_workers, 18);
 
 /**
  * @generated from message keelson.v1.History
@@ -1010,7 +1122,7 @@ export type History = Message<"keelson.v1.History"> & {
  * Use `create(HistorySchema)` to create a new message.
  */
 export const HistorySchema: GenMessage<History> = /*@__PURE__*/
-  messageDesc(file_api_workers, 17);
+  messageDesc(file_api_workers, 19);
 
 /**
  * @generated from message keelson.v1.HistoryResult
@@ -1042,5 +1154,5 @@ export type HistoryResult = Message<"keelson.v1.HistoryResult"> & {
  * Use `create(HistoryResultSchema)` to create a new message.
  */
 export const HistoryResultSchema: GenMessage<HistoryResult> = /*@__PURE__*/
-  messageDesc(file_api_workers, 18);
+  messageDesc(file_api_workers, 20);
 

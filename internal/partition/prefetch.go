@@ -1,0 +1,111 @@
+package partition
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// A run's first step usually begins by reading a key of the run's own route, which lies in this partition. A claim can
+// name such keys by patterns, and the leader then sends their values with the runs. That spares the step a round trip.
+// Nothing here is needed for a right answer: the values are hints like all of a step's reads, and the log judges them.
+// The right to claim in a namespace includes the right to read its keys, and to take turns on them.
+
+// prefetch adds to the result of a claim the keys that it asks for. The entry at index has just been applied.
+func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.KeyReader, index uint64) {
+	patterns := claim.command.Effects[0].GetClaim().GetPrefetch()
+	if len(patterns) == 0 || claim.withdrawn {
+		return
+	}
+	claimed.Index, claimed.Partition = index, l.id
+	namespace := strings.Clone(claim.command.Namespace) // It may be kept with a turn, and lies in a large buffer.
+	now, workBefore, bytes := l.host.Mono(), l.views.Work(), 0
+	for _, run := range claimed.Runs {
+		// Such a run may wait for long before its first step begins.
+		if run.Probation != nil || len(run.OpenSteps) > 0 {
+			continue
+		}
+		tried, hasTurn := 0, false
+		for _, pattern := range patterns {
+			if l.views.Work()-workBefore+bytes > prefetchWork {
+				return
+			}
+			if pattern.Workflow != run.Workflow || pattern.First != run.First || tried == api.MaxPrefetchedKeys {
+				continue
+			}
+			tried++
+			var found *api.Prefetched
+			switch name := (keyName{namespace, pattern.KeyOf(run.Hold.RunId)}); {
+			case name.key == "":
+			case pattern.Swaps && !hasTurn: // A command can end only one turn.
+				found, hasTurn = l.turns.lend(claim, name, keys, now), true
+			case l.turns.busy[name] == nil: // The stored value of a busy key would only lead to a conflict.
+				if kv := keys.Get(name.key); len(kv.Value) <= api.MaxPrefetchedBytes {
+					found = &api.Prefetched{Key: kv}
+				}
+			}
+			if found != nil {
+				run.Prefetched = append(run.Prefetched, found)
+				bytes += len(found.Key.Key) + len(found.Key.Value)
+			}
+		}
+	}
+}
+
+// favorite is the lease that is given a crew's runs for the moment, ahead of the claims that have waited longer.
+//
+// To pass a turn from one worker to another takes a round trip, while a worker passes it among its own runs at once. If
+// each entry's runs went to the next worker in line, a busy key would spend all of its time in travel. So while runs meet
+// on keys, the workers take the partition's runs for favoriteTime each, and not for one entry each. That also limits the
+// workers that want a key of another partition at any one time. A favorite that falls behind has no claim parked, and loses its place.
+type favorite struct {
+	topic      state.Topic
+	sourceHash uint64
+	lease      uint64
+	until      time.Duration
+}
+
+func (f favorite) isOfCrew(r *Request) bool {
+	return r.topic == f.topic && r.sourceHash == f.sourceHash
+}
+
+func (f favorite) hasSent(r *Request) bool {
+	return f.isOfCrew(r) && r.command.Effects[0].GetClaim().GetLease() == f.lease
+}
+
+// putFavoritesFirst moves only one claim of each, so that the others have their old places when its time is over.
+func (l *leader) putFavoritesFirst() {
+	if len(l.favorites) == 0 {
+		return
+	}
+	now := l.host.Mono()
+	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool { return now >= f.until })
+	for _, f := range l.favorites {
+		l.polls.moveFirstToFront(f.topic, f.hasSent)
+	}
+}
+
+// chooseFavorites is given the polls of a new entry. The first claim of a crew makes its lease the favorite.
+func (l *leader) chooseFavorites(polls []*Request) {
+	if len(polls) == 0 {
+		return
+	}
+	now := l.host.Mono()
+	if now >= l.turns.meetingUntil {
+		return
+	}
+	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool {
+		return slices.ContainsFunc(polls, f.isOfCrew) && !slices.ContainsFunc(polls, f.hasSent)
+	})
+	for _, r := range polls {
+		claim := r.command.Effects[0].GetClaim()
+		if len(l.favorites) < maxFavorites && slices.ContainsFunc(claim.GetPrefetch(), (*api.Prefetch).GetSwaps) &&
+			!slices.ContainsFunc(l.favorites, func(f favorite) bool { return f.isOfCrew(r) }) {
+			l.favorites = append(l.favorites, favorite{r.topic, r.sourceHash, claim.Lease, now + favoriteTime})
+		}
+	}
+}
