@@ -2,7 +2,6 @@
 
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { create } from "@bufbuild/protobuf";
 import { childOf, ignore } from "./async.js";
 import { Connection } from "./driver/connection.js";
 import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
@@ -15,6 +14,7 @@ import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
 import { Limits } from "./limits.js";
 import { Sealer, type PayloadCodec } from "./payload.js";
+import { create } from "./protobuf.js";
 import { Runs } from "./runs.js";
 import { answerOf, consistencyOf, type Committed, type ReadOptions, type RequestOptions, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";

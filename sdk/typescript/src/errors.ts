@@ -1,6 +1,6 @@
 import { inspect } from "node:util";
-import { create } from "@bufbuild/protobuf";
 import { Code, ErrorSchema, type Error as Refusal } from "./gen/api/errors_pb.js";
+import { create } from "./protobuf.js";
 
 /** Why a request failed. The codes are stable, and docs/errors.md says what to do about each. */
 export type ErrorCode = Exclude<Lowercase<keyof typeof Code>, "unspecified" | "moved">;

@@ -1,10 +1,10 @@
-import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { json, type Stored } from "./codec.js";
 import { storable } from "./driver/limits.js";
 import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api/runs_pb.js";
 import { CodecError } from "./payload.js";
+import { create, fromBinary, toBinary } from "./protobuf.js";
 
 /**
  * Why a step or a run did not succeed:

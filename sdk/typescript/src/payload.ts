@@ -1,9 +1,9 @@
 import { createHash } from "node:crypto";
-import { create, toBinary } from "@bufbuild/protobuf";
 import { MAX_TEXT_BYTES } from "./driver/limits.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
 import { FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
+import { create, toBinary } from "./protobuf.js";
 
 /**
  * Changes the bytes of all that a client stores, as to encrypt or compress them. It works below all types: on values, records, jobs,

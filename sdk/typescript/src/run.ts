@@ -1,5 +1,4 @@
 import { createHash, randomBytes } from "node:crypto";
-import { create } from "@bufbuild/protobuf";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
 import { bytes, decode, encode, json, millis, text, whole, type Codec, type Stored } from "./codec.js";
@@ -14,6 +13,7 @@ import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
 import type { Event, Finish } from "./gen/api/workers_pb.js";
 import { isSealed, type Sealer } from "./payload.js";
+import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf } from "./scope.js";
 import type { Signal } from "./signal.js";
 import { Contention, Tx } from "./tx.js";

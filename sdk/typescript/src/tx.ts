@@ -1,4 +1,3 @@
-import { create } from "@bufbuild/protobuf";
 import { Backoff, drained, ignore, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
@@ -12,6 +11,7 @@ import type { Condition, Effect } from "./gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "./gen/api/errors_pb.js";
 import { KeyValueSchema, type KeyValue } from "./gen/api/keys_pb.js";
 import type { Sealer } from "./payload.js";
+import { create } from "./protobuf.js";
 import { Pending, type Commit, type Committed, type WriteOptions } from "./scope.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */

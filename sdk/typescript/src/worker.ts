@@ -1,6 +1,6 @@
 import { randomBytes } from "node:crypto";
 import { hostname } from "node:os";
-import { create, fromJson, type JsonValue } from "@bufbuild/protobuf";
+import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
 import { unreplayed } from "./enclosing.js";
@@ -15,6 +15,7 @@ import { RunStatus } from "./gen/api/runs_pb.js";
 import { ActivationSchema, HistoryResultSchema } from "./gen/api/workers_pb.js";
 import { sparingly, type Logger } from "./logger.js";
 import { Sealer, type PayloadCodec } from "./payload.js";
+import { create } from "./protobuf.js";
 import type { StepIdentity } from "./runs.js";
 import type { RequestOptions } from "./scope.js";
 import type { Implementation } from "./workflow.js";

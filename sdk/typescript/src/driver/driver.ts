@@ -1,4 +1,4 @@
-import { create, fromBinary, toBinary, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, within, type Abort } from "../async.js";
 import { codeOf, giveUp, invalid, isRetryable, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
@@ -6,6 +6,7 @@ import { CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema }
 import type { Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { RunStatus } from "../gen/api/runs_pb.js";
+import { create, fromBinary, toBinary } from "../protobuf.js";
 import type { Connection } from "./connection.js";
 import { isCommand, type Call } from "./frames.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";

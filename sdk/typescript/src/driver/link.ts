@@ -3,11 +3,11 @@ import { request, type IncomingMessage } from "node:http";
 import { connect as connectPlain, isIP, type Socket } from "node:net";
 import { text } from "node:stream/consumers";
 import { connect as connectSecure, type TLSSocket } from "node:tls";
-import { fromBinary } from "@bufbuild/protobuf";
 import { ignore, onAbort, within } from "../async.js";
 import { invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import { AnswerSchema, type Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
+import { fromBinary } from "../protobuf.js";
 import { frameCalls, FrameReader, SLOW_PING, type Call } from "./frames.js";
 
 const CALLS_PATH = "/keelson.v1/calls";

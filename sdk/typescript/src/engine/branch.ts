@@ -1,10 +1,11 @@
-import { create, isMessage } from "@bufbuild/protobuf";
+import { isMessage } from "@bufbuild/protobuf";
 import { drained, never } from "../async.js";
 import { MAX_BRANCHES, MAX_NAME_BYTES } from "../driver/limits.js";
 import { refused } from "../failure.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { StepKind } from "../gen/api/runs_pb.js";
 import { EventSchema, type Event } from "../gen/api/workers_pb.js";
+import { create } from "../protobuf.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName, type Track } from "./history.js";
 import { Step } from "./step.js";

@@ -1,4 +1,4 @@
-import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, never } from "../async.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
@@ -10,6 +10,7 @@ import { CommandSchema, Consistency, type Command, type StepSchema } from "../ge
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
+import { create } from "../protobuf.js";
 import { Attempt, delayAfter, idempotencyKey, jitter, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
 import {
