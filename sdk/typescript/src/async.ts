@@ -47,9 +47,11 @@ export function never(): Promise<never> {
   return new Promise(() => {});
 }
 
+let draining: Promise<void> | undefined;
+
 /** Resolves once all promises that can go on without I/O or a timer have done so. By then a missing await has shown. */
 export function drained(): Promise<void> {
-  return new Promise((resolve) => process.nextTick(resolve));
+  return (draining ??= new Promise((resolve) => process.nextTick(() => ((draining = undefined), resolve()))));
 }
 
 /** The reason for aborting what has ended anyway. Without one, each abort would make an error with a stack. */

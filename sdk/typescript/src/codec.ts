@@ -2,6 +2,7 @@ import { inspect, types } from "node:util";
 import { MAX_DURATION_MS } from "./driver/limits.js";
 import { invalid, messageOf } from "./errors.js";
 import { CodecError, isSealed } from "./payload.js";
+import { NO_BYTES } from "./wire.js";
 
 /** How values of some type are stored. `decode` must go on reading what older code wrote. */
 export interface Codec<T> {
@@ -44,7 +45,7 @@ export type UnlessText<T> = 0 extends 1 & T ? [] : [T] extends [string] ? [codec
 export const bytes: Codec<Uint8Array> = {
   encode(value) {
     if (!types.isUint8Array(value)) throw new Error('the codec "bytes" needs a Uint8Array');
-    return new Uint8Array(value);
+    return Buffer.from(value); // A small copy lies in Node's pool, and so costs no allocation of its own.
   },
   decode: (data) => new Uint8Array(data),
 };
@@ -57,7 +58,7 @@ export const json: Codec<any> = {
   encode(value) {
     const written = JSON.stringify(value); // first, since it refuses a circle
     refuseLosses(value);
-    return Buffer.from(written ?? "");
+    return written === undefined ? NO_BYTES : Buffer.from(written);
   },
   decode(data) {
     if (data.length === 0) return undefined;
@@ -92,13 +93,25 @@ export function checked<T>(parse: (value: unknown) => T): Codec<T> {
 
 /** Throws if valid JSON has, at any depth, a whole number that would not be written back with the same digits. */
 function refuseRounding(written: string): void {
-  if (!/\d{16}/.test(written)) return;
+  if (!hasLongDigits(written)) return;
   // Without the escapes, each quote begins or ends a string, whose digits are of no concern.
   for (const [token] of written.replace(/\\./g, "").matchAll(/"[^"]*"|[-\d][-+.\deE]*/g)) {
     if (/^-?\d{16,}$/.test(token) && String(Number(token)) !== token) {
       throw new Error(`a number cannot hold ${token}: have it written as a string, or decode it to a BigInt with a codec of your own`);
     }
   }
+}
+
+/** Whether a text has 16 digits in a row. After any other character it can skip 16, which a regular expression does not. */
+function hasLongDigits(written: string): boolean {
+  const isDigit = (at: number) => (written.charCodeAt(at) - 0x30) >>> 0 < 10;
+  for (let last = 15; last < written.length;) {
+    let at = last;
+    while (at > last - 16 && isDigit(at)) at--;
+    if (at === last - 16) return true;
+    last = at + 16;
+  }
+  return false;
 }
 
 /** What a T is once it has been through JSON: a Date is a string, an object has no methods, and an array has null for undefined. */

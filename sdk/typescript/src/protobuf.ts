@@ -122,8 +122,7 @@ function writeSource({ fields }: DescMessage): string {
     .toSorted((a, b) => b.number - a.number)
     .map((field) => {
       const delimited = (write: string) => `const before = w.length; ${write}; w.uint32(w.length - before)`;
-      const value = (v: string) =>
-        field.message ? delimited(`${nestedName(field)}.write(w, ${v})`) : `w.${scalarOf(field).method}(${v})`;
+      const value = (v: string) => (field.message ? delimited(`${nestedName(field)}.write(w, ${v})`) : `w.${scalarOf(field).method}(${v})`);
       const entry = (v: string) => `{ ${value(v)}; w.uint32(${keyOf(field)}); }`;
       if (field.oneof) return `v = m.${field.oneof.localName}; if (v.case === "${field.localName}") ${entry("v.value")}`;
       const get = `v = m.${field.localName};`;

@@ -16,7 +16,7 @@ import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf } from "./scope.js";
 import type { Signal } from "./signal.js";
-import { Contention, Tx } from "./tx.js";
+import { Contention, Tx, type Draft } from "./tx.js";
 import type { StartOptions, Workflow } from "./workflow.js";
 
 /** The result of a step that stands for the answer to one of its writes. */
@@ -142,23 +142,19 @@ export class Run<In = never> {
   ): Promise<T extends Pending<infer Answer> ? Answer : Stored<T>>;
   async commit(name: string, code: (tx: Tx) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const { codec = json } = options;
-    const [policy, contention] = [policyOf(options), new Contention()];
-    const attempt = async (slot: number, current: Attempt): Promise<Product> => {
-      const { outcome, ...draft } = await new Tx(this.#client!, contention, current, { name, slot }).draft(async (tx) => {
-        const value = await code(tx);
-        return value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encodeResult(codec, value);
-      });
-      if ("value" in outcome) return Object.assign(draft, { result: outcome.value });
-      const failed = failedWith(outcome.thrown);
-      failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
-      return Object.assign(failed, draft);
-    };
+    const policy = policyOf(options);
+    const contention = new Contention();
+    const resultOf = (value: unknown, tx: Tx) =>
+      value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encodeResult(codec, value);
+    const attempt = (slot: number, current: Attempt) =>
+      new Tx(this.#client!, contention, current, { name, slot }).draft(code, resultOf).then(productOf);
     const stored = await this.#branch.take(StepKind.COMMIT, name, (step) =>
       step.commit(policy, attempt, (conflict) => contention.lost(conflict)),
     );
     const event = this.#opened(stored);
     if (!event) return never();
-    const effect = codec === json && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
+    const effect =
+      codec === json && event.result.length > 0 && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
     const record = effect && event.effects.filter(({ sent }) => !sent)[Number(effect[1])];
     return record ? recordedAnswerOf(record, this.#sealer) : this.#outcome(event, codec);
   }
@@ -171,7 +167,8 @@ export class Run<In = never> {
   /** By default the result goes through JSON, also the first time. */
   call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options?: StepOptions): Promise<Stored<T>>;
   async call(name: string, code: (context: CallContext) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
-    const [{ codec = json }, policy] = [options, policyOf(options)];
+    const { codec = json } = options;
+    const policy = policyOf(options);
     const attempt = async (key: string, current: Attempt) => ({ result: encodeResult(codec, await code(new Context(key, current))) });
     return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
   }
@@ -190,7 +187,7 @@ export class Run<In = never> {
   async wait({ name, codec }: Signal<unknown>, deadline?: Deadline): Promise<unknown> {
     const branch = this.#branch;
     for (let timer = deadline && this.#orBlock(() => timerOf(deadline)); ;) {
-      const wait = { signal: name, ...timer };
+      const wait = { signal: name, forMs: timer?.forMs, untilMs: timer?.untilMs };
       const event = this.#opened(await branch.take(StepKind.WAIT, name, (step) => step.wait(wait)));
       if (!event) return never();
       const { failure, result, place, deadlineMs } = event;
@@ -417,6 +414,13 @@ class Context implements CallContext {
   get signal(): AbortSignal {
     return this.#attempt.signal;
   }
+}
+
+function productOf({ outcome, conditions, effects, sent, turn }: Draft<Uint8Array>): Product {
+  if ("value" in outcome) return { result: outcome.value, conditions, effects, sent, turn };
+  const failed = failedWith(outcome.thrown);
+  failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
+  return { ...failed, conditions, effects, sent, turn };
 }
 
 /** No bytes stand for no result, so an empty text is recorded in quotes. */

@@ -1,4 +1,4 @@
-import { Backoff, drained, ignore, never, type Abort } from "./async.js";
+import { Backoff, drained, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
@@ -94,7 +94,8 @@ export class Tx {
   #readMore = false;
   /** The code that this Tx is part of, such as a step's attempt. */
   readonly #outer = enclosing.getStore();
-  #last: Promise<unknown> = Promise.resolve();
+  /** Resolves when the operations that are under way have ended, if there are any. */
+  #last?: Promise<void>;
   /** After the function has returned, its operations are finished. One that comes then is too late, and fails the Tx. */
   #stage: "running" | "finishing" | "too late" | "over" = "running";
 
@@ -185,7 +186,7 @@ export class Tx {
     Tx.checkOutside();
     for (const contention = new Contention(); ;) {
       const tx = new Tx(client, contention, signal);
-      const { outcome, conditions, effects, turn } = await tx.draft(code);
+      const { outcome, conditions, effects, turn } = await tx.draft(code, (value) => value);
       try {
         if (conditions.length + effects.length > 0) {
           tx.#commit.results = (await client.apply({ conditions, effects, endsTurn: turn?.use() }, signal)).results;
@@ -200,16 +201,16 @@ export class Tx {
     }
   }
 
-  /** @internal Runs the function once. */
-  async draft<T>(code: (tx: Tx) => T | Promise<T>): Promise<Draft<T>> {
+  /** @internal Runs the function once. If `convert` throws at its result, that counts as the function's own throw. */
+  async draft<Given, T>(code: (tx: Tx) => Given | Promise<Given>, convert: (value: Given, tx: Tx) => T): Promise<Draft<T>> {
     let outcome: Draft<T>["outcome"];
     try {
-      outcome = { value: await enclosing.run(this, code, this) };
+      outcome = { value: convert(await enclosing.run(this, code, this), this) };
     } catch (thrown) {
       outcome = { thrown };
     }
     this.#stage = "finishing";
-    await this.#last;
+    if (this.#last) await this.#last;
     await drained();
     if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: this.#usedLate("so none of it has applied") };
     this.#stage = "over";
@@ -219,8 +220,14 @@ export class Tx {
       this.#turn?.pass();
       return { outcome: { thrown: this.#stray ?? this.#broken }, conditions: [], effects: [], sent: [] };
     }
-    const [effects, sent] = "value" in outcome ? [this.#effects, this.#sent] : [[], []];
-    return { outcome, conditions: this.#conditions, effects, sent, turn: this.#turn };
+    const commits = "value" in outcome;
+    return {
+      outcome,
+      conditions: this.#conditions,
+      effects: commits ? this.#effects : [],
+      sent: commits ? this.#sent : [],
+      turn: this.#turn,
+    };
   }
 
   /** @internal Which of this Tx's effects an answer belongs to. */
@@ -231,7 +238,7 @@ export class Tx {
   /** @internal Without `withVersion`, a key that exists may have any version but 0. */
   readKey(key: string, withVersion: boolean): Promise<KeyValue> {
     this.#contention.needsVersions ||= withVersion;
-    return this.#inOrder(() => this.#keyAfter(key, this.#effects.length));
+    return Promise.resolve(this.#inOrder(() => this.#keyAfter(key, this.#effects.length)));
   }
 
   /** @internal Fails the Tx, since the function might go on to overwrite the value that it could not decode. */
@@ -241,7 +248,7 @@ export class Tx {
 
   /** @internal */
   readEnd(stream: string): Promise<bigint> {
-    return this.#inOrder(() => this.#end(stream));
+    return Promise.resolve(this.#inOrder(() => this.#end(stream)));
   }
 
   /** @internal */
@@ -260,7 +267,7 @@ export class Tx {
   }
 
   #collect<T>(make: () => EffectInit, options: WriteOptions | undefined, keep: (effect: Effect) => T | Promise<T>): Promise<T> {
-    let result: Promise<T>;
+    let result: T | Promise<T>;
     try {
       if (options?.idempotencyKey) throw invalid("a write in a Tx can have no idempotency key of its own: use Client.transactOnce");
       const effect = create(EffectSchema, { kind: make() });
@@ -268,18 +275,22 @@ export class Tx {
     } catch (error) {
       result = Promise.reject(error);
     }
+    if (!(result instanceof Promise)) return Promise.resolve(result);
     if (this.#stage === "running") result.catch((thrown: unknown) => (this.#failed ??= { thrown }));
     return result;
   }
 
-  #inOrder<T>(operation: () => T | Promise<T>): Promise<T> {
+  /** Does an operation after those before it, or at once if none is under way. */
+  #inOrder<T>(operation: () => T | Promise<T>): T | Promise<T> {
     if (this.#stage === "over") return Promise.reject(this.#usedLate("so the rest may have committed without this"));
     if (this.#stage !== "running") {
       this.#stage = "too late";
       return never(); // Nobody awaits it, so a rejection would end the process.
     }
-    const result = this.#last.then(operation);
-    this.#last = result.catch(ignore);
+    const result = this.#last ? this.#last.then(operation) : operation();
+    if (!(result instanceof Promise)) return result;
+    const ended = () => void (this.#last === last && (this.#last = undefined));
+    const last: Promise<void> = (this.#last = result.then(ended, ended));
     return result;
   }
 
@@ -337,7 +348,8 @@ export class Tx {
    * would reach the key only through another partition.
    */
   async #fetch(key: string): Promise<KeyValue> {
-    const [{ driver }, { key: contended, needsVersions }] = [this.#client, this.#contention];
+    const { driver } = this.#client;
+    const { key: contended, needsVersions } = this.#contention;
     const chosen = contended ? key === contended : this.#keys.size === 0;
     const takesTurn = chosen && !needsVersions && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key));
     const turn = !takesTurn ? Wish.UNSPECIFIED : contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY;

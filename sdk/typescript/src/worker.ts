@@ -6,7 +6,7 @@ import type { Client } from "./client.js";
 import { unreplayed } from "./enclosing.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
-import { kindName, placeName } from "./engine/history.js";
+import { describeStep, kindName, placeName } from "./engine/history.js";
 import { Workload } from "./engine/probation.js";
 import { servePartitions } from "./engine/serve.js";
 import { invalid } from "./errors.js";
@@ -151,6 +151,6 @@ export async function checkHistory(
   const trouble = troubleOf(exit);
   if (trouble) throw new Error(trouble.message.replace(MISMATCH_ADVICE, ""));
   if (!(exit && "finish" in exit) && status >= RunStatus.COMPLETED && status !== RunStatus.TERMINATED) {
-    throw new Error(`run ${workflow.name}/${runId}: history has ended, code asked for ${execution.asked}`);
+    throw new Error(`run ${workflow.name}/${runId}: history has ended, code asked for ${describeStep(execution.asked!)}`);
   }
 }

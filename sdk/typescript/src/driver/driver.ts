@@ -1,24 +1,19 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, within, type Abort } from "../async.js";
-import { codeOf, giveUp, invalid, isRetryable, KeelsonError, messageOf, refuse } from "../errors.js";
+import { codeOf, invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
-import { CommandSchema, Consistency, QuerySchema, ReplySchema, RequestIdSchema } from "../gen/api/command_pb.js";
-import type { Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
-import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
+import type { Answer, Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
+import { Code } from "../gen/api/errors_pb.js";
 import { RunStatus } from "../gen/api/runs_pb.js";
-import { create, fromBinary, toBinary } from "../protobuf.js";
+import { create, toBinary } from "../protobuf.js";
 import type { Connection } from "./connection.js";
-import { isCommand, type Call } from "./frames.js";
-import { Lane, REQUEST_BYTES } from "./lane.js";
+import type { Call } from "./frames.js";
+import { Lane } from "./lane.js";
 import { MAX_COMMAND_BYTES } from "./limits.js";
+import { Request } from "./request.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
 
-/**
- * An attempt counts as lost after this long, on top of its wait. That is longer than a node looks for a leader, so that
- * "not applied" can arrive. It doubles, so that a slow cluster is not buried in copies.
- */
-const FIRST_PATIENCE_MS = 2500;
-const MAX_PATIENCE_MS = 20_000;
 /** Bounds the effort to give back a job that nobody wants. Its lease covers the rest. */
 const RELEASE_TIMEOUT_MS = 5000;
 /**
@@ -38,17 +33,6 @@ type Replies = { [Kind in Reply["kind"] as NonNullable<Kind["case"]>]: Kind["val
 export function partOf<Case extends keyof Replies>(reply: Reply, kind: Case): Replies[Case] {
   if (reply.kind.case !== kind) throw refuse(Code.INTERNAL, `the node answered with ${reply.kind.case} in place of ${kind}`);
   return reply.kind.value as Replies[Case];
-}
-
-/** One request, through all of its attempts. */
-interface Request {
-  call: Call;
-  lane: Lane;
-  waitMs: number;
-  /** A worker bounds its own requests. In line behind callers who await its runs, it would never get to them. */
-  byWorker: boolean;
-  /** Some copy of a command may have been applied without our hearing of it. */
-  doubt: boolean;
 }
 
 /**
@@ -75,7 +59,8 @@ export class Driver {
   /** The partition that owns a slot. */
   owner(slot: number): Partition {
     const all = this.connection.layout.partitions;
-    let [low, high] = [0, all.length - 1];
+    let low = 0;
+    let high = all.length - 1;
     while (low < high) {
       const middle = (low + high) >> 1;
       if (all[middle]!.slotEnd > slot) high = middle;
@@ -114,20 +99,28 @@ export class Driver {
       let request: Request | undefined;
       let abandoning: Promise<unknown> | undefined;
       try {
-        const [doneBelow, firstSentMs] = [BigInt(session.doneBelow), BigInt(Date.now() + this.#clockMs)];
-        command.id = create(RequestIdSchema, { session: session.id, number: BigInt(number), doneBelow, firstSentMs });
+        const firstSentMs = BigInt(Date.now() + this.#clockMs);
+        command.id = create(RequestIdSchema, {
+          session: session.id,
+          number: BigInt(number),
+          doneBelow: BigInt(session.doneBelow),
+          firstSentMs,
+        });
         const call: Call = { kind: pop ? "pop" : "command", slot: command.slot, body: encode(CommandSchema, command) };
-        request = { call, lane, waitMs: command.waitMs, byWorker, doubt: false };
-        const reply = await this.#settle(request, signal);
+        request = new Request(this, call, lane, command.waitMs, byWorker, signal);
+        let reply;
+        while (!(reply = request.judge(await request.attempt())));
         if (pop) pop.repeated = request.doubt;
         return reply;
       } catch (error) {
+        request?.end(); // The abandoning may need its room.
         if (request?.doubt && isLonePop(command)) await briefly((abandoning = this.#abandon(command, lane)));
         if (codeOf(error) !== Code.TOO_OLD) throw error;
         this.#clockMs = Number((error as KeelsonError).refusal.timeMs) - Date.now();
         if (request?.doubt) throw error;
         // Every copy was refused, so it is safe to begin again under a new id and a better clock.
       } finally {
+        request?.end();
         // The partition must keep a pop's reply until it has heard that the pop is abandoned.
         if (abandoning) void abandoning.then(() => lane.returnSession(session, number));
         else lane.returnSession(session, number);
@@ -138,8 +131,15 @@ export class Driver {
   /** Is for a pop whose caller has given up, while a copy of it may be parked or may have leased jobs. It never rejects. */
   #abandon(pop: Command, lane: Lane): Promise<unknown> {
     const call: Call = { kind: "command", slot: pop.slot, body: encode(CommandSchema, { ...pop, abandoned: true }) };
-    const request = { call, lane, waitMs: 0, byWorker: false, doubt: true };
-    return within(RELEASE_TIMEOUT_MS, undefined, (limit) => this.#settle(request, limit)).catch(ignore); // the leases end anyway
+    const settle = async (limit: AbortSignal) => {
+      const request = new Request(this, call, lane, 0, false, limit);
+      try {
+        while (!request.judge(await request.attempt()));
+      } finally {
+        request.end();
+      }
+    };
+    return within(RELEASE_TIMEOUT_MS, undefined, settle).catch(ignore); // the leases end anyway
   }
 
   /** Makes leased jobs that nobody has seen ready again. Their leases do not count as attempts. */
@@ -150,8 +150,8 @@ export class Driver {
   }
 
   /** Applies a command of one effect, and gives that effect's result. */
-  async applyOne(kind: EffectInit, rest: Pick<Partial<Command>, "slot" | "waitMs"> = {}, signal?: Abort) {
-    return (await this.apply({ ...rest, effects: [{ kind }] }, signal)).results[0]!.kind;
+  applyOne(kind: EffectInit, { slot, waitMs }: Pick<Partial<Command>, "slot" | "waitMs"> = {}, signal?: Abort) {
+    return this.apply({ slot, waitMs, effects: [{ kind }] }, signal).then((reply) => reply.results[0]!.kind);
   }
 
   /**
@@ -162,19 +162,27 @@ export class Driver {
     const query = create(QuerySchema, init);
     query.namespace = this.namespace;
     addressQuery(query);
-    const [wanted, byWorker] = [query.consistency, query.kind.case === "awaitStep"];
+    const wanted = query.consistency;
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
-      const [lane, heard] = [this.#lane(query.slot), this.#effectsHeard];
+      const lane = this.#lane(query.slot);
+      const heard = this.#effectsHeard;
       query.consistency = wanted === Consistency.STALE && lane.effectsCovered < heard ? Consistency.LINEARIZABLE : wanted;
-      if (wanted !== Consistency.LINEARIZABLE) [query.partition, query.minIndex] = [lane.partition, lane.index];
+      if (wanted !== Consistency.LINEARIZABLE) {
+        query.partition = lane.partition;
+        query.minIndex = lane.index;
+      }
+      const request = new Request(this, callOf(query), lane, query.waitMs, query.kind.case === "awaitStep", signal);
       try {
-        const reply = await this.#settle({ call: callOf(query), lane, waitMs: query.waitMs, byWorker, doubt: false }, signal);
+        let reply;
+        while (!(reply = request.judge(await request.attempt())));
         if (query.consistency === Consistency.LINEARIZABLE && this.#lane(query.slot) === lane) {
           lane.effectsCovered = Math.max(lane.effectsCovered, heard);
         }
         return reply;
       } catch (error) {
         if (codeOf(error) !== Code.MOVED || this.owner(query.slot).slotEnd < query.slotEnd) throw error;
+      } finally {
+        request.end();
       }
     }
   }
@@ -189,47 +197,11 @@ export class Driver {
     return lane;
   }
 
-  /** Makes attempts until one gets a reply other than "try again". */
-  async #settle(request: Request, signal?: Abort): Promise<Reply> {
-    const { call, lane, waitMs } = request;
-    const [writes, weight] = [isCommand(call.kind), call.body.length + REQUEST_BYTES];
-    const room = request.byWorker ? undefined : waitMs ? lane.waitingRoom : lane.room;
-    const entering = room?.enter(weight, signal) ?? true;
-    if (entering !== true && !(await entering)) throw giveUp(signal?.reason, false);
-    try {
-      let last: Refusal | undefined;
-      for (let patienceMs = FIRST_PATIENCE_MS, pause: Backoff | undefined; ;) {
-        const ended = signal?.aborted ? signal : this.connection.life;
-        if (ended.aborted) throw giveUp(ended.reason, request.doubt, this.connection.barred?.refusal ?? last);
-        const answer = await this.connection.attempt(call, waitMs, patienceMs, signal);
-        request.doubt ||= writes && (typeof answer === "string" ? answer !== "unsent" : answer.resent);
-        if (answer === "timed out") {
-          patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS);
-          this.connection.note(lane.partition, false);
-        }
-        if (typeof answer === "string") continue;
-        const reply = fromBinary(ReplySchema, answer.reply);
-        this.#learn(request, reply, answer.partition, answer.index);
-        if (!(last = reply.error)) return reply;
-        // A refusal that does not come from the log knows nothing of earlier copies.
-        last.outcomeUnknown ||= request.doubt && answer.index === 0n;
-        // A query has to be made anew for another partition.
-        if (!isRetryable(last.code) || (last.code === Code.MOVED && !writes)) throw new KeelsonError(last);
-        request.doubt ||= writes && last.outcomeUnknown;
-        await (pause ??= new Backoff()).wait(signal);
-      }
-    } finally {
-      room?.leave(weight);
-    }
-  }
-
-  #learn({ call, lane }: Request, reply: Reply, partition: number, index: bigint): void {
+  /** Notes what later reads must reflect. */
+  learn({ partition, index }: Answer, reply: Reply): void {
     const answerer = this.#laneOf(partition);
     if (index > answerer.index) answerer.index = index;
     if (tellsOfSteps(reply)) this.#effectsHeard++;
-    // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
-    if (reply.error?.code === Code.UNAVAILABLE) this.connection.note(lane.partition, false);
-    else if (reply.error?.code !== Code.OVERLOADED && call.kind !== "stale query") this.connection.note(lane.partition, true);
   }
 }
 

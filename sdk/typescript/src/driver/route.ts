@@ -9,7 +9,7 @@ import { SLOTS } from "./limits.js";
 /** The part of a name that decides where it lives: what is inside its first braces, or else all of it. */
 export function routeOf(name: string): string {
   // In UTF-8 all halves of surrogate pairs are the same character, so different names would be one.
-  if (typeof name !== "string" || /\p{Cs}/u.test(name))
+  if (typeof name !== "string" || !name.isWellFormed())
     throw invalid(`the name ${JSON.stringify(name)} must be a string of whole characters`);
   const open = name.indexOf("{");
   const close = open < 0 ? -1 : name.indexOf("}", open);
@@ -21,7 +21,7 @@ export function isSingleRoute(namespace: string): boolean {
   return routeOf(namespace) !== namespace;
 }
 
-const CRC_TABLE = Uint32Array.from({ length: 256 }, (_, sum) => {
+const CRC_TABLE = Int32Array.from({ length: 256 }, (_, sum) => {
   for (let bit = 0; bit < 8; bit++) sum = sum & 1 ? 0xedb88320 ^ (sum >>> 1) : sum >>> 1;
   return sum;
 });
@@ -29,9 +29,16 @@ const CRC_TABLE = Uint32Array.from({ length: 256 }, (_, sum) => {
 /** The CRC-32 (IEEE) of a text in UTF-8. Node has its own only from 20.15 on. */
 export function crc32(text: string): number {
   let sum = ~0;
-  const bytes = Buffer.from(text);
-  for (let i = 0; i < bytes.length; i++) sum = CRC_TABLE[(sum ^ bytes[i]!) & 0xff]! ^ (sum >>> 8);
+  for (let i = 0; i < text.length; i++) {
+    const code = text.charCodeAt(i);
+    if (code < 0x80) sum = addToCrc(sum, code);
+    else return ~Buffer.from(text.slice(i)).reduce(addToCrc, sum) >>> 0;
+  }
   return ~sum >>> 0;
+}
+
+function addToCrc(sum: number, byte: number): number {
+  return CRC_TABLE[(sum ^ byte) & 0xff]! ^ (sum >>> 8);
 }
 
 export function routeSlot(namespace: string, route: string): number {
@@ -95,7 +102,11 @@ function conditionRoute({ kind }: Condition): string {
 }
 
 function routesOf({ conditions, effects }: Command): string[] {
-  return [...conditions.map(conditionRoute), ...effects.map(effectRoute)].filter(Boolean);
+  const routes: string[] = [];
+  let route;
+  for (const condition of conditions) if ((route = conditionRoute(condition))) routes.push(route);
+  for (const effect of effects) if ((route = effectRoute(effect))) routes.push(route);
+  return routes;
 }
 
 /** The route of a command's conditions and effects, or "" if none of them has one. */

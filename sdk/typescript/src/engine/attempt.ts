@@ -78,7 +78,8 @@ export class Attempt extends Halt {
     return new Promise((resolve) => {
       const attempt = new Attempt();
       const { workload } = run.lease!.config;
-      let [abandoned, settled] = [false, false];
+      let abandoned = false;
+      let settled = false;
       const end = (product: Product) => (clearTimeout(timer), workload.remove(attempt), run.endAttempt(attempt), resolve(product));
       const settle = (product: Product) => {
         if (settled) return;

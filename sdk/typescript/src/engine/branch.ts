@@ -54,10 +54,11 @@ export class Branch {
   }
 
   /** Does one step: it gives the recorded event if there is one, and otherwise what `live` gives. */
-  async take(kind: StepKind, name: string, live: (step: Step) => Promise<Event>): Promise<Event> {
+  take(kind: StepKind, name: string, live: (step: Step) => Promise<Event>): Promise<Event> {
     const step = this.#begin(kind, name);
     if (!step || !this.#assign(step)) return never();
-    return this.#complete(await (this.#replay(step) ?? this.#goLive(step, live)));
+    const recorded = this.#replay(step);
+    return (recorded ? Promise.resolve(recorded) : this.#goLive(step, live)).then((event) => this.#complete(event));
   }
 
   /**
@@ -160,7 +161,7 @@ export class Branch {
 
   #begin(kind: StepKind, name: string): Step | undefined {
     if (!this.isFreeFor(`the step "${name}"`)) return undefined;
-    if (typeof name !== "string" || !/^[^\0-\x1f\x7f\p{Cs}]+$/u.test(name) || Buffer.byteLength(name) > MAX_NAME_BYTES) {
+    if (!isStepName(name)) {
       void this.run.panic(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters or halves of surrogate pairs`);
       return undefined;
     }
@@ -179,7 +180,7 @@ export class Branch {
   #assign(step: Step): boolean {
     step.place = { branch: this.path, number: this.#next++ };
     if (step.kind === StepKind.CALL || step.kind === StepKind.JOIN) {
-      const identity = describeStep(step);
+      const identity = `${step.kind} ${step.name}`;
       const before = (this.#occurrences ??= new Map()).get(identity) ?? 0;
       this.#occurrences.set(identity, before + 1);
       step.keyPath = `${this.keyScope}${step.name}\t${before}`;
@@ -200,14 +201,22 @@ export class Branch {
 
   async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
     const { run } = this;
-    run.asked = describeStep(step);
+    run.asked = step;
     // A Promise.all or a missing await shows here, before the step has done anything.
     await (run.history.unmatched > 0 ? run.stall() : drained());
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
     if (run.mustStandDown) return step.standDown();
-    // Only the observer, which is the user's code, can throw here.
-    return live(step).catch((bug: unknown) => run.panic(bug));
+    try {
+      return await live(step);
+    } catch (bug) {
+      return run.panic(bug); // Only the observer, which is the user's code, can throw here.
+    }
   }
+}
+
+function isStepName(name: string): boolean {
+  if (typeof name !== "string" || !/^[^\0-\x1f\x7f]+$/.test(name) || !name.isWellFormed()) return false;
+  return 3 * name.length <= MAX_NAME_BYTES || Buffer.byteLength(name) <= MAX_NAME_BYTES;
 }
 
 function armPath(parallel: Step["place"], index: number): string {

@@ -7,8 +7,9 @@ import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Finish, Yield } from "../gen/api/workers_pb.js";
 import { Branch } from "./branch.js";
 import type { Handler } from "./config.js";
-import { History } from "./history.js";
+import { describeStep, History } from "./history.js";
 import type { Lease } from "./lease.js";
+import type { Step } from "./step.js";
 import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
 
@@ -41,7 +42,7 @@ export class Execution {
   canceled: boolean;
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
-  asked = "";
+  asked?: Step;
   /** Counts the outside calls in progress. */
   calling = 0;
   /** Counts the calls whose code has been run, and whose outcome is not known to be recorded. */
@@ -53,7 +54,7 @@ export class Execution {
   probation?: Probation;
   #exit: Exit;
   /** The attempts whose code is running. */
-  readonly #attempts = new Set<{ abort(reason: Error): void }>();
+  #attempts?: Set<{ abort(reason: Error): void }>;
   /** Counts the branches that have neither ended nor forked. Of those, some stall until the replay is over. */
   #live = 1;
   #stalled = 0;
@@ -120,8 +121,9 @@ export class Execution {
   /** Ends the activation, unless it has ended. */
   stop(exit?: Exit): void {
     if (this.stopped) return;
-    [this.stopped, this.#exit] = [true, exit];
-    if (this.#attempts.size === 0) return this.ended(exit);
+    this.stopped = true;
+    this.#exit = exit;
+    if (!this.#attempts?.size) return this.ended(exit);
     for (const attempt of this.#attempts) attempt.abort(new Error("the worker no longer holds the run"));
   }
 
@@ -157,11 +159,11 @@ export class Execution {
   }
 
   beginAttempt(attempt: { abort(reason: Error): void }): void {
-    this.#attempts.add(attempt);
+    (this.#attempts ??= new Set()).add(attempt);
   }
 
   endAttempt(attempt: { abort(reason: Error): void }): void {
-    if (this.#attempts.delete(attempt) && this.stopped && this.#attempts.size === 0) this.ended(this.#exit);
+    if (this.#attempts?.delete(attempt) && this.stopped && this.#attempts.size === 0) this.ended(this.#exit);
   }
 
   /** Notes that the code has asked for one more step of the history. */
@@ -200,7 +202,7 @@ export class Execution {
   #review(): void {
     if (this.stopped) return;
     if (this.#stalled === this.#live && this.history.unmatched > 0) {
-      void this.mismatch(`${this.history.describeUnmatched()}, code asked for ${this.asked}`);
+      void this.mismatch(`${this.history.describeUnmatched()}, code asked for ${describeStep(this.asked!)}`);
     } else if (this.#idle?.size === this.#live) {
       const least = [...this.#idle.values()].reduce((a, b) => (a < b ? a : b));
       this.stop(this.standingDown || this.lease!.config.stopping.aborted ? HAND_BACK : { yield: { case: "waiting", value: least } });

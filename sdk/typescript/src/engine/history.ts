@@ -4,8 +4,10 @@ import type { Activation, Event } from "../gen/api/workers_pb.js";
 /** What sort of step something is. A take is a worker's claim of a run, and is in no history. */
 export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "child" | "join" | "set_aside";
 
+const KIND_NAMES: StepKind[] = [];
+
 export function kindName(kind: Kind): StepKind {
-  return kind ? (Kind[kind].toLowerCase() as StepKind) : "take";
+  return (KIND_NAMES[kind] ??= kind ? (Kind[kind].toLowerCase() as StepKind) : "take");
 }
 
 /** A place as people see it, such as "2" or "4.1/0". */
@@ -52,7 +54,10 @@ export class History {
   constructor({ history, openSteps }: Activation) {
     for (const event of history) this.track(event.place!.branch).events.push(event);
     for (const open of openSteps) this.track(open.place!.branch).open = open;
-    for (const track of this.#tracks.values()) track.events.sort((a, b) => a.place!.number - b.place!.number);
+    // They are nearly always in order already, and a sort is slow to find that out.
+    for (const { events } of this.#tracks.values()) {
+      if (events.some((event, i) => event.place!.number !== i)) events.sort((a, b) => a.place!.number - b.place!.number);
+    }
     this.unmatched = history.length + openSteps.length;
   }
 

@@ -89,10 +89,9 @@ export class Step {
   }
 
   /** Ends with a signal, a timer or a child. */
-  async wait(wait: StepFields["wait"]): Promise<Event> {
-    return this.open
-      ? this.#settle(await this.#await(this.#run.activation.news, this.#patienceUntil(this.open.wakeAtMs)))
-      : this.record({ wait });
+  wait(wait: StepFields["wait"]): Promise<Event> {
+    if (!this.open) return this.record({ wait });
+    return this.#await(this.#run.activation.news, this.#patienceUntil(this.open.wakeAtMs)).then((outcome) => this.#settle(outcome));
   }
 
   /** Records a result together with its effects. `code` is told the slot that its command will be sent to. */
@@ -102,23 +101,25 @@ export class Step {
     lost: (conflict: Refusal) => Promise<void>,
   ): Promise<Event> {
     const { namespace } = this.#lease.config.driver;
-    return this.#persist(async (conflict) => {
-      if (conflict && ++this.conflicts % MAX_CONFLICTS === 0) {
-        return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`);
-      }
-      if (conflict) await lost(conflict);
+    const attempt = () => {
       const slot = this.#site ? routeSlot(namespace, this.#site) : nameSlot(namespace, this.#run.id);
-      return this.#judge(policy, await this.#try(policy, (attempt) => code(slot, attempt)));
+      return this.#try(policy, (attempt) => code(slot, attempt)).then((product) => this.#judge(policy, product));
+    };
+    return this.#persist((conflict) => {
+      if (!conflict) return attempt();
+      if (++this.conflicts % MAX_CONFLICTS !== 0) return lost(conflict).then(attempt);
+      return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`);
     });
   }
 
   /** Acts outside of Keelson. Every attempt gets the same idempotency key. */
   async call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
-    const [run, lease] = [this.#run, this.#lease];
+    const run = this.#run;
+    const lease = this.#lease;
     if (this.branch.answeredBySite && !this.branch.compensating) await this.#checkForCancel(this.branch.answeredBySite);
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
     let openedWith: number | undefined;
-    return this.#persist(async () => {
+    return await this.#persist(async () => {
       // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
       // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call.
       const { versions, activation } = run;
@@ -132,16 +133,19 @@ export class Step {
       if (!this.#called) run.unrecordedCalls++;
       this.#called = true;
       const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
-      const product = await this.#try(policy, (attempt) => code(key, attempt)).finally(() => {
+      let product;
+      try {
+        product = await this.#try(policy, (attempt) => code(key, attempt));
+      } finally {
         clearInterval(holdCheck);
         lease.endCall(run, this.name);
-      });
+      }
       return this.#judge(policy, product);
     });
   }
 
   /** Sends attempts until one is recorded. */
-  async #persist(attempt: (conflict?: Refusal) => Promise<Command>): Promise<Event> {
+  async #persist(attempt: (conflict?: Refusal) => Command | Promise<Command>): Promise<Event> {
     const { open } = this;
     let outcome: StepOutcome | undefined;
     if (open?.remote || open?.wakeAtMs) {
@@ -161,17 +165,17 @@ export class Step {
   }
 
   /** Runs the step's code once, unless the run has stopped or must make room. Nothing is awaited between the check of the lease and the code. */
-  async #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>): Promise<Product | undefined> {
+  #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>, announced = false): Promise<Product | undefined> {
     // If the worker dies, home can then name the step, and knows whether that was the last attempt which the policy allows.
-    if (this.#run.probation?.alone) {
+    if (this.#run.probation?.alone && !announced) {
       const value = create(Probation_AttemptSchema, { step: this.name, last: this.failures + 1 >= policy.maxAttempts });
-      await this.#run.probation.tell({ case: "attempt", value });
+      return this.#run.probation.tell({ case: "attempt", value }).then(() => this.#try(policy, code, true));
     }
-    for (this.checkedMs = Date.now(); !this.#run.stopped && !this.#lease.isSure; this.checkedMs = Date.now())
-      await this.#lease.changed.next();
-    if (this.#run.stopped) return undefined;
+    this.checkedMs = Date.now();
+    if (this.#run.stopped) return Promise.resolve(undefined);
+    if (!this.#lease.isSure) return this.#lease.changed.next().then(() => this.#try(policy, code, true));
     // This must settle, unlike standDown, or a call would keep its slot and its timer for ever.
-    if (this.#run.mustMakeRoom) return void this.standDown();
+    if (this.#run.mustMakeRoom) return Promise.resolve(void this.standDown());
     this.observe("starting");
     return Attempt.make(this.#run, this.name, policy.timeoutMs, code);
   }
@@ -188,7 +192,8 @@ export class Step {
     try {
       if (failure && product.misuse) throw `the step "${this.name}": ${failure.message}`;
       const { sealer } = this.#lease.config;
-      [result, failure] = [result && sealer.seal(result), failure && sealer.sealFailure(failure)];
+      result &&= sealer.seal(result);
+      failure &&= sealer.sealFailure(failure);
     } catch (bug) {
       this.#turn?.pass();
       return this.#run.panic(bug);
@@ -231,7 +236,9 @@ export class Step {
   }
 
   #command({ result, failure, sent, wait, retry }: StepFields, conditions?: Product["conditions"], effects?: Product["effects"]): Command {
-    const [{ place, name, kind }, { hold }, { compensating }] = [this, this.#run.activation, this.branch];
+    const { place, name, kind } = this;
+    const { hold } = this.#run.activation;
+    const { compensating } = this.branch;
     return create(CommandSchema, {
       conditions,
       effects,
@@ -240,19 +247,20 @@ export class Step {
   }
 
   /** Gives the event of an outcome, which for a refusal it has to record first. */
-  async #settle(outcome: StepOutcome): Promise<Event> {
-    if (outcome.refusal?.code === Code.CROSS_ROUTE) return this.#run.panic(outcome.refusal.message);
-    if (outcome.refusal) outcome = await this.#send(this.#failed(refused(outcome.refusal)));
-    const { refusal, event } = outcome;
-    if (refusal) {
-      const message = `step ${placeName(this.place)}, ${describeStep(this)}, cannot be recorded: ${refusal.message}`;
-      return this.#run.leave(
-        isGone(refusal) ? HAND_BACK : { finish: { case: "failure", value: refused({ code: refusal.code, message }) } },
-      );
-    }
+  #settle({ refusal, event }: StepOutcome): Event | Promise<Event> {
+    if (refusal) return this.#recordRefusal(refusal);
     if (this.#called) this.#run.unrecordedCalls--;
     this.observe("acknowledged", event);
     return event!;
+  }
+
+  async #recordRefusal(first: Refusal): Promise<Event> {
+    if (first.code === Code.CROSS_ROUTE) return this.#run.panic(first.message);
+    const outcome = await this.#send(this.#failed(refused(first)));
+    const { refusal } = outcome;
+    if (!refusal) return this.#settle(outcome);
+    const message = `step ${placeName(this.place)}, ${describeStep(this)}, cannot be recorded: ${refusal.message}`;
+    return this.#run.leave(isGone(refusal) ? HAND_BACK : { finish: { case: "failure", value: refused({ code: refusal.code, message }) } });
   }
 
   #failed(failure: Failure): Command {
