@@ -177,7 +177,9 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	}
 	r.mu.Unlock()
 
-	send(link, accepted)
+	if local, ok := link.(*Local); !ok || !r.to.Direct || !local.carry(accepted) {
+		send(link, accepted)
+	}
 	if len(refused) > 0 {
 		refuse(refused, api.Errorf(api.Code_CODE_OVERLOADED, "too many requests are waiting for partition %d: try again", r.to.Partition))
 	}
