@@ -146,9 +146,12 @@ func (s *supervisor) moveNear() {
 	if s.opts.Zone == "" || layout.Node(s.main.node).GetZone() == s.opts.Zone {
 		return
 	}
-	isNear := func(node *api.Node) bool { return node.GetZone() == s.opts.Zone && !isDoubtful(node) }
+	isNear := func(node *api.Node) bool {
+		_, failedLately := s.redials[node.GetId()]
+		return node.GetZone() == s.opts.Zone && !isDoubtful(node) && !failedLately
+	}
 	for _, l := range s.links {
-		if l.isHealthy() && isNear(layout.Node(l.node)) {
+		if s.isProven(l) && isNear(layout.Node(l.node)) {
 			s.main, s.mainPatience = l, nodePatience
 			s.publish()
 			return
@@ -197,6 +200,7 @@ func (s *supervisor) finishDial(result dialResult) {
 	l := result.link
 	if l != nil && l.node == result.node && s.paths.Load().byNode[l.node] == nil {
 		s.add(l)
+		s.moveNear()
 		return
 	}
 	s.backOff(result.node, false)

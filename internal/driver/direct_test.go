@@ -263,9 +263,12 @@ func TestADirectLinkThatAnswersNothingIsLeft(t *testing.T) {
 	})
 }
 
-func TestADirectLinkTakesThePlaceOfAMainOneThatBreaks(t *testing.T) {
+func TestADirectLinkThatWorksTakesThePlaceOfAMainOneThatBreaks(t *testing.T) {
 	withNodes(t, 3, Options{}, func(n *scriptedNodes) {
-		n.use(2*minUses, 2)
+		n.use(2*minUses, 2, 3)
+		n.set(func() { n.leaders[3] = 2 }) // Node 3 is cut off, say.
+		n.wantWay(3, 0, arrival{node: 3, direct: true}, arrival{node: 1, suspect: 3})
+		n.wantWay(2, 0, arrival{node: 2, direct: true})
 		n.set(func() {
 			n.reaches = func(uint32) uint32 { return 0 }
 			for conn, node := range n.open {
@@ -274,8 +277,8 @@ func TestADirectLinkTakesThePlaceOfAMainOneThatBreaks(t *testing.T) {
 				}
 			}
 		})
-		n.wantLinks(2)
-		n.wantWay(3, 0, arrival{node: 2})
+		n.wantLinks(2, 3)
+		n.wantWay(1, 0, arrival{node: 2})
 	})
 }
 

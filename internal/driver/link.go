@@ -20,14 +20,15 @@ type link struct {
 	// version is that of the last layout that its node has sent.
 	version atomic.Uint64
 	trouble streak
-	// worked is set by its first success, and retired once no more attempts are to begin on it.
+	// worked is set by a success and cleared by a sweep, and retired once no more attempts are to begin on it.
 	worked, retired atomic.Bool
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.
 	pending, awaited bool
-	// neededAt is the last sweep at which it was the main link, or its node was in use as a leader.
-	openedAt, neededAt int64
+	// workedAt is the last sweep that found a success, or else openedAt. neededAt is the last at which it was
+	// the main link, or its node was in use as a leader.
+	openedAt, workedAt, neededAt int64
 	// draining is set while it waits for its last answers, to be closed then.
 	draining bool
 }
@@ -126,9 +127,6 @@ func (s *streak) end() {
 		s.sweeps.Store(0)
 	}
 }
-
-// isBrief is true unless the streak has outlasted a whole sweep. Each sweep begins one on a link that is merely busy.
-func (s *streak) isBrief() bool { return s.sweeps.Load() <= 2 }
 
 // tick counts one more sweep, and says how long the streak has lasted.
 func (s *streak) tick() time.Duration {

@@ -15,6 +15,8 @@ const (
 	// request again, so the second is long, and for the main link the first doubles while moves don't help.
 	nodePatience      = 750 * time.Millisecond
 	partitionPatience = 10 * time.Second
+	// provenSweeps is for how long a success speaks for a link. It is less than a leader that is cut off goes on leading.
+	provenSweeps = 1
 )
 
 // supervisor is the state of the one goroutine that times attempts out, and decides which links the Driver has.
@@ -78,14 +80,17 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 			partitionStuck = true
 		}
 	}
-	if s.main.worked.Load() {
-		s.mainPatience = nodePatience
-	}
 	for _, l := range s.links {
+		if l.worked.Swap(false) {
+			l.workedAt = s.now
+		}
 		if l.awaited { // A node that is cut off takes seconds to refuse a request, so waiting counts as trouble.
 			l.trouble.begin()
 			busy = true
 		}
+	}
+	if s.main.workedAt == s.now {
+		s.mainPatience = nodePatience
 	}
 	s.leave(func(l *link) bool {
 		trouble := l.trouble.tick()
@@ -115,7 +120,7 @@ func (s *supervisor) leave(hasFailed func(*link) bool) {
 		return
 	}
 	for _, l := range failed {
-		s.backOff(l.node, l.worked.Load() && s.now-l.openedAt > usePeriod)
+		s.backOff(l.node, l.workedAt-l.openedAt > usePeriod)
 		for _, lane := range s.routes.Load().lanes {
 			lane.leader.forget(l.node)
 		}
@@ -145,7 +150,7 @@ func (s *supervisor) replaceMain() {
 	}()
 	addrs := s.candidates(old.addr)
 	for _, addr := range addrs {
-		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.addr == addr && l.isHealthy() }); i >= 0 {
+		if i := slices.IndexFunc(s.links, func(l *link) bool { return l.addr == addr && s.isProven(l) }); i >= 0 {
 			s.main = s.links[i]
 			return
 		}
@@ -160,11 +165,15 @@ func (s *supervisor) replaceMain() {
 	}
 }
 
-func (l *link) isHealthy() bool { return !l.draining && l.trouble.isBrief() && !l.isBroken() }
+// isProven tells whether a link has just worked, or just been opened. One that is merely open may well lead to a
+// node that has lost the lead by being cut off, and which would be of no use for the main link.
+func (s *supervisor) isProven(l *link) bool {
+	return !l.draining && !l.isBroken() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
+}
 
 // add takes a new link into use.
 func (s *supervisor) add(l *link) {
-	l.openedAt, l.neededAt = s.now, s.now
+	l.openedAt, l.workedAt, l.neededAt = s.now, s.now, s.now
 	s.links = append(s.links, l)
 	s.adoptLayout(l.greeting.Layout)
 	s.publish()

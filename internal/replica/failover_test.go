@@ -272,3 +272,18 @@ func TestABusyFollowerAppliesInRunsUnlessItIsAsked(t *testing.T) {
 		t.Errorf("it has applied up to %d, and knows of %d", applied, commit)
 	}
 }
+
+func TestALeaderKnowsThatItIsCutOffBeforeItStepsDown(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.load(5 * time.Millisecond)
+	leader := g.awaitLeader(g.ids...)
+	r, followers := g.procs[leader].r, g.others(leader)
+	g.Net.Isolate(followers[0])
+	if g.Run(5 * time.Second); r.CutOff() {
+		t.Fatal("it takes itself for cut off with a majority")
+	}
+	g.Net.Isolate(followers[1])
+	if took := g.await("the leader to notice", r.CutOff); took > 700*time.Millisecond {
+		t.Errorf("it took %v", took)
+	}
+}

@@ -32,6 +32,22 @@ func (r *Replica) peer(id uint64) *peer {
 
 func (r *Replica) silent(p *peer) bool { return r.ticks-p.heardAt > silenceTicks }
 
+// CutOff tells whether the replica leads, but has not heard from a majority for as long as they wait before they
+// elect another. Raft looks only once in that time, and so may take twice as long to step down. It is only a hint.
+func (r *Replica) CutOff() bool {
+	heard, unheard := 1, 0
+	for _, p := range r.peers {
+		switch {
+		case p.learner:
+		case r.ticks-p.heardAt < electionTicks:
+			heard++
+		default:
+			unheard++
+		}
+	}
+	return r.leader.leading && unheard >= heard
+}
+
 // progress is how far a peer has come in this leader's term.
 type progress struct {
 	*peer

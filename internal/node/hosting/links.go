@@ -32,13 +32,12 @@ func (h *Hosted) Link(ctx context.Context, to gateway.Target, accept func() (gat
 	if to.Direct {
 		cancel() // Its callers have another way, and should not wait for an election.
 	}
-	follower := to.Follower
-	if follower {
+	if to.Follower {
 		early, cancel := context.WithTimeout(ctx, followersFirst)
 		h.await(early, func(l *loop) bool { return l != nil && !l.leading })
 		cancel()
 	}
-	fits := func(l *loop) bool { return l != nil && !l.stuck && (l.leading || follower && l.serving) }
+	fits := func(l *loop) bool { return l != nil && l.mayKeep(to) && (l.leading || l.serving) }
 	if !h.await(ctx, fits) {
 		return errUnfit
 	}
@@ -53,15 +52,23 @@ func (h *Hosted) Link(ctx context.Context, to gateway.Target, accept func() (gat
 		return nil
 	}
 	l := h.loop
-	l.links[link] = !follower
+	l.links[link] = to
 	l.working.Go(func() { l.serveLink(link) })
 	return nil
 }
 
+// mayKeep tells whether the replica is still of use to a link. It runs under Hosted.mu.
+//
+// A leader that is cut off from its peers is usually cut off from other nodes' gateways too, and they leave it for its
+// silence. Clients still reach it, so their direct calls are sent away just as soon.
+func (l *loop) mayKeep(to gateway.Target) bool {
+	return !l.stuck && (to.Follower || l.leading) && (!to.Direct || !l.cutOff)
+}
+
 // closeUnfitLinks sends gateways to look elsewhere. It runs under Hosted.mu.
 func (l *loop) closeUnfitLinks() {
-	for link, needsLeader := range l.links {
-		if l.stuck || needsLeader && !l.leading {
+	for link, to := range l.links {
+		if !l.mayKeep(to) {
 			go link.Close()
 			delete(l.links, link)
 		}

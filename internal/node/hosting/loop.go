@@ -55,19 +55,19 @@ type loop struct {
 	lastRelay uint64
 
 	// These are written by the loop under Hosted.mu.
-	leading, serving bool
+	leading, serving, cutOff bool
 	// turns counts the loop's turns, and stuck is set, under Hosted.mu, while it makes none.
 	turns atomic.Uint64
 	stuck bool
-	// links says of each link from a gateway whether it needs a leader. It is under Hosted.mu.
-	links map[gateway.ReplicaEnd]bool
+	// links says what each link from a gateway is for. It is under Hosted.mu.
+	links map[gateway.ReplicaEnd]gateway.Target
 }
 
 func newLoop(ctx context.Context, h *Hosted) *loop {
 	l := &loop{
 		Hosted: h, began: time.Now(), inbox: make(chan func(), inboxEvents),
 		nudged: make(chan struct{}, 1), alarm: time.NewTimer(0), layoutInUse: h.layout.Load(),
-		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[gateway.ReplicaEnd]bool{},
+		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[gateway.ReplicaEnd]gateway.Target{},
 	}
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
@@ -154,6 +154,12 @@ func (l *loop) turn() (again bool) {
 	}
 	if serving := l.partition.Serving(); serving != l.serving {
 		l.change(func() { l.serving = serving })
+	}
+	if cutOff := l.partition.CutOff(); cutOff != l.cutOff {
+		l.change(func() {
+			l.cutOff = cutOff
+			l.closeUnfitLinks()
+		})
 	}
 	if wait <= 0 {
 		return true
