@@ -23,33 +23,59 @@ func emptied[T any](s []T) []T {
 // resized gives an emptied slice n zero items.
 func resized[T any](s []T, n int) []T { return slices.Grow(s, n)[:n] }
 
-// grouped sorts the items of one batch into a few groups, in the order of their first items.
-type grouped[K comparable, V any] []group[K, V]
+// grouped sorts the items of one batch into groups, in the order of their first items. The zero value is ready.
+type grouped[K comparable, V any] struct {
+	groups []group[K, V]
+	// index has the places of the groups after the first scannedGroups.
+	index map[K]int
+}
 
 type group[K comparable, V any] struct {
 	key   K
 	items []V
 }
 
+// scannedGroups is how many groups are found faster by a scan than in a map. Few batches have more.
+const scannedGroups = 16
+
 func (g *grouped[K, V]) add(key K, item V) {
-	i := 0
-	for i < len(*g) && (*g)[i].key != key {
-		i++
+	i := g.find(key)
+	if i == len(g.groups) {
+		g.groups = slices.Grow(g.groups, 1)[:i+1]
 	}
-	if i == len(*g) {
-		*g = slices.Grow(*g, 1)[:i+1]
+	g.groups[i] = group[K, V]{key, append(g.groups[i].items, item)}
+}
+
+// find gives the place of a key's group, which for a new key is the end.
+func (g *grouped[K, V]) find(key K) int {
+	for i := range min(len(g.groups), scannedGroups) {
+		if g.groups[i].key == key {
+			return i
+		}
 	}
-	(*g)[i] = group[K, V]{key, append((*g)[i].items, item)}
+	if len(g.groups) < scannedGroups {
+		return len(g.groups)
+	}
+	if g.index == nil {
+		g.index = map[K]int{}
+	}
+	i, known := g.index[key]
+	if !known {
+		i = len(g.groups)
+		g.index[key] = i
+	}
+	return i
 }
 
 // drain gives each group to fn, which must not keep the slice.
 func (g *grouped[K, V]) drain(fn func(K, []V)) {
-	for i, each := range *g {
+	for i, each := range g.groups {
 		fn(each.key, each.items)
-		(*g)[i] = group[K, V]{items: emptied(each.items)}
+		g.groups[i] = group[K, V]{items: emptied(each.items)}
 	}
-	*g = (*g)[:0]
-	if cap(*g) > keptGroups {
-		*g = nil
+	g.groups = g.groups[:0]
+	clear(g.index)
+	if cap(g.groups) > keptGroups {
+		*g = grouped[K, V]{}
 	}
 }

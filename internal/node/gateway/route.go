@@ -23,6 +23,9 @@ const (
 	shortCommandBytes = 4 << 10
 	// framingBytes is about what a call takes on a link besides its body and its grant.
 	framingBytes = 32
+	// A replica's loop writes to the sockets of this many clients itself, which spares them a goroutine's wake-up. The
+	// rest of a crowd get goroutines, or a partition would spend its time in system calls.
+	writesOnLoop = 8
 )
 
 // route is the way to one target. It has no notion of who leads: it asks all of the partition's
@@ -288,7 +291,15 @@ func (r *route) deliver(answers []*api.Answer, node uint32, bySender *grouped[Se
 	}
 	r.mu.Unlock()
 
-	bySender.drain(Sender.Answer)
+	writes := 0
+	bySender.drain(func(to Sender, answers []*api.Answer) {
+		writes++
+		if client, ok := to.(*served); ok && node == r.gateway.node && writes > writesOnLoop {
+			client.answer(answers, false)
+		} else {
+			to.Answer(answers)
+		}
+	})
 	r.passOn(behind)
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -368,4 +369,36 @@ func TestALocalLinkWhoseReplicaTakesNothingIsClosed(t *testing.T) {
 	default:
 		t.Error("its queue has no bound")
 	}
+}
+
+func TestEachOfACrowdGetsItsOwnAnswersFromALocalReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clients, callsEach = 3 * scannedGroups, 3
+		g := newTrio(t)
+		leader := g.grant(1)
+		var conns []*transport.Conn
+		for range clients {
+			client, served := transport.Pipe()
+			defer client.Close()
+			go g.Serve(t.Context(), served, Client{Refusals: new(Refusals)})
+			_, _ = client.Receive() // the greeting
+			conns = append(conns, client)
+		}
+		var answers []*api.Answer
+		for range callsEach {
+			for i, conn := range conns {
+				_ = conn.Send(&api.Call{Tag: uint64(i + 1), Query: []byte("q"), Direct: true})
+				calls, _ := leader.Receive()
+				answers = append(answers, &api.Answer{Tag: calls[0].Tag})
+			}
+		}
+		leader.Answer(answers)
+		for i, conn := range conns {
+			messages, _ := conn.Receive()
+			want := api.Encode(&api.Answer{Tag: uint64(i + 1), Leader: 1})
+			if !slices.EqualFunc(messages, slices.Repeat([][]byte{want}, callsEach), bytes.Equal) {
+				t.Fatalf("client %d got %x", i, messages)
+			}
+		}
+	})
 }

@@ -78,8 +78,10 @@ func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
 	return accepted, cost
 }
 
-// Answer refuses the large replies that the client has no memory for. It will ask for them again.
-func (s *served) Answer(answers []*api.Answer) {
+func (s *served) Answer(answers []*api.Answer) { s.answer(answers, true) }
+
+// answer refuses the large replies that the client has no memory for. It will ask for them again.
+func (s *served) answer(answers []*api.Answer, writeNow bool) {
 	settled := s.settled.Swap(0)
 	unanswered := s.unanswered.Add(-settled) + settled
 	s.release(int(settled))
@@ -95,11 +97,11 @@ func (s *served) Answer(answers []*api.Answer) {
 			answers = s.delayRefusals(answers, min(time.Duration(unanswered/callBytes)*delayPerCall, maxRefusalDelay))
 		}
 	}
-	s.send(answers)
+	s.send(answers, writeNow)
 }
 
-func (s *served) send(answers []*api.Answer) {
-	Answers{s.conn}.Answer(answers) // which may turn more of them into refusals
+func (s *served) send(answers []*api.Answer, writeNow bool) {
+	Answers{s.conn}.answer(answers, writeNow) // which may turn more of them into refusals
 	for _, answer := range answers {
 		if code := api.CodeOf(answer.Reply); code != 0 {
 			s.Refusals.Add(code)
@@ -143,7 +145,7 @@ func (s *served) delayRefusals(answers []*api.Answer, delay time.Duration) (prom
 	time.AfterFunc(delay, func() {
 		s.unanswered.Add(int64(-cost))
 		s.release(cost)
-		s.send(late)
+		s.send(late, true)
 	})
 	return prompt
 }

@@ -126,7 +126,10 @@ func withhold(answer *api.Answer) {
 }
 
 // Answer closes a connection that has no room left at all.
-func (a Answers) Answer(answers []*api.Answer) {
+func (a Answers) Answer(answers []*api.Answer) { a.answer(answers, true) }
+
+// answer leaves the system call to another goroutine, unless writeNow is set.
+func (a Answers) answer(answers []*api.Answer, writeNow bool) {
 	queued := a.Conn.Queued()
 	messages := slices.Grow(make([]transport.Message, 0, stackMessages), len(answers))
 	for _, answer := range answers {
@@ -136,7 +139,13 @@ func (a Answers) Answer(answers []*api.Answer) {
 		queued += len(answer.Reply)
 		messages = append(messages, answer)
 	}
-	if a.Conn.SendNow(messages...) != nil {
+	var err error
+	if writeNow {
+		err = a.Conn.SendNow(messages...)
+	} else {
+		err = a.Conn.Send(messages...)
+	}
+	if err != nil {
 		go a.Conn.Close()
 	}
 }
