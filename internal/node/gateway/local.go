@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/transport"
@@ -28,9 +27,6 @@ type Local struct {
 	// deliver is set before listening is closed.
 	deliver   func([]*api.Answer)
 	listening chan struct{}
-
-	// submit is set by Shortcut.
-	submit atomic.Pointer[func([]*api.Call)]
 
 	mu    sync.Mutex
 	queue []api.Call
@@ -75,19 +71,6 @@ func (l *Local) send(calls []*api.Call) {
 	case l.arrived <- struct{}{}:
 	default:
 	}
-}
-
-// Shortcut lets the goroutine that has read a client's direct calls take them to the replica itself.
-func (l *Local) Shortcut(submit func([]*api.Call)) { l.submit.Store(&submit) }
-
-// carry is send for a goroutine that may wait for the replica. It reports false if there is no shortcut yet.
-func (l *Local) carry(calls []*api.Call) bool {
-	submit := l.submit.Load()
-	if submit == nil || len(calls) == 0 || !l.await(l.listening) {
-		return false
-	}
-	(*submit)(calls)
-	return true
 }
 
 func (l *Local) listen(deliver func([]*api.Answer), _ func() bool) {

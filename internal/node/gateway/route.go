@@ -180,9 +180,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 	}
 	r.mu.Unlock()
 
-	if local, ok := link.(*Local); !ok || !r.to.Direct || !local.carry(accepted) {
-		send(link, accepted)
-	}
+	send(link, accepted)
 	if len(refused) > 0 {
 		refuse(refused, api.Errorf(api.Code_CODE_OVERLOADED, "too many requests are waiting for partition %d: try again", r.to.Partition))
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/partition"
 )
@@ -114,32 +113,25 @@ func (l *loop) watchTurns() {
 func (l *loop) serveLink(link gateway.ReplicaEnd) {
 	defer link.Close()
 	defer context.AfterFunc(l.ctx, func() { link.Close() })()
-	if local, ok := link.(*gateway.Local); ok {
-		local.Shortcut(func(calls []*api.Call) { l.submit(link, calls) })
-	}
 	for {
 		calls, err := link.Receive()
 		if err != nil {
 			break
 		}
-		l.submit(link, calls)
+		requests := make([]*partition.Request, 0, len(calls))
+		for _, call := range calls {
+			if r := partition.Decode(link, call); !l.holdForPositions(r) {
+				requests = append(requests, r)
+			}
+		}
+		l.bring(func() {
+			for _, r := range requests {
+				l.partition.Submit(r)
+			}
+		})
 	}
 	l.mu.Lock()
 	delete(l.links, link)
 	l.mu.Unlock()
 	l.post(func() { l.partition.Forget(link) })
-}
-
-func (l *loop) submit(link gateway.ReplicaEnd, calls []*api.Call) {
-	requests := make([]*partition.Request, 0, len(calls))
-	for _, call := range calls {
-		if r := partition.Decode(link, call); !l.holdForPositions(r) {
-			requests = append(requests, r)
-		}
-	}
-	l.bring(func() {
-		for _, r := range requests {
-			l.partition.Submit(r)
-		}
-	})
 }
