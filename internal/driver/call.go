@@ -207,10 +207,10 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 		d.effectsHeard.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
-	// So neither proves anything. Nor is it a fault of a direct link that its node has ceased to lead.
+	// So neither proves anything.
 	switch code := reply.Error.GetCode(); {
 	case code == api.Code_CODE_UNAVAILABLE && c.wire.Direct:
-		c.link.trouble.end()
+		c.link.noteRefusal()
 	case code == api.Code_CODE_UNAVAILABLE:
 		c.link.noteOutcome(lane, false)
 	case code != api.Code_CODE_OVERLOADED && !c.wire.Stale:

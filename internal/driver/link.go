@@ -22,6 +22,8 @@ type link struct {
 	trouble streak
 	// worked is set by a success and cleared by a sweep, and retired once no more attempts are to begin on it.
 	worked, retired atomic.Bool
+	// refused is set from when its node has sent a direct call away until its next success.
+	refused atomic.Bool
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.
@@ -108,6 +110,9 @@ func (l *link) noteOutcome(lane *lane, worked bool) {
 		if !l.worked.Load() {
 			l.worked.Store(true)
 		}
+		if l.refused.Load() {
+			l.refused.Store(false)
+		}
 		if lane.stranded.Load() && lane.stranded.Swap(false) {
 			lane.abortAttempts(func(c *call) bool { return c.link.retired.Load() })
 		}
@@ -115,6 +120,12 @@ func (l *link) noteOutcome(lane *lane, worked bool) {
 		l.trouble.begin()
 		lane.trouble.begin()
 	}
+}
+
+// noteRefusal is for a direct call that its node has sent away. The link is in order, but the node may be cut off.
+func (l *link) noteRefusal() {
+	l.trouble.end()
+	l.refused.Store(true)
 }
 
 // streak measures, in sweeps, for how long requests have done nothing but fail or wait.

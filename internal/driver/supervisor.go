@@ -168,7 +168,7 @@ func (s *supervisor) replaceMain() {
 // isProven tells whether a link has just worked, or just been opened. One that is merely open may well lead to a
 // node that has lost the lead by being cut off, and which would be of no use for the main link.
 func (s *supervisor) isProven(l *link) bool {
-	return !l.draining && !l.isBroken() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
+	return !l.draining && !l.isBroken() && !l.refused.Load() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
 }
 
 // add takes a new link into use.
