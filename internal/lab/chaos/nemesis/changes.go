@@ -82,11 +82,11 @@ func (s *strike) setPace() error {
 	return s.configure(&api.Configure{BalanceAfterMs: new(pace.Milliseconds()), ReplaceAfterMs: new(replaceAfter.Milliseconds())})
 }
 
-// preferZones names any of the cluster's zones, or none.
+// preferZones names any of the cluster's zones, or none. It also hurries the balancer, or few leads would move before the next change.
 func (s *strike) preferZones() error {
 	zones := slices.DeleteFunc(s.layout().Zones(), func(string) bool { return s.IntN(2) == 0 })
 	s.detail = fmt.Sprint(zones)
-	return s.configure(&api.Configure{LeaderZones: &api.Zones{Names: zones}})
+	return s.configure(&api.Configure{LeaderZones: &api.Zones{Names: zones}, BalanceAfterMs: new(int64(500))})
 }
 
 // split divides the partition of some slot, so that wide ones come first, at that slot or at its own middle.
