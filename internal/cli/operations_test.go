@@ -157,3 +157,26 @@ func TestTheStatusOfAThousandNodesShowsWhatNeedsAttention(t *testing.T) {
 		t.Errorf("%d lines, and %d with --all", lines, all)
 	}
 }
+
+func TestStatusCountsLeadersByZoneAndMarksThePreferred(t *testing.T) {
+	t.Parallel()
+	addrs := nodetest.Start(t, nodetest.Options{Nodes: 3, Empty: true, Configure: func(i int, cfg *node.Config) {
+		cfg.Zone = []string{"a", "b", "c"}[i]
+	}}).Addrs
+	for _, step := range []struct{ args, want string }{
+		{"init --partitions 2 --replicas 1 --leader-zones b", "founded"},
+		{"wait", ""},
+		{"status", "leaders by zone: a 0, b 2 (preferred), c 0\n"},
+		{"configure --run-retention 1h", " b\n"},
+		{"configure --leader-zones=", " all alike\n"},
+		{"status", "leaders by zone: a 0, b 2, c 0\n"},
+	} {
+		var out strings.Builder
+		root := newRoot()
+		root.SetArgs(strings.Fields("cluster " + step.args + " --addr " + strings.Join(addrs, ",")))
+		root.SetOut(&out)
+		if err := root.ExecuteContext(t.Context()); err != nil || !strings.Contains(out.String(), step.want) {
+			t.Fatalf("%s: %v, and %q is not in\n%s", step.args, err, step.want, &out)
+		}
+	}
+}

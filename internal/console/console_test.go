@@ -20,6 +20,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/examples/tidewell/gateway"
+	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/worker/workertest"
 )
@@ -268,6 +269,14 @@ func TestQueuesStreamsKeysAndTheCluster(t *testing.T) {
 	s.see("Nodes answering 1 of 3")
 	s.cluster.Stop(0)
 	s.see("No answer from", "What you see is from", "Nodes answering")
+}
+
+func TestTheClusterPageShowsWhereLeadersArePreferred(t *testing.T) {
+	s := newScene(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) { cfg.Zone = "north" }})
+	operator := apiconnect.NewClusterClient(s.cluster.Client.At(s.cluster.Addrs[0]))
+	must(operator.Configure(t.Context(), &api.Configure{LeaderZones: &api.Zones{Names: []string{"north"}}}))(t)
+	s.open("cluster")
+	s.see("Led in zone north, as preferred 1 of 1", "node 1, zone north")
 }
 
 func TestThePlotsShowWhatTheClusterDoes(t *testing.T) {
