@@ -112,18 +112,6 @@ func (l *parkingLot) moveToFront(topic state.Topic, pick func(*Request) bool) {
 	}
 }
 
-// moveFirstToFront moves the first request of a topic that pick chooses, if there is one, to the front of its line.
-func (l *parkingLot) moveFirstToFront(topic state.Topic, pick func(*Request) bool) {
-	if line := l.lines[topic]; line != nil {
-		for e := line.Front(); e != nil; e = e.Next() {
-			if pick(e.Value.(*Request)) {
-				line.MoveToFront(e)
-				return
-			}
-		}
-	}
-}
-
 // takeFirst takes the first request of a topic, which must have one.
 func (l *parkingLot) takeFirst(topic state.Topic) *Request {
 	r := l.lines[topic].Front().Value.(*Request)

@@ -77,16 +77,17 @@ func (f favorite) hasSent(r *Request) bool {
 	return f.isOfCrew(r) && r.command.Effects[0].GetClaim().GetLease() == f.lease
 }
 
-// putFavoritesFirst moves only one claim of each, so that the others have their old places when its time is over.
+// putFavoritesFirst also puts last the claims of one whose time is over, or it would be chosen again.
 func (l *leader) putFavoritesFirst() {
 	if len(l.favorites) == 0 {
 		return
 	}
 	now := l.host.Mono()
-	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool { return now >= f.until })
-	for _, f := range l.favorites {
-		l.polls.moveFirstToFront(f.topic, f.hasSent)
-	}
+	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool {
+		over := now >= f.until
+		l.polls.moveToFront(f.topic, func(r *Request) bool { return f.hasSent(r) != over })
+		return over
+	})
 }
 
 // chooseFavorites is given the polls of a new entry. The first claim of a crew makes its lease the favorite.
