@@ -36,6 +36,17 @@ export interface ConnectOptions {
    * name has braces, such as "{billing}", all names share one route.
    */
   namespace?: string;
+  /**
+   * Where this process runs, by the name that the nodes there have for it. The client and its workers then prefer what is near. The
+   * default is $KEELSON_ZONE.
+   */
+  zone?: string;
+  /**
+   * Keeps the client from opening further connections, straight to the nodes that lead the partitions which it uses. Those save a round
+   * trip on each call. The client does without them anyway where it cannot reach the nodes, so this is only to spare it the tries. It is
+   * also set by KEELSON_ONE_CONNECTION=1.
+   */
+  oneConnection?: boolean;
   /** Gives the client its rights in a secured cluster. The default is $KEELSON_TOKEN. Without TLS it never leaves the machine. */
   token?: string;
   /** The path of a secured cluster's ca.crt, which turns TLS on. It is read at each dialing. The default is $KEELSON_CA. */
@@ -62,12 +73,20 @@ export async function connect(options: ConnectOptions = {}): Promise<Client> {
   const addrs = (options.addr || env.KEELSON_ADDR || "localhost:7420").split(/[, ]+/).filter(Boolean);
   if (addrs.length === 0) throw invalid("there is no address to connect to");
   addrs.forEach(parseAddr);
-  const connection = await Connection.open(addrs, await credentialsOf(options), options.signal);
+  const zone = options.zone || env.KEELSON_ZONE || "";
+  const oneConnection = isSet("KEELSON_ONE_CONNECTION") || !!options.oneConnection;
+  const connection = await Connection.open({ addrs, credentials: await credentialsOf(options), zone, oneConnection }, options.signal);
   return new Client(
     new Driver(connection, options.namespace || env.KEELSON_NAMESPACE || "default"),
     options.trace,
     new Sealer(options.codec),
   );
+}
+
+function isSet(variable: string): boolean {
+  const value = process.env[variable] || "0";
+  if (!/^(0|1|f|t|false|true)$/i.test(value)) throw invalid(`$${variable} is "${value}", and must be 1 or 0`);
+  return /^[1t]/i.test(value);
 }
 
 async function credentialsOf(options: ConnectOptions): Promise<Credentials> {

@@ -9,7 +9,6 @@ import { create } from "@bufbuild/protobuf";
 import { keys, workflow, type Tx } from "keelson";
 import { Halt, ignore, Room } from "../src/async.js";
 import { objection } from "../src/driver/dial.js";
-import type { Call } from "../src/driver/frames.js";
 import { SLOTS } from "../src/driver/limits.js";
 import { Link, parseAddr } from "../src/driver/link.js";
 import { LayoutSchema } from "../src/gen/api/cluster_pb.js";
@@ -50,11 +49,10 @@ describe("a connection", () => {
     const link = await Link.open(way.addr, {}, t.signal);
     t.after(() => link.close());
     way.stop();
-    const [unsent, body] = [new Map<number, Call>(), new Uint8Array(1 << 20)];
-    link.serve(unsent, ignore, ignore);
+    const [{ unsent }, body] = [link, new Uint8Array(1 << 20)];
+    link.serve(ignore, ignore);
     for (let tag = 1; tag <= 100; tag++) {
-      unsent.set(tag, { kind: "command", slot: 0, body });
-      link.wake();
+      link.send(tag, { kind: "command", slot: 0, body });
       await setImmediate();
     }
     assert.ok(unsent.size > 50 && unsent.size < 100, `${unsent.size} of 100 MiB were held back`);

@@ -1,79 +1,85 @@
 import { Backoff, Bell, ignore, onAbort, within, type Abort } from "../async.js";
 import { KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
-import type { Answer } from "../gen/api/command_pb.js";
+import { ReplySchema, type Answer, type Reply } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
-import { candidates, race } from "./dial.js";
+import { fromBinary } from "../protobuf.js";
+import { race } from "./dial.js";
 import type { Call } from "./frames.js";
-import { BadToken, type Credentials, type Link } from "./link.js";
+import { BadToken, SWEEP_MS, type Link } from "./link.js";
+import { Links, PARTITION_PATIENCE_MS, type Owner, type Reach } from "./links.js";
 
 /** Bounds the first dialing, if its caller gives no signal. */
 const CONNECT_TIMEOUT_MS = 10_000;
-/** Time-outs are counted in sweeps, so that a pause of this process is not blamed on the node. */
-const SWEEP_MS = 250;
-/**
- * The connection moves on from a node through which nothing has worked for this long. The fault may lie elsewhere, and a move
- * sends every outstanding request again, so the time doubles while moves don't help.
- */
-const NODE_PATIENCE_MS = 750;
-/** It also moves on if one partition has not worked for this long. */
-const PARTITION_PATIENCE_MS = 10_000;
+
+/** What the attempts of one request are made from. */
+export interface Sendable extends Call {
+  partition: number;
+  waitMs: number;
+  /** An attempt is given up when it has been on its way for this long, on top of its wait. */
+  patienceMs: number;
+  /** An attempt has failed on a direct link, so the others take the main one. */
+  mainOnly: boolean;
+}
 
 /** One sending of a call. */
 interface Attempt {
-  /** A leader should answer it at once. */
-  prompt: boolean;
-  patienceMs: number;
-  end(outcome: Answer | Unanswered): void;
+  call: Sendable;
+  /** It has none while it waits for a main link. */
+  link: Link | undefined;
+  ageMs: number;
+  resolve(outcome: Answered | Unanswered): void;
+  /** Stops listening to the caller's signal. */
+  forget(): void;
+}
+
+export interface Answered {
+  answer: Answer;
+  reply: Reply;
 }
 
 /** Why an attempt has no answer. After all but "unsent" the call may have arrived. */
 export type Unanswered = "unsent" | "cut" | "timed out";
 
-/** Stays connected to some node of one cluster, matches answers to calls, and knows the layout. It repeats no call. */
-export class Connection {
+/** Chooses a link for each call, matches answers to calls, and knows the cluster's layout. It repeats no call. */
+export class Connection implements Owner {
   layout: Layout;
   /** What the ids of sessions must begin with. */
   readonly sessionPrefix: Uint8Array;
   readonly layoutChanged = new Bell();
-  /** Why the last dialing was refused, if that is something for a person to mend. */
-  barred?: KeelsonError;
-  readonly #addrs: string[];
-  readonly #credentials: Credentials;
+  /** Where this process runs, or "". */
+  readonly zone: string;
+  readonly #links: Links;
   readonly #life = new AbortController();
   readonly #attempts = new Map<number, Attempt>();
-  /** The attempts that wait for a link with room, by tag. One that ends here costs nothing more, and is known not to have applied. */
-  readonly #unsent = new Map<number, Call>();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
   #lastTag = 0;
-  #link?: Link;
-  #dialing = false;
-  /** For how long nothing has worked, and for how long each failing partition has not. */
-  #troubleMs?: number;
-  readonly #partitionTroubleMs = new Map<number, number>();
-  #patienceMs = NODE_PATIENCE_MS;
+  /** The node that gave each partition's last answer, or the one that has failed it since. A wrong belief only costs time. */
+  readonly #leaders = new Map<number, { node: number; failed: boolean }>();
+  /** For how long each failing partition has not worked. */
+  readonly #troubleMs = new Map<number, number>();
 
   /** Keeps trying until the signal aborts, unless every node has refused for good. */
-  static async open(addrs: string[], credentials: Credentials, signal?: AbortSignal): Promise<Connection> {
-    if (!signal) return within(CONNECT_TIMEOUT_MS, undefined, (limit) => Connection.open(addrs, credentials, limit));
+  static async open(reach: Reach, signal?: AbortSignal): Promise<Connection> {
+    if (!signal) return within(CONNECT_TIMEOUT_MS, undefined, (limit) => Connection.open(reach, limit));
     let reason: unknown;
     for (const pause = new Backoff(); !signal.aborted; await pause.wait(signal)) {
-      const outcome = await race(addrs, credentials, undefined, signal);
-      if (!Array.isArray(outcome)) return new Connection(outcome, addrs, credentials);
+      const outcome = await race(reach.addrs, reach.credentials, undefined, signal);
+      if (!Array.isArray(outcome)) return new Connection(outcome, reach);
       const badToken = outcome.find((error) => error instanceof BadToken);
       if (badToken) throw refuse(Code.UNAUTHENTICATED, badToken.message);
-      if (outcome.length === addrs.length && outcome.every((error) => error instanceof KeelsonError)) throw outcome[0];
+      if (outcome.length === reach.addrs.length && outcome.every((error) => error instanceof KeelsonError)) throw outcome[0];
       reason = outcome.at(-1) ?? reason;
     }
     throw refuse(Code.UNAVAILABLE, `no node could be reached: ${messageOf(reason ?? signal.reason)}`, { cause: signal.reason });
   }
 
-  private constructor(link: Link, addrs: string[], credentials: Credentials) {
+  private constructor(link: Link, reach: Reach) {
     this.layout = link.greeting.layout!;
     this.sessionPrefix = link.greeting.sessionPrefix;
-    this.#addrs = addrs;
-    this.#credentials = credentials;
-    this.#use(link);
+    this.zone = reach.zone;
+    this.#links = new Links(this, reach);
+    this.#links.start(link);
   }
 
   /** Aborts, with the reason, when the connection is closed or its token has ended. */
@@ -81,96 +87,127 @@ export class Connection {
     return this.#life.signal;
   }
 
+  /** Why the last dialing was refused, if that is something for a person to mend. */
+  get barred(): KeelsonError | undefined {
+    return this.#links.barred;
+  }
+
   close(reason: unknown = new Error("the client is closed")): void {
     this.#life.abort(reason);
     clearInterval(this.#sweeper);
-    this.#dropLink();
-    for (const attempt of this.#attempts.values()) attempt.end("unsent");
+    this.#links.close();
+    for (const tag of this.#attempts.keys()) this.#cut(tag);
   }
 
-  /** Sends a call once, as soon as there is a link with room. It is given up when `patienceMs` have passed after that. */
-  attempt(call: Call, waitMs: number, patienceMs: number, signal?: Abort): Promise<Answer | Unanswered> {
+  /** Sends a call once, as soon as its link has room. It sets the call's `direct` and `suspect`. */
+  attempt(call: Sendable, signal?: Abort): Promise<Answered | Unanswered> {
     return new Promise((resolve) => {
       const tag = ++this.#lastTag;
-      let forget = ignore;
-      const attempt: Attempt = {
-        prompt: waitMs === 0 && call.kind !== "stale query",
-        patienceMs: waitMs + patienceMs + SWEEP_MS,
-        end: (outcome) => (this.#attempts.delete(tag), this.#unsent.delete(tag), forget(), resolve(outcome)),
-      };
+      const attempt: Attempt = { call, link: this.#choose(call), ageMs: 0, resolve, forget: ignore };
       this.#attempts.set(tag, attempt);
-      this.#unsent.set(tag, call);
-      this.#link?.wake();
-      if (signal) forget = onAbort(signal, () => attempt.end(this.#unsent.has(tag) ? "unsent" : "cut"));
+      attempt.link?.send(tag, call);
+      if (signal) attempt.forget = onAbort(signal, () => this.#cut(tag));
     });
   }
 
-  /** Hears whether a partition could be reached through the present node. */
-  note(partition: number, worked: boolean): void {
-    if (worked) {
-      [this.#troubleMs, this.#patienceMs] = [undefined, NODE_PATIENCE_MS];
-      this.#partitionTroubleMs.delete(partition);
-    } else {
-      this.#troubleMs ??= 0;
-      if (!this.#partitionTroubleMs.has(partition)) this.#partitionTroubleMs.set(partition, 0);
+  #choose(call: Sendable): Link | undefined {
+    const { main, byNode } = this.#links;
+    // A stale read takes the main link, whose node is near, and knows a replica that is.
+    const leader = call.kind === "stale query" ? undefined : this.#leaders.get(call.partition);
+    const link = (leader && !leader.failed && !call.mainOnly && byNode.get(leader.node)) || main;
+    call.direct = link !== main;
+    call.suspect = leader?.failed ? leader.node : 0;
+    return link;
+  }
+
+  #end(tag: number, attempt: Attempt, outcome: Answered | Unanswered): void {
+    this.#attempts.delete(tag);
+    attempt.forget();
+    attempt.resolve(outcome);
+  }
+
+  /** Ends an attempt without an answer. One that its link has not written yet is known not to have applied. */
+  #cut(tag: number): void {
+    const attempt = this.#attempts.get(tag)!;
+    this.#end(tag, attempt, !attempt.link || attempt.link.unsent.delete(tag) ? "unsent" : "cut");
+  }
+
+  receive(link: Link, answer: Answer): void {
+    if (answer.layout) return this.#adopt(link, answer.layout);
+    const tag = Number(answer.tag);
+    const attempt = this.#attempts.get(tag);
+    if (!attempt) return;
+    const { call } = attempt;
+    const reply = fromBinary(ReplySchema, answer.reply);
+    this.#end(tag, attempt, { answer, reply });
+    const code = reply.error?.code;
+    if (code === Code.UNAVAILABLE) {
+      this.#noteFailure(call, link);
+      if (call.direct) link.troubleMs = undefined; // It is no fault of the link that its node has ceased to lead.
+      return;
+    }
+    // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
+    if (code !== Code.OVERLOADED && call.kind !== "stale query") {
+      link.troubleMs = undefined;
+      link.worked = true;
+      if (this.#troubleMs.size > 0) this.#troubleMs.delete(call.partition);
+    }
+    if (!answer.leader || answer.partition !== call.partition) return;
+    const known = this.#leaders.get(call.partition);
+    if (known?.node !== answer.leader || known.failed) this.#leaders.set(call.partition, { node: answer.leader, failed: false });
+    if (call.waitMs === 0 || attempt.ageMs === 0) this.#links.countUse(answer.leader);
+  }
+
+  #adopt(link: Link, layout: Layout): void {
+    link.version = layout.version;
+    const isNews = layout.version > this.layout.version;
+    if (isNews) this.layout = layout;
+    this.#links.review(this.layout);
+    if (isNews) this.layoutChanged.ring();
+  }
+
+  #noteFailure(call: Sendable, link: Link): void {
+    link.troubleMs ??= 0;
+    if (call.direct) {
+      call.mainOnly = true;
+      const leader = this.#leaders.get(call.partition);
+      if (leader?.node === link.node) leader.failed = true;
+    } else if (!this.#troubleMs.has(call.partition)) {
+      this.#troubleMs.set(call.partition, 0);
     }
   }
 
-  #use(link: Link): void {
-    this.#link = link;
-    this.#troubleMs = this.barred = undefined;
-    this.#partitionTroubleMs.clear();
-    this.#receive(link.greeting);
-    link.serve(
-      this.#unsent,
-      (answer) => this.#receive(answer),
-      () => (this.#dropLink(), void this.#replace(link.addr)),
-    );
+  lost(link: Link): void {
+    for (const leader of this.#leaders.values()) leader.failed ||= leader.node === link.node;
+    for (const [tag, attempt] of this.#attempts) {
+      if (attempt.link !== link) continue;
+      attempt.call.mainOnly ||= !!attempt.call.direct;
+      this.#cut(tag);
+    }
   }
 
-  #dropLink(): void {
-    this.#link?.close();
-    this.#link = undefined;
-    for (const [tag, attempt] of this.#attempts) if (!this.#unsent.has(tag)) attempt.end("cut");
-  }
-
-  #receive(answer: Answer): void {
-    if (!answer.layout) return this.#attempts.get(Number(answer.tag))?.end(answer);
-    if (answer.layout.version <= this.layout.version) return;
-    this.layout = answer.layout;
-    this.layoutChanged.ring();
+  moved(): void {
+    this.#troubleMs.clear();
+    for (const [tag, { link }] of this.#attempts) if (!link) this.#cut(tag);
   }
 
   #sweep(): void {
-    if (!this.#link) return;
+    const busy = new Set<Link>();
     for (const [tag, attempt] of this.#attempts) {
-      if (attempt.prompt) this.#troubleMs ??= 0; // A node that is cut off takes seconds to refuse, so waiting counts.
-      if (!this.#unsent.has(tag) && (attempt.patienceMs -= SWEEP_MS) <= 0) attempt.end("timed out");
+      const { call, link } = attempt;
+      if (!link) continue;
+      busy.add(link);
+      // A node that is cut off takes seconds to refuse, so waiting counts.
+      if (call.waitMs === 0 && call.kind !== "stale query") link.troubleMs ??= 0;
+      if (link.unsent.has(tag) || (attempt.ageMs += SWEEP_MS) < call.waitMs + call.patienceMs + SWEEP_MS) continue;
+      this.#noteFailure(call, link);
+      this.#end(tag, attempt, "timed out");
     }
-    let stuck = this.#troubleMs !== undefined && (this.#troubleMs += SWEEP_MS) > this.#patienceMs;
-    for (const [partition, ms] of this.#partitionTroubleMs) {
-      this.#partitionTroubleMs.set(partition, ms + SWEEP_MS);
+    let stuck = false;
+    for (const [partition, ms] of this.#troubleMs) {
+      this.#troubleMs.set(partition, ms + SWEEP_MS);
       stuck ||= ms > PARTITION_PATIENCE_MS;
     }
-    if (!stuck || this.#dialing || this.layout.nodes.length === 1) return;
-    this.#patienceMs = Math.min(2 * this.#patienceMs, PARTITION_PATIENCE_MS);
-    void this.#replace(this.#link.addr);
-  }
-
-  /** Dials until a node answers. A service should outlast a mistake with certificates, but nothing can mend a bad token. */
-  async #replace(failed: string): Promise<void> {
-    if (this.#dialing) return;
-    this.#dialing = true;
-    for (const pause = new Backoff(); !this.life.aborted; await pause.wait(this.life)) {
-      const outcome = await race(candidates(this.#addrs, this.layout, failed), this.#credentials, this.layout, this.life);
-      if (!Array.isArray(outcome)) {
-        this.#dialing = false;
-        this.#dropLink();
-        return this.life.aborted ? outcome.close() : this.#use(outcome);
-      }
-      const badToken = outcome.find((error) => error instanceof BadToken);
-      if (badToken) this.close(refuse(Code.UNAUTHENTICATED, badToken.message));
-      this.barred = outcome.find((error) => error instanceof KeelsonError);
-    }
+    this.#links.sweep(busy, stuck);
   }
 }

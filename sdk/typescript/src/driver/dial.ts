@@ -1,7 +1,7 @@
 // Finding a node to talk to.
 
 import { Bell, childOf, within } from "../async.js";
-import { Duty, type Layout } from "../gen/api/cluster_pb.js";
+import { Duty, type Layout, type Node } from "../gen/api/cluster_pb.js";
 import { SLOTS } from "./limits.js";
 import { BadToken, Link, type Credentials } from "./link.js";
 
@@ -55,13 +55,20 @@ export function objection(theirs: Layout | undefined, ours: Layout | undefined):
 }
 
 /**
- * Every known address in random order, so that a dead node's clients spread out. Nodes that are lost or on their way out
+ * Every known address in random order, so that a dead node's clients spread out. Nodes in the client's own zone take turns with the
+ * others: one of them should win, but if the whole zone is out, each delays the next try. Nodes that are lost or on their way out
  * come after the others, then given addresses that the layout does not name, and the one that has just failed last.
  */
-export function candidates(given: string[], layout: Layout, failed: string): string[] {
-  const ranks = new Map(given.map((addr) => [addr, 2]));
-  for (const node of layout.nodes) ranks.set(node.addr, node.lost || node.duty === Duty.REMOVE ? 1 : 0);
-  ranks.set(failed, 3);
-  const drawn = [...ranks].map(([addr, rank]) => ({ addr, rank: rank + Math.random() }));
-  return drawn.sort((a, b) => a.rank - b.rank).map(({ addr }) => addr);
+export function candidates(given: string[], layout: Layout, failed: string, zone: string): string[] {
+  const ranks = new Map(given.map((addr) => [addr, 3]));
+  for (const node of layout.nodes) ranks.set(node.addr, isDoubtful(node) ? 2 : zone && node.zone === zone ? 0 : 1);
+  ranks.set(failed, 4);
+  const drawn = [...ranks].map(([addr, rank]) => ({ addr, rank: rank + Math.random() })).sort((a, b) => a.rank - b.rank);
+  const between = (from: number, to: number) => drawn.filter(({ rank }) => from <= rank && rank < to).map(({ addr }) => addr);
+  const far = between(1, 2);
+  return [...between(0, 1).flatMap((near) => [near, ...far.splice(0, 1)]), ...far, ...between(2, 5)];
+}
+
+export function isDoubtful(node: Node): boolean {
+  return node.lost || node.duty === Duty.REMOVE;
 }

@@ -3,12 +3,11 @@ import { Backoff, ignore, within, type Abort } from "../async.js";
 import { codeOf, invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
-import type { Answer, Command, EffectSchema, Query, Reply } from "../gen/api/command_pb.js";
+import type { Answer, Command, EffectSchema, Reply } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { RunStatus } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
 import type { Connection } from "./connection.js";
-import type { Call } from "./frames.js";
 import { Lane } from "./lane.js";
 import { MAX_COMMAND_BYTES } from "./limits.js";
 import { Request } from "./request.js";
@@ -90,6 +89,7 @@ export class Driver {
   async #apply(init: CommandInit, signal?: Abort, pop?: { repeated: boolean }): Promise<Reply> {
     const command = create(CommandSchema, init);
     command.namespace = this.namespace;
+    if (command.waitMs > 0) command.zone = this.connection.zone; // The leader gives work to those near it first.
     addressCommand(command);
     const lane = this.#lane(command.slot);
     const byWorker = !!command.step || WORKERS_EFFECTS.includes(command.effects[0]?.kind.case);
@@ -106,8 +106,7 @@ export class Driver {
           doneBelow: BigInt(session.doneBelow),
           firstSentMs,
         });
-        const call: Call = { kind: pop ? "pop" : "command", slot: command.slot, body: encode(CommandSchema, command) };
-        request = new Request(this, call, lane, command.waitMs, byWorker, signal);
+        request = new Request(this, lane, pop ? "pop" : "command", command, encode(CommandSchema, command), byWorker, signal);
         let reply;
         while (!(reply = request.judge(await request.attempt())));
         if (pop) pop.repeated = request.doubt;
@@ -130,9 +129,9 @@ export class Driver {
 
   /** Is for a pop whose caller has given up, while a copy of it may be parked or may have leased jobs. It never rejects. */
   #abandon(pop: Command, lane: Lane): Promise<unknown> {
-    const call: Call = { kind: "command", slot: pop.slot, body: encode(CommandSchema, { ...pop, abandoned: true }) };
+    const body = encode(CommandSchema, { ...pop, abandoned: true });
     const settle = async (limit: AbortSignal) => {
-      const request = new Request(this, call, lane, 0, false, limit);
+      const request = new Request(this, lane, "command", { slot: pop.slot, waitMs: 0 }, body, false, limit);
       try {
         while (!request.judge(await request.attempt()));
       } finally {
@@ -171,7 +170,8 @@ export class Driver {
         query.partition = lane.partition;
         query.minIndex = lane.index;
       }
-      const request = new Request(this, callOf(query), lane, query.waitMs, query.kind.case === "awaitStep", signal);
+      const kind = query.consistency === Consistency.STALE ? "stale query" : "query";
+      const request = new Request(this, lane, kind, query, encode(QuerySchema, query), query.kind.case === "awaitStep", signal);
       try {
         let reply;
         while (!(reply = request.judge(await request.attempt())));
@@ -223,10 +223,6 @@ function briefly(work: Promise<unknown>): Promise<void> {
     const timer = setTimeout(resolve, RELEASE_PATIENCE_MS);
     void work.finally(() => (clearTimeout(timer), resolve()));
   });
-}
-
-function callOf(query: Query): Call {
-  return { kind: query.consistency === Consistency.STALE ? "stale query" : "query", slot: query.slot, body: encode(QuerySchema, query) };
 }
 
 /** The cluster checks all else. It cannot check what it is never sent. */

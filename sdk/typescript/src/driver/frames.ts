@@ -1,5 +1,6 @@
 // Messages on the wire: each behind its length as a varint. A length of zero is a ping.
 
+import { varintBytes } from "../wire.js";
 import { MAX_MESSAGE_BYTES } from "./limits.js";
 
 /** The length zero, written in three bytes, by which a side says that it pings slowly. */
@@ -7,7 +8,7 @@ export const SLOW_PING = Uint8Array.of(0x80, 0x80, 0);
 
 const MAX_LENGTH_BYTES = 5;
 /** Is more than the varints of one framed call can take. */
-const MAX_HEAD_BYTES = 32;
+const MAX_HEAD_BYTES = 40;
 
 /** An encoded command or query, and where it goes. */
 export interface Call {
@@ -15,6 +16,10 @@ export interface Call {
   kind: "command" | "pop" | "query" | "stale query";
   slot: number;
   body: Uint8Array;
+  /** The node is taken for the leader, and is not to forward the call. */
+  direct?: boolean;
+  /** A node that has just failed as the leader. */
+  suspect?: number;
 }
 
 export function isCommand(kind: Call["kind"]): boolean {
@@ -22,27 +27,34 @@ export function isCommand(kind: Call["kind"]): boolean {
 }
 
 /** The keys of a Call's fields on the wire. */
-const [TAG, SLOT, COMMAND, QUERY, STALE, ABANDON_ON_CLOSE] = [1 << 3, 2 << 3, (3 << 3) | 2, (4 << 3) | 2, 5 << 3, 7 << 3];
+const [TAG, SLOT, COMMAND, QUERY] = [1 << 3, 2 << 3, (3 << 3) | 2, (4 << 3) | 2];
+const [STALE, ABANDON_ON_CLOSE, DIRECT, SUSPECT] = [5 << 3, 7 << 3, 8 << 3, 9 << 3];
+/** Each call is written with six keys, and two of its values are flags. */
+const KEYS_AND_FLAGS_BYTES = 8;
 
-/** Gives the bytes of one write. The generated code would allocate twice for each call, and copy each body twice more. */
+/** Gives the bytes of one write. Encoding each as a message would copy its body once more. */
 export function frameCalls(calls: [tag: number, call: Call][]): Uint8Array {
-  const out = Buffer.allocUnsafe(calls.reduce((sum, [, { body }]) => sum + MAX_HEAD_BYTES + body.length, 0));
+  const out = Buffer.allocUnsafe(calls.reduce((sum, entry) => sum + MAX_HEAD_BYTES + entry[1].body.length, 0));
   let at = 0;
-  for (const [tag, { kind, slot, body }] of calls) {
-    const [flag, isSet] = [kind === "pop" ? ABANDON_ON_CLOSE : STALE, kind === "pop" || kind === "stale query"];
-    const head = [TAG, tag, SLOT, slot, flag, isSet ? 1 : 0, isCommand(kind) ? COMMAND : QUERY, body.length];
-    for (let number of [head.reduce((sum, each) => sum + varintBytes(each), body.length), ...head]) {
-      for (; number >= 0x80; number = Math.floor(number / 0x80)) out[at++] = 0x80 + (number % 0x80);
-      out[at++] = number;
-    }
+  const varint = (number: number) => {
+    for (; number >= 0x80; number = Math.floor(number / 0x80)) out[at++] = 0x80 | number;
+    out[at++] = number;
+  };
+  const field = (key: number, value: number) => ((out[at++] = key), varint(value));
+  calls.forEach((entry) => {
+    const tag = entry[0];
+    const { kind, slot, body, direct, suspect = 0 } = entry[1];
+    varint(KEYS_AND_FLAGS_BYTES + varintBytes(tag) + varintBytes(slot) + varintBytes(suspect) + varintBytes(body.length) + body.length);
+    field(TAG, tag);
+    field(SLOT, slot);
+    field(kind === "pop" ? ABANDON_ON_CLOSE : STALE, kind === "pop" || kind === "stale query" ? 1 : 0);
+    field(DIRECT, direct ? 1 : 0);
+    field(SUSPECT, suspect);
+    field(isCommand(kind) ? COMMAND : QUERY, body.length);
     out.set(body, at);
     at += body.length;
-  }
+  });
   return out.subarray(0, at);
-}
-
-function varintBytes(number: number): number {
-  return number < 0x80 ? 1 : 1 + varintBytes(Math.floor(number / 0x80));
 }
 
 /** Cuts a stream of bytes into messages. */
@@ -62,9 +74,11 @@ export class FrameReader {
     const messages: Uint8Array[] = [];
     let start = 0;
     for (this.#missing = 0; start < data.length;) {
-      let [at, length, more] = [start, 0, true];
-      for (; more && at < data.length; at++) {
-        length += (data[at]! & 0x7f) * 2 ** (7 * (at - start));
+      let at = start;
+      let length = 0;
+      let more = true;
+      for (let scale = 1; more && at < data.length; at++, scale *= 0x80) {
+        length += (data[at]! & 0x7f) * scale;
         more = data[at]! >= 0x80;
         if (length > MAX_MESSAGE_BYTES || at - start === MAX_LENGTH_BYTES) throw new Error("the node sent a malformed message length");
       }

@@ -14,6 +14,8 @@ const CALLS_PATH = "/keelson.v1/calls";
 const PROTOCOL = "keelson/1";
 /** Bounds the opening of a link, since a paused process still accepts connections. */
 const DIAL_TIMEOUT_MS = 3000;
+/** Time-outs are counted in sweeps, so that a pause of this process is not blamed on a node. */
+export const SWEEP_MS = 250;
 const BEAT_MS = 200;
 const BEATS_IN_SLOW_BEAT = 6;
 /** A node that sends nothing for this many of its beats counts as gone. */
@@ -49,12 +51,21 @@ export function parseAddr(addr: string): { host: string; port: number } {
 export class Link {
   /** The node's first message. */
   greeting!: Answer;
+  /** The calls that wait to be written, by tag. One that is taken out of here is known not to have applied. */
+  readonly unsent = new Map<number, Call>();
+  /** That of the last layout which the node has sent. */
+  version = 0n;
+  /** For how long nothing has worked through it, and whether anything ever has. */
+  troubleMs?: number;
+  worked = false;
+  /** When it was taken into use, and when it was last worth having, as `Links` counts time. */
+  openedMs = 0;
+  neededMs = 0;
   #onAnswer: (answer: Answer) => void = ignore;
   #onBroken: () => void = ignore;
   readonly #socket: Socket;
   readonly #reader = new FrameReader();
   #early: Answer[] = [];
-  #unsent = new Map<number, Call>();
   #flushing = false;
   #beats = 0;
   #silentBeats = 0;
@@ -86,10 +97,20 @@ export class Link {
     this.#socket = socket;
     const heart = setInterval(() => this.#beat(), BEAT_MS);
     socket.on("data", (chunk: Buffer) => this.#receive(chunk));
-    socket.on("drain", () => this.wake());
+    socket.on("drain", () => this.#wake());
     socket.on("end", () => socket.destroy());
     socket.on("close", () => (clearInterval(heart), this.#onBroken()));
     socket.write(SLOW_PING);
+  }
+
+  /** The id of the node that it has reached. */
+  get node(): number {
+    return this.greeting.node;
+  }
+
+  /** Each sweep finds trouble on a link that is merely busy, so only more than one sweep's counts. */
+  get isHealthy(): boolean {
+    return !this.#socket.destroyed && (this.troubleMs ?? 0) <= SWEEP_MS;
   }
 
   #greeted(): Promise<void> {
@@ -103,16 +124,20 @@ export class Link {
     });
   }
 
-  /** Takes calls out of `unsent` as it writes them. It hands on all that has come since the greeting, and all that will. */
-  serve(unsent: Map<number, Call>, onAnswer: (answer: Answer) => void, onBroken: () => void): void {
-    [this.#unsent, this.#onAnswer, this.#onBroken] = [unsent, onAnswer, onBroken];
-    this.wake();
-    this.#early.splice(0).forEach(onAnswer);
+  /** Hands on all that has come since the greeting, and all that will. It does nothing if the link has been closed. */
+  serve(onAnswer: (answer: Answer) => void, onBroken: () => void): void {
+    if (this.#onAnswer === ignore) return;
+    [this.#onAnswer, this.#onBroken] = [onAnswer, onBroken];
+    for (const answer of this.#early.splice(0)) this.#onAnswer(answer);
     if (this.#socket.closed) queueMicrotask(onBroken);
   }
 
-  /** Says that there are calls to send. */
-  wake(): void {
+  send(tag: number, call: Call): void {
+    this.unsent.set(tag, call);
+    this.#wake();
+  }
+
+  #wake(): void {
     if (!this.#flushing) setImmediate(() => this.#flush());
     this.#flushing = true;
   }
@@ -124,14 +149,16 @@ export class Link {
 
   #flush(): void {
     this.#flushing = false;
-    while (this.#unsent.size > 0 && this.#socket.writable && this.#socket.writableLength < MAX_UNWRITTEN_BYTES) {
+    const { unsent } = this;
+    while (unsent.size > 0 && this.#socket.writable && this.#socket.writableLength < MAX_UNWRITTEN_BYTES) {
       const batch: [tag: number, call: Call][] = [];
       let bytes = 0;
-      for (const [tag, call] of this.#unsent) {
-        this.#unsent.delete(tag);
-        batch.push([tag, call]);
-        if ((bytes += call.body.length) >= MAX_UNWRITTEN_BYTES) break;
+      for (const entry of unsent) {
+        batch.push(entry);
+        if ((bytes += entry[1].body.length) >= MAX_UNWRITTEN_BYTES) break;
       }
+      if (batch.length === unsent.size) unsent.clear();
+      else for (const [tag] of batch) unsent.delete(tag);
       this.#socket.write(frameCalls(batch));
     }
   }

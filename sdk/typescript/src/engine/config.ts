@@ -19,6 +19,12 @@ export const LEASE_SLACK_MS = 50;
 export const PARKED_CLAIMS = 2;
 /** Bounds the runs of one claim, so that a backlog is shared between workers. */
 export const CLAIM_LIMIT = 128;
+/**
+ * A worker with a zone parks up to so many more claims while it gets work. They are small, since each keeps its share of the credit
+ * from the runs that are in memory.
+ */
+export const MAX_EXTRA_CLAIMS = 6;
+export const EXTRA_CLAIM_LIMIT = 32;
 /** The longest timer or back-off that a run sits out in memory. */
 export const SHORT_WAIT_MS = 250;
 /** How long a run stays in memory for a step in another partition. */
@@ -73,6 +79,12 @@ export class CallSlots {
     this.free--;
     this.#used.set(name, used + 1);
     return true;
+  }
+
+  /** Whether the calls of some name have half of the slots that they may take. */
+  get areScarce(): boolean {
+    for (const used of this.#used.values()) if (3 * used >= this.free) return true;
+    return false;
   }
 
   give(name: string): void {

@@ -9,8 +9,10 @@ import {
   CLAIM_LAG_MS,
   CLAIM_LIMIT,
   DOZE_AFTER,
+  EXTRA_CLAIM_LIMIT,
   LEASE_MS,
   LEASE_SLACK_MS,
+  MAX_EXTRA_CLAIMS,
   PARKED_CLAIMS,
   RENEW_EVERY_MS,
   STOP_GRACE_MS,
@@ -52,6 +54,8 @@ export class Lease {
   readonly #freed = new Bell();
   /** Rings when a claim has brought runs, which ends a doze. */
   readonly #gotRuns = new Bell();
+  /** Counts the loops of #keepClaiming. */
+  #claimLoops = 0;
   /** Renewals since it last had a run. */
   #idle = 0;
   /** False if it was asked for in the middle of its partition. Then only a renewal tells when a split has taken that slot. */
@@ -104,8 +108,7 @@ export class Lease {
     const end = (reason: unknown) => this.#end(reason);
     const forget = onAbort(this.config.stopping, () => void within(STOP_GRACE_MS, signal, (limit) => this.#emptied(limit)).then(end));
     onAbort(this.claiming, () => void this.#keepHalfAlive(this.#slot, this.#slotEnd));
-    const claims = Array.from({ length: PARKED_CLAIMS }, () => this.#keepClaiming().catch(end));
-    void Promise.all(claims).then(() => this.#emptied(signal).then(end));
+    for (let i = 0; i < PARKED_CLAIMS; i++) void this.#addClaimLoop(false);
     await this.#keepRenewing().catch(end);
     forget();
     // If this fails, the runs are freed when the lease expires.
@@ -189,21 +192,36 @@ export class Lease {
     }
   }
 
-  /** A claim that is under way is never abandoned while the lease lives: it may take runs that the worker would not hear of. */
-  async #keepClaiming(): Promise<void> {
-    const { driver, sources, stopping, workload } = this.config;
+  /** After the last loop has ended, the lease ends with its last run. */
+  async #addClaimLoop(extra: boolean): Promise<void> {
+    this.#claimLoops++;
+    await this.#keepClaiming(extra).catch((error: unknown) => this.#end(error));
+    if (--this.#claimLoops === 0) this.#end(await this.#emptied(this.#life.signal));
+  }
+
+  /**
+   * A claim that is under way is never abandoned while the lease lives: it may take runs that the worker would not hear of. An extra
+   * loop ends when its claim has waited in vain.
+   */
+  async #keepClaiming(extra: boolean): Promise<void> {
+    const { driver, sources, stopping, workload, calls } = this.config;
+    const { zone } = driver.connection;
     while (!this.claiming.aborted && !stopping.aborted) {
       if (this.#credit <= 0 || workload.isolating) {
         await (workload.isolating ? workload.reopened : this.#freed).next(this.claiming);
         continue;
       }
-      const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), CLAIM_LIMIT);
+      const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), extra ? EXTRA_CLAIM_LIMIT : CLAIM_LIMIT);
       this.#credit -= limit;
-      const claim = { case: "claim", value: { lease: this.#id, sources, limit } } as const;
+      const claim = { case: "claim", value: { lease: this.#id, sources, limit, busy: !!zone && calls.areScarce } } as const;
       const result = await driver.applyOne(claim, { slot: this.#slot, waitMs: this.#untilMoment(CLAIM_LAG_MS) }, this.#life.signal);
       const activations = result.case === "claim" && !this.#life.signal.aborted ? result.value.runs : [];
       this.#free(limit - activations.length);
       for (const activation of activations) this.#execute(activation);
+      if (activations.length === 0 && extra) return;
+      // The leader keeps no work back for a near worker, which therefore needs a claim for each entry that is on its way.
+      const wantsMore = zone && activations.length > 0 && this.hasPlentyOfCredit;
+      if (wantsMore && this.#claimLoops < PARKED_CLAIMS + MAX_EXTRA_CLAIMS) void this.#addClaimLoop(true);
     }
   }
 

@@ -1,0 +1,101 @@
+import { Backoff, type Abort, type Room } from "../async.js";
+import { giveUp, isRetryable, KeelsonError } from "../errors.js";
+import type { Reply } from "../gen/api/command_pb.js";
+import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import type { Answered, Sendable, Unanswered } from "./connection.js";
+import type { Driver } from "./driver.js";
+import { isCommand, type Call } from "./frames.js";
+import { REQUEST_BYTES, type Lane } from "./lane.js";
+
+/**
+ * An attempt counts as lost after this long, on top of its wait. That is longer than a node looks for a leader, so that
+ * "not applied" can arrive. It doubles, so that a slow cluster is not buried in copies.
+ */
+const FIRST_PATIENCE_MS = 2500;
+const MAX_PATIENCE_MS = 20_000;
+
+/**
+ * One request, through all of its attempts. Its owner passes the outcome of each `attempt` to `judge`, until that gives a reply or
+ * either throws, and then calls `end`. That loop is the owner's because a further async function would cost two promises a request.
+ */
+export class Request implements Sendable {
+  readonly partition: number;
+  readonly slot: number;
+  readonly waitMs: number;
+  patienceMs = FIRST_PATIENCE_MS;
+  mainOnly = false;
+  direct = false;
+  suspect = 0;
+  /** Some copy of a command may have been applied without our hearing of it. */
+  doubt = false;
+  readonly #room?: Room;
+  #entered = false;
+  /** The last refusal, and whether the next attempt has yet to pause for it. */
+  #refusal?: Refusal;
+  #mustPause = false;
+  #pause?: Backoff;
+
+  /** A worker bounds its own requests, so those take no room. In line behind callers who await its runs, it would never get to them. */
+  constructor(
+    private readonly driver: Driver,
+    lane: Lane,
+    readonly kind: Call["kind"],
+    { slot, waitMs }: { slot: number; waitMs: number },
+    readonly body: Uint8Array,
+    byWorker: boolean,
+    private readonly signal?: Abort,
+  ) {
+    this.partition = lane.partition;
+    this.slot = slot;
+    this.waitMs = waitMs;
+    this.#room = byWorker ? undefined : waitMs ? lane.waitingRoom : lane.room;
+  }
+
+  /** Sends the call once, when it is time for that. */
+  attempt(): Promise<Answered | Unanswered> {
+    const { signal } = this;
+    const { connection } = this.driver;
+    if (this.#mustPause) {
+      this.#mustPause = false;
+      return (this.#pause ??= new Backoff()).wait(signal).then(() => this.attempt());
+    }
+    if (this.#room && !this.#entered) {
+      const entering = this.#room.enter(this.body.length + REQUEST_BYTES, signal);
+      if (entering !== true) return this.#attemptAfter(entering);
+      this.#entered = true;
+    }
+    const ended = signal?.aborted ? signal : connection.life;
+    if (ended.aborted) throw giveUp(ended.reason, this.doubt, connection.barred?.refusal ?? this.#refusal);
+    return connection.attempt(this, signal);
+  }
+
+  async #attemptAfter(entering: Promise<boolean>): Promise<Answered | Unanswered> {
+    if (!(this.#entered = await entering)) throw giveUp(this.signal?.reason, false);
+    return this.attempt();
+  }
+
+  /** Gives the reply, or nothing if there must be another attempt. It throws a refusal that is final. */
+  judge(outcome: Answered | Unanswered): Reply | undefined {
+    const writes = isCommand(this.kind);
+    this.doubt ||= writes && (typeof outcome === "string" ? outcome !== "unsent" : outcome.answer.resent);
+    if (outcome === "timed out") this.patienceMs = Math.min(2 * this.patienceMs, MAX_PATIENCE_MS);
+    if (typeof outcome === "string") return undefined;
+    const { answer, reply } = outcome;
+    const refusal = (this.#refusal = reply.error);
+    this.driver.learn(answer, reply);
+    if (!refusal) return reply;
+    // A refusal that does not come from the log knows nothing of earlier copies.
+    refusal.outcomeUnknown ||= this.doubt && answer.index === 0n;
+    // A query has to be made anew for another partition.
+    if (!isRetryable(refusal.code) || (refusal.code === Code.MOVED && !writes)) throw new KeelsonError(refusal);
+    this.doubt ||= writes && refusal.outcomeUnknown;
+    this.#mustPause = !(this.direct && this.mainOnly); // The main link has not been tried yet.
+    return undefined;
+  }
+
+  /** Gives the request's room to others. It does nothing the second time. */
+  end(): void {
+    if (this.#entered) this.#room!.leave(this.body.length + REQUEST_BYTES);
+    this.#entered = false;
+  }
+}
