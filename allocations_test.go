@@ -60,7 +60,7 @@ func TestARunAllocatesLittle(t *testing.T) {
 	go func() { stopped <- worker.Run(t.Context()) }()
 	t.Cleanup(func() { <-stopped })
 
-	checkAllocations(t, allocations{objects: 200, bytes: 13500}, func(i int) error {
+	checkAllocations(t, allocations{objects: 175, bytes: 12500}, func(i int) error {
 		id := "{truck}/" + strconv.Itoa(i)
 		if _, err := orders.Push(t.Context(), env.Client, order{"{truck}", "{truck}"}, keelson.PushOptions{RunID: id}); err != nil {
 			return err
@@ -76,7 +76,7 @@ func TestARunAllocatesLittle(t *testing.T) {
 
 func TestAPushAllocatesLittle(t *testing.T) {
 	env, jobs := keelsontest.New(t, keelsontest.Options{}), keelson.NewQueue[string]("jobs")
-	checkAllocations(t, allocations{objects: 19, bytes: 1000}, func(int) error { return errorOf(jobs.Push(t.Context(), env.Client, "job")) })
+	checkAllocations(t, allocations{objects: 15, bytes: 900}, func(int) error { return errorOf(jobs.Push(t.Context(), env.Client, "job")) })
 }
 
 type allocations struct{ objects, bytes int64 }

@@ -41,10 +41,17 @@ func encode[T any](value T) ([]byte, error) {
 		return []byte(nothing), nil
 	case *int64:
 		return strconv.AppendInt(nil, *raw, 10), nil
-	case CustomEncoding:
-		return encodeCustom(raw)
 	}
-	if custom, ok := any(value).(CustomEncoding); ok && reflect.TypeFor[T]().Kind() == reflect.Pointer {
+	return encodeByType(value)
+}
+
+// encodeByType is the rest of encode. It is a function of its own because it moves its argument to the heap.
+func encodeByType[T any](value T) ([]byte, error) {
+	if custom, ok := any(&value).(CustomEncoding); ok {
+		return encodeCustom(custom)
+	}
+	if isPointerToCustom[T]() {
+		custom := any(value).(CustomEncoding)
 		if reflect.ValueOf(custom).IsNil() {
 			return nil, invalidf("a nil %T cannot be stored, since the type has an encoding of its own", value)
 		}
@@ -66,6 +73,11 @@ func encode[T any](value T) ([]byte, error) {
 		}
 	}
 	return data, nil
+}
+
+func isPointerToCustom[T any]() bool {
+	_, custom := any(*new(T)).(CustomEncoding)
+	return custom && reflect.TypeFor[T]().Kind() == reflect.Pointer
 }
 
 func encodeCustom(value CustomEncoding) ([]byte, error) {
@@ -160,9 +172,7 @@ func decodeText(data []byte) (string, error) {
 	if !isJSONString(data) {
 		return string(data), nil
 	}
-	var text string
-	err := unmarshalJSON(data, &text) // It fails for half of a surrogate pair.
-	return text, err
+	return decodeByType[string](data) // It fails for half of a surrogate pair.
 }
 
 func isJSONString(data []byte) bool {
@@ -196,29 +206,34 @@ func decodePlain[T any](data []byte) (value T, err error) {
 		*raw = bytes.Clone(data)
 	case *string:
 		*raw, err = decodeText(data)
-	case CustomEncoding:
-		err = raw.DecodeKeelson(data)
 	case *struct{}:
 		if len(data) > 0 && string(data) != nothing { // in TypeScript, nothing is no bytes
-			err = json.Unmarshal(data, raw)
+			value, err = decodeByType[T](data)
 		}
 	case *int64:
 		if *raw, err = strconv.ParseInt(string(data), 10, 64); err != nil {
-			*raw = 0
-			err = decodeJSON(data, &value)
+			value, err = decodeByType[T](data)
 		}
 	default:
-		if _, ok := any(*new(T)).(CustomEncoding); ok && reflect.TypeFor[T]().Kind() == reflect.Pointer {
-			value = reflect.New(reflect.TypeFor[T]().Elem()).Interface().(T)
-			err = any(value).(CustomEncoding).DecodeKeelson(data)
-		} else {
-			err = decodeJSON(data, &value)
-		}
+		value, err = decodeByType[T](data)
 	}
 	if err != nil {
 		return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
 	}
 	return value, nil
+}
+
+// decodeByType undoes encodeByType.
+func decodeByType[T any](data []byte) (value T, err error) {
+	if custom, ok := any(&value).(CustomEncoding); ok {
+		err = custom.DecodeKeelson(data)
+	} else if isPointerToCustom[T]() {
+		value = reflect.New(reflect.TypeFor[T]().Elem()).Interface().(T)
+		err = any(value).(CustomEncoding).DecodeKeelson(data)
+	} else {
+		err = decodeJSON(data, &value)
+	}
+	return value, err
 }
 
 // decodeJSON fails where JSON would quietly give another value than the one that was written.

@@ -176,7 +176,7 @@ func (tx *Tx) judge(use *clientUse) error {
 	}
 	for _, effect := range tx.effects {
 		key := overwrittenBy(effect)
-		if key == "" || tx.keys[key] != nil {
+		if key == "" || tx.keys.get(key) != nil {
 			continue
 		}
 		if use.readMore {

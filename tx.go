@@ -54,7 +54,7 @@ type Tx struct {
 	running atomic.Bool
 
 	// What the function has gathered.
-	keys       map[string]*api.KeyValue // as read, without the Tx's own writes
+	keys       readKeys // as read, without the Tx's own writes
 	ends       map[string]uint64
 	conditions []*api.Condition
 	effects    []*api.Effect
@@ -70,6 +70,30 @@ type Tx struct {
 	readLargeValue bool
 
 	rerunState
+}
+
+// readKeys has keys by their names. Most transactions read one, which needs no map.
+type readKeys struct {
+	first  *api.KeyValue
+	others map[string]*api.KeyValue
+}
+
+func (k *readKeys) get(key string) *api.KeyValue {
+	if k.first != nil && k.first.Key == key {
+		return k.first
+	}
+	return k.others[key]
+}
+
+func (k *readKeys) put(kv *api.KeyValue) {
+	switch {
+	case k.first == nil || k.first.Key == kv.Key:
+		k.first = kv
+	case k.others == nil:
+		k.others = map[string]*api.KeyValue{kv.Key: kv}
+	default:
+		k.others[kv.Key] = kv
+	}
 }
 
 // rerunState is what each attempt at a transaction passes on to the next.
@@ -272,17 +296,14 @@ func expiry(ttlMs, withoutTTL int64) int64 {
 }
 
 func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
-	kv = tx.keys[key]
+	kv = tx.keys.get(key)
 	if kv != nil && (kv.Version != api.Uncommitted || !tx.needsVersions) {
 		return kv, nil
 	}
 	if kv, err = tx.fetch(key); err != nil {
 		return nil, tx.fail(err)
 	}
-	if tx.keys == nil {
-		tx.keys = map[string]*api.KeyValue{}
-	}
-	tx.keys[key] = kv
+	tx.keys.put(kv)
 	tx.readLargeValue = tx.readLargeValue || len(kv.Value) > api.MaxPrefetchedBytes
 	tx.conditions = append(tx.conditions, kv.Unchanged())
 	return kv, nil
@@ -298,7 +319,7 @@ func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
 		return kv, publicError(err)
 	}
 	c := tx.client
-	wantsTurn := key == tx.contended || tx.contended == "" && len(tx.keys) == 0
+	wantsTurn := key == tx.contended || tx.contended == "" && tx.keys.first == nil
 	if !wantsTurn || tx.needsVersions {
 		return c.readKey(tx.ctx, key, hint)
 	}

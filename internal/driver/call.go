@@ -228,11 +228,12 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		l := d.choosePath(lane, c)
 		lane.beginAttempt(c, l)
 		nudge(d.attempted)
-		send := l.conn.SendWait
+		var err error
 		if c.urgent {
-			send = l.conn.SendAhead
+			err = l.conn.SendAhead(ctx, &c.wire)
+		} else {
+			err = l.conn.SendWait(ctx, &c.wire)
 		}
-		err := send(ctx, &c.wire)
 		if err == nil {
 			return nil
 		}
