@@ -59,8 +59,8 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 // favorite is the lease that is given a crew's runs for the moment, ahead of the claims that have waited longer.
 //
 // To pass a turn from one worker to another takes a round trip, while a worker passes it among its own runs at once. If
-// each entry's runs went to the next worker in line, a busy key would spend all of its time in travel. So while runs meet
-// on keys, the workers take the partition's runs for favoriteTime each, and not for one entry each. That also limits the
+// each entry's runs went to the next worker in line, a busy key would spend all of its time in travel. So while runs often
+// meet on keys, the workers take the partition's runs for favoriteTime each, and not for one entry each. That also limits the
 // workers that want a key of another partition at any one time. A favorite that falls behind has no claim parked, and loses its place.
 type favorite struct {
 	topic      state.Topic
@@ -92,13 +92,10 @@ func (l *leader) putFavoritesFirst() {
 
 // chooseFavorites is given the polls of a new entry. The first claim of a crew makes its lease the favorite.
 func (l *leader) chooseFavorites(polls []*Request) {
-	if len(polls) == 0 {
+	if len(polls) == 0 || max(l.turns.meetings, l.turns.lastMeetings) < meetingsForFavorites {
 		return
 	}
 	now := l.host.Mono()
-	if now >= l.turns.meetingUntil {
-		return
-	}
 	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool {
 		return slices.ContainsFunc(polls, f.isOfCrew) && !slices.ContainsFunc(polls, f.hasSent)
 	})

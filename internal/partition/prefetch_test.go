@@ -149,7 +149,7 @@ func TestAReaderWhoDoesNotSwapIsSentNoBusyKey(t *testing.T) {
 }
 
 func TestWhileRunsMeetOnAKeyEachWorkerGetsThemForAWhile(t *testing.T) {
-	const entries = 60
+	const entries = 120
 	// changes counts how often an entry's run has gone to another worker than the last one's.
 	changes := func(routeOf func(entry int) string) (n int) {
 		d := newDesk(t)
@@ -175,7 +175,7 @@ func TestWhileRunsMeetOnAKeyEachWorkerGetsThemForAWhile(t *testing.T) {
 		return n
 	}
 	want(t, "changes with a key for each run", changes(func(entry int) string { return fmt.Sprint("k", entry) }), entries)
-	if n := changes(func(int) string { return "k" }); n < 4 || n > entries/4 {
+	if n := changes(func(int) string { return "k" }); n < 25 || n > entries/3 {
 		t.Errorf("with one key for all, the worker changed %d times in %d entries", n, entries)
 	}
 }

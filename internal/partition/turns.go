@@ -27,8 +27,8 @@ type turns struct {
 
 	last    uint64 // the number of the latest turn
 	sweptAt time.Duration
-	// meetingUntil is meetingMemory after a claimed run last found others at work on its key.
-	meetingUntil time.Duration
+	// meetings counts the claimed runs that have found their key's turn out since then, and lastMeetings those of the second before.
+	meetings, lastMeetings int
 	// For one call of grant: the bytes of its answers, and of the writes and values that it has gone through for its guesses.
 	answered, guessed int
 }
@@ -105,14 +105,15 @@ func (t *turns) give(k *busyKey, r *Request, now time.Duration) (turn uint64) {
 func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time.Duration) *api.Prefetched {
 	k := t.busy[name]
 	if k != nil && (k.turn != 0 || len(k.writes)+len(k.line) > 0) {
-		k.busyUntil, t.meetingUntil = now+busyTime, now+meetingMemory
-		switch held := k.isHeld(now); {
-		case len(k.line) > 0, held && k.holder != clientID{claim.caller, claim.client}:
+		k.busyUntil = now + busyTime
+	}
+	if k != nil && (k.isHeld(now) || len(k.line) > 0) {
+		t.meetings++
+		if len(k.line) > 0 || k.holder != (clientID{claim.caller, claim.client}) {
 			return nil
-		case held:
-			follows := k.turn
-			return &api.Prefetched{Key: &api.KeyValue{Key: name.key}, Turn: t.give(k, claim, now), Follows: follows}
 		}
+		follows := k.turn
+		return &api.Prefetched{Key: &api.KeyValue{Key: name.key}, Turn: t.give(k, claim, now), Follows: follows}
 	}
 	kv := keys.Get(name.key)
 	if k != nil {
@@ -150,7 +151,7 @@ func (t *turns) grant() {
 
 // sweep forgets the keys that are busy no longer.
 func (t *turns) sweep(now time.Duration) {
-	t.sweptAt = now
+	t.sweptAt, t.lastMeetings, t.meetings = now, t.meetings, 0
 	for _, k := range t.busy {
 		t.forgetIfQuiet(k, now)
 	}

@@ -100,7 +100,10 @@ func (p *prefetcher) learn(a *api.Activation, attempt *Attempt) {
 		if i := h.placeOf(pattern); i >= 0 && !read[i] {
 			read[i] = true
 			k := &h[i]
-			k.pattern, k.score, k.writeScore = pattern, min(k.score+1, maxScore), max(k.writeScore-1, 0)
+			if k.score == 0 { // The key may lie in a large buffer, which should not be kept.
+				k.before, k.after, k.wholeID = strings.Clone(pattern.before), strings.Clone(pattern.after), pattern.wholeID
+			}
+			k.score, k.writeScore = min(k.score+1, maxScore), max(k.writeScore-1, 0)
 			if attempt.NeedsVersions { // A value that comes with a turn may have no version yet.
 				k.writeScore = 0
 			} else if slices.ContainsFunc(attempt.Effects, func(e *api.Effect) bool { return e.WrittenKey() == key }) {
