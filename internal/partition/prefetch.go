@@ -15,15 +15,10 @@ import (
 // Nothing here is needed for a right answer: the values are hints like all of a step's reads, and the log judges them.
 // The right to claim in a namespace includes the right to read its keys, and to take turns on them.
 
-// rival chooses a design to compare with, and is set by the linker's flag -X: "off" prefetches nothing, "busy-only" sends
-// turns only for keys that have seen a conflict, "no-follow" sends only turns that are free, and "no-favorite" favors no worker.
-// The second and third have no favorites either.
-var rival string
-
 // prefetch adds to the result of a claim the keys that it asks for. The entry at index has just been applied.
 func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.KeyReader, index uint64) {
 	patterns := claim.command.Effects[0].GetClaim().GetPrefetch()
-	if len(patterns) == 0 || claim.withdrawn || rival == "off" {
+	if len(patterns) == 0 || claim.withdrawn {
 		return
 	}
 	claimed.Index, claimed.Partition = index, l.id
@@ -97,7 +92,7 @@ func (l *leader) putFavoritesFirst() {
 
 // chooseFavorites is given the polls of a new entry. The first claim of a crew makes its lease the favorite.
 func (l *leader) chooseFavorites(polls []*Request) {
-	if rival != "" || len(polls) == 0 || max(l.turns.meetings, l.turns.lastMeetings) < meetingsForFavorites {
+	if len(polls) == 0 || max(l.turns.meetings, l.turns.lastMeetings) < meetingsForFavorites {
 		return
 	}
 	now := l.host.Mono()

@@ -109,7 +109,7 @@ func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time
 	}
 	if k != nil && (k.isHeld(now) || len(k.line) > 0) {
 		t.meetings++
-		if rival == "no-follow" || rival == "busy-only" || len(k.line) > 0 || k.holder != (clientID{claim.caller, claim.client}) {
+		if len(k.line) > 0 || k.holder != (clientID{claim.caller, claim.client}) {
 			return nil
 		}
 		follows := k.turn
@@ -123,9 +123,6 @@ func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time
 		return nil
 	}
 	if k == nil {
-		if rival == "busy-only" {
-			return &api.Prefetched{Key: kv}
-		}
 		if k = t.track(name); k == nil {
 			return &api.Prefetched{Key: kv}
 		}
