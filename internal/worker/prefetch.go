@@ -25,6 +25,8 @@ const (
 	// A step that begins to read later than this after the claim counts as not reading. The key's turn would keep others
 	// waiting for too long, and a round trip is little beside that time.
 	promptRead = 50 * time.Millisecond
+	// For the same reason, one that ends later than this counts as not writing. Its keys then come without a turn.
+	promptWrite = api.TurnTime / 2
 )
 
 // prefetcher learns which keys to ask for.
@@ -225,6 +227,8 @@ func (s *step) endFirstReads(attempt *Attempt) {
 	r.firstReads.drop()
 	if !r.firstReads.prompt.Load() || attempt.ReadLargeValue {
 		attempt = &Attempt{}
+	} else if time.Since(r.firstReads.claimed) > promptWrite {
+		attempt = &Attempt{Conditions: attempt.Conditions}
 	}
 	r.worker.prefetcher.learn(r.Activation, attempt)
 }
