@@ -32,6 +32,7 @@ var faults = []card{
 	{"cut one link", oneNode, func(s *strike) error { return s.during(s.cluster.Partition(s.ctx, s.only(), s.others()[:1])) }},
 	{"flap", oneNode, (*strike).flap},
 	{"drop replies", oneNode, imposing(fault.Conditions{DropReplies: true})},
+	{"cut off from SDKs", oneNode, imposing(fault.Conditions{DropSDKs: true})},
 	{"slow disk", oneNode, imposing(fault.Conditions{SyncDelay: 200 * time.Millisecond})},
 	{"stalled disk", oneNode, imposing(fault.Conditions{SyncDelay: 6 * time.Second})},
 	{"full disk", oneNode, imposing(fault.Conditions{DiskFull: true})},

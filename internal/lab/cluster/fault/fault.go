@@ -21,6 +21,9 @@ type Conditions struct {
 	DropReplies bool
 	// DropClients loses all traffic, both ways, with the processes that delay.Clients lists.
 	DropClients bool
+	// DropSDKs loses all traffic, both ways, on the connections of SDKs, whichever process they are in. Other nodes'
+	// gateways still get through, so a client that has lost its direct link to this node can go round.
+	DropSDKs bool
 	// SendDelay is added to all that the node sends, to peers and to clients.
 	SendDelay time.Duration
 	// Loss is the share of the packets that the node sends and that TCP must send again: see lossDelay.
@@ -41,6 +44,7 @@ func (c Conditions) And(d Conditions) Conditions {
 		SlowTo:      slices.Concat(c.SlowTo, d.SlowTo),
 		DropReplies: c.DropReplies || d.DropReplies,
 		DropClients: c.DropClients || d.DropClients,
+		DropSDKs:    c.DropSDKs || d.DropSDKs,
 		SendDelay:   c.SendDelay + d.SendDelay,
 		Loss:        max(c.Loss, d.Loss),
 		SyncDelay:   c.SyncDelay + d.SyncDelay,
@@ -84,7 +88,7 @@ func (h Hits) Of(c Conditions) (sum int64) {
 		droppedMessage: len(c.DropTo)+len(c.DropFrom) > 0,
 		slowWrite:      len(c.SlowTo) > 0,
 		droppedReply:   c.DropReplies,
-		droppedClient:  c.DropClients,
+		droppedClient:  c.DropClients || c.DropSDKs,
 		delayedWrite:   c.SendDelay > 0,
 		lostPacket:     c.Loss > 0,
 		slowSync:       c.SyncDelay > 0,

@@ -152,7 +152,9 @@ var carriesCalls = regexp.MustCompile(`^(` + api.CallsPath + `|` + member.LinksP
 func MarkCalls(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if carriesCalls.MatchString(r.URL.Path) {
-			r.Context().Value(http.LocalAddrContextKey).(localAddr).conn.calls.Store(true)
+			conn := r.Context().Value(http.LocalAddrContextKey).(localAddr).conn
+			conn.calls.Store(true)
+			conn.sdk.Store(r.URL.Path == api.CallsPath)
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -161,7 +163,7 @@ func MarkCalls(next http.Handler) http.Handler {
 type acceptedConn struct {
 	net.Conn
 	in             *Injector
-	calls          atomic.Bool
+	calls, sdk     atomic.Bool
 	isClient       func() bool
 	sent, received gap
 }
@@ -181,5 +183,6 @@ func (c *acceptedConn) Write(b []byte) (int, error) {
 func (c *acceptedConn) Read(b []byte) (int, error) { return c.received.read(c.Conn, b, c.isCut) }
 
 func (c *acceptedConn) isCut() bool {
-	return c.in.hit(droppedClient, c.in.present().DropClients && c.isClient())
+	now := c.in.present()
+	return c.in.hit(droppedClient, now.DropSDKs && c.sdk.Load() || now.DropClients && c.isClient())
 }
