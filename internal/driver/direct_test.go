@@ -294,6 +294,17 @@ func TestNoCallGoesToANodeThatHasNotHeardOfARecovery(t *testing.T) {
 	})
 }
 
+func TestTheMainLinkIsLeftAtOnceWhenADirectOneTellsOfARecovery(t *testing.T) {
+	withNodes(t, 3, Options{}, func(n *scriptedNodes) {
+		n.use(2*minUses, 2)
+		n.set(func() { n.reaches = func(uint32) uint32 { return 3 } })
+		n.announce(2, func(layout *api.Layout) { layout.Recovered = layout.Version })
+		if way, _ := n.ask(1, 0); len(way) != 1 || way[0].node == 1 {
+			n.t.Errorf("a read went by %+v", way)
+		}
+	})
+}
+
 func TestTheMainLinkMovesIntoTheClientsZone(t *testing.T) {
 	for _, one := range []bool{false, true} {
 		withNodes(t, 4, Options{Zone: "0", OneConnection: one}, func(n *scriptedNodes) {

@@ -197,6 +197,9 @@ func (d *Driver) adoptLayout(layout *api.Layout) {
 		}
 	}
 	d.routes.Store(next)
+	if layout.Recovered > old.layout.GetRecovered() {
+		d.closeOutdatedLinks()
+	}
 	close(old.replaced)
 }
 

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,9 +73,19 @@ func (l *link) isBroken() bool {
 	}
 }
 
-// isOutdated tells whether the link's node may be one that the cluster has given up. Such nodes can be a
-// majority of their old group, and would go on answering for it.
-func (l *link) isOutdated(layout *api.Layout) bool { return l.version.Load() < layout.Recovered }
+// closeOutdatedLinks ends those whose nodes may have been given up in a recovery, of which another link has brought the
+// news. Such nodes can be a majority of their old group, and would go on answering for it.
+func (d *Driver) closeOutdatedLinks() {
+	paths := d.paths.Load()
+	if paths == nil {
+		return
+	}
+	for _, l := range append(slices.Collect(maps.Values(paths.byNode)), paths.main) {
+		if l.version.Load() < d.Layout().Recovered {
+			_ = l.conn.Close()
+		}
+	}
+}
 
 // retireLink ends the attempts of a link that is out of use, so that they are made again on another. If the link still
 // works, commands with a deadline first get time for their refusals to arrive, which keeps their outcomes
@@ -83,7 +95,7 @@ func (d *Driver) retireLink(l *link) {
 		lane.stranded.Store(true)
 		lane.abortAttempts(func(c *call) bool { return c.link == l && (!c.hasDeadline || c.wire.Command == nil) })
 	}
-	if !l.draining && !l.isOutdated(d.Layout()) {
+	if !l.draining {
 		select {
 		case <-l.broken:
 		case <-d.life.Done():

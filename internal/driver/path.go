@@ -34,7 +34,7 @@ func (d *Driver) choosePath(lane *lane, c *call) *link {
 		return paths.main
 	}
 	leader := lane.leader.node.Load()
-	if l := paths.byNode[leader]; l != nil && l != paths.main && !c.failedDirectly && !l.isOutdated(d.Layout()) {
+	if l := paths.byNode[leader]; l != nil && l != paths.main && !c.failedDirectly {
 		c.wire.Direct = true
 		return l
 	}

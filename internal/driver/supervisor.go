@@ -94,10 +94,7 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 	}
 	s.leave(func(l *link) bool {
 		trouble := l.trouble.tick()
-		switch {
-		case l.isOutdated(routes.layout):
-			return true
-		case l != s.main:
+		if l != s.main {
 			return trouble > nodePatience || routes.layout.Removed(l.node)
 		}
 		return (trouble > s.mainPatience || partitionStuck) && len(routes.layout.Nodes) > 1
@@ -177,6 +174,7 @@ func (s *supervisor) add(l *link) {
 	s.links = append(s.links, l)
 	s.adoptLayout(l.greeting.Layout)
 	s.publish()
+	s.closeOutdatedLinks() // The news may have come since its greeting was checked.
 	go s.receive(l)
 }
 
