@@ -287,10 +287,8 @@ func TestNoCallGoesToANodeThatHasNotHeardOfARecovery(t *testing.T) {
 	withNodes(t, 3, Options{}, func(n *scriptedNodes) {
 		n.use(2*minUses, 2)
 		n.announce(1, func(layout *api.Layout) { layout.Recovered = layout.Version })
-		n.wantWay(2, 0, arrival{node: 1})
-		n.set(func() { n.reaches = func(uint32) uint32 { return 0 } })
-		n.use(1)
 		n.wantLinks(1)
+		n.wantWay(2, 0, arrival{node: 1, suspect: 2})
 	})
 }
 
