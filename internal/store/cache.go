@@ -19,8 +19,17 @@ const (
 	bytesPerSlot  = 256 // of the cache's budget
 	slotsPerSet   = 8
 
-	recordHeader = 8      // the store's number, and the lengths of the key and the value
+	// maxMoves is how often rescue moves a record that nobody writes or reads. It bounds the copying
+	// when more rows are alive than the cache can hold.
+	maxMoves = 3
+	// rescue works on this fraction of the ring, and looks at so many records for each that a flush writes.
+	rescueFraction = 32
+	rescueRecords  = 32
+
+	// A header has the store's number, the lengths of the key and the value, the slot's number and the count of moves.
+	recordHeader = 4 + 2 + 2 + 4 + 1
 	absent       = 0xFFFF // in place of a value's length
+	padding      = 0      // in place of a store's number: the rest of the chunk is unused
 
 	positionBits = 48
 	positionMask = 1<<positionBits - 1
@@ -59,6 +68,8 @@ type record struct {
 	store      uint32
 	key, value []byte
 	exists     bool
+	slot       uint32 // the one that pointed to it when it was written
+	moves      uint8
 }
 
 func (r *record) size() int { return len(r.key) + len(r.value) }
@@ -75,11 +86,11 @@ func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known boo
 		return nil, false, false
 	}
 	defer s.Unlock()
-	slot := s.find(hash)
-	if slot == nil {
+	slot, found := s.find(hash)
+	if !found {
 		return nil, false, false
 	}
-	position := *slot & positionMask
+	position := s.slots[slot] & positionMask
 	age := s.end - position
 	if age > s.capacity() { // the ring has come round and overwritten it
 		return nil, false, false
@@ -88,7 +99,7 @@ func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known boo
 	if r.store != c.store || !bytes.Equal(r.key, key) {
 		return nil, false, false
 	}
-	r.key, r.value = key, bytes.Clone(r.value)
+	r.key, r.value, r.moves = key, bytes.Clone(r.value), 0
 	if age > s.capacity()/2 && r.size() <= maxReadRow {
 		s.write(slot, hash, r) // a row that is in use moves to the young end
 	}
@@ -97,7 +108,7 @@ func (c cacheShare) get(keyHash uint64, key []byte) (value []byte, ok, known boo
 
 // offer is given what was just read from disk.
 func (c cacheShare) offer(keyHash uint64, key, value []byte, ok bool) {
-	r := record{c.store, key, value, ok}
+	r := record{store: c.store, key: key, value: value, exists: ok}
 	if s, hash := c.shard(keyHash); r.size() <= maxReadRow && s.TryLock() {
 		s.write(s.choose(hash), hash, r)
 		s.Unlock()
@@ -106,18 +117,19 @@ func (c cacheShare) offer(keyHash uint64, key, value []byte, ok bool) {
 
 // follow is given a row that has been flushed.
 func (c cacheShare) follow(keyHash uint64, flushed *row) {
-	r := record{c.store, flushed.key(), flushed.value(), flushed.exists()}
+	r := record{store: c.store, key: flushed.key(), value: flushed.value(), exists: flushed.exists()}
 	s, hash := c.shard(keyHash)
 	s.Lock()
 	defer s.Unlock()
-	switch slot := s.find(hash); {
+	s.rescue()
+	switch slot, found := s.find(hash); {
 	case flushed.keep && r.size() <= maxKeptRow:
 		s.write(s.choose(hash), hash, r)
-	case slot == nil: // it was not cached
+	case !found: // it was not cached
 	case r.size() <= maxReadRow:
 		s.write(slot, hash, r)
 	default:
-		*slot = 0
+		s.slots[slot] = 0
 	}
 }
 
@@ -130,48 +142,79 @@ type shard struct {
 	chunks     [][]byte
 	slots      []uint64
 	end        uint64 // the next record's position
+	unchecked  uint64 // the position of the first record that rescue has not looked at
 }
 
 func (s *shard) capacity() uint64 { return uint64(len(s.chunks)) * s.chunkBytes }
 
-func (s *shard) set(hash uint64) []uint64 {
-	first := uint32(hash) % uint32(len(s.slots)/slotsPerSet) * slotsPerSet
-	return s.slots[first : first+slotsPerSet]
-}
+// room is what is left of a chunk from a position on.
+func (s *shard) room(position uint64) uint64 { return s.chunkBytes - position%s.chunkBytes }
 
-// find returns the slot that may be the key's, or nil.
-func (s *shard) find(hash uint64) *uint64 {
-	if s.slots == nil {
-		return nil
-	}
-	set := s.set(hash)
-	for i, slot := range set {
-		if slot != 0 && slot&^positionMask == hash&^positionMask {
-			return &set[i]
+// rescue moves the records that the ring is about to overwrite to its young end, if they are still in use.
+// By then most have been replaced. Without this, a run that sleeps for long would be pushed out by
+// later ones that have already woken. Only flushes call it, so it costs a loop nothing.
+func (s *shard) rescue() {
+	for range rescueRecords {
+		if s.end-s.unchecked > s.capacity() { // The ring has overtaken it, and only a chunk's start is sure to have a record.
+			oldest := s.end - s.capacity()
+			s.unchecked = oldest + s.room(oldest)
+		}
+		position := s.unchecked
+		if s.end-position < s.capacity()-s.capacity()/rescueFraction {
+			return
+		}
+		if s.room(position) < recordHeader || binary.LittleEndian.Uint32(s.at(position)) == padding {
+			s.unchecked += s.room(position)
+			continue
+		}
+		r := s.read(position)
+		s.unchecked += uint64(recordHeader + r.size())
+		if slot := s.slots[r.slot]; slot&positionMask == position && r.moves < maxMoves {
+			r.moves++
+			s.write(r.slot, slot, r) // The new place may overlap the old, but never begins after it.
 		}
 	}
-	return nil
+}
+
+func (s *shard) set(hash uint64) (first uint32, slots []uint64) {
+	first = uint32(hash) % uint32(len(s.slots)/slotsPerSet) * slotsPerSet
+	return first, s.slots[first : first+slotsPerSet]
+}
+
+// find returns the number of the slot that may be the key's.
+func (s *shard) find(hash uint64) (slot uint32, found bool) {
+	if s.slots == nil {
+		return 0, false
+	}
+	first, set := s.set(hash)
+	for i, slot := range set {
+		if slot != 0 && slot&^positionMask == hash&^positionMask {
+			return first + uint32(i), true
+		}
+	}
+	return 0, false
 }
 
 // choose is find, or else the oldest slot of the set.
-func (s *shard) choose(hash uint64) *uint64 {
+func (s *shard) choose(hash uint64) uint32 {
 	// A node that has hardly been used gets by with one chunk's slots. What they hold is then forgotten.
 	if full := s.capacity() / bytesPerSlot; s.slots == nil {
-		s.slots, s.end = make([]uint64, s.chunkBytes/bytesPerSlot), 1 // an empty slot is zero
+		s.slots = make([]uint64, s.chunkBytes/bytesPerSlot)
+		s.end, s.unchecked = 1, 1 // an empty slot is zero
 	} else if uint64(len(s.slots)) < full && s.end > s.chunkBytes/8 {
 		s.slots = make([]uint64, full)
 	}
-	if slot := s.find(hash); slot != nil {
+	if slot, found := s.find(hash); found {
 		return slot
 	}
-	set := s.set(hash)
-	oldest := &set[0]
+	first, set := s.set(hash)
+	oldest := 0
 	for i := range set {
-		if set[i]&positionMask < *oldest&positionMask {
-			oldest = &set[i]
+		if set[i]&positionMask < set[oldest]&positionMask {
+			oldest = i
 		}
 	}
-	return oldest
+	return first + uint32(oldest)
 }
 
 func (s *shard) read(position uint64) record {
@@ -179,15 +222,19 @@ func (s *shard) read(position uint64) record {
 	keyEnd := recordHeader + int(binary.LittleEndian.Uint16(data[4:]))
 	valueLen := int(binary.LittleEndian.Uint16(data[6:]))
 	r := record{store: binary.LittleEndian.Uint32(data), key: data[recordHeader:keyEnd], exists: valueLen != absent}
+	r.slot, r.moves = binary.LittleEndian.Uint32(data[8:]), data[12]
 	if r.exists {
 		r.value = data[keyEnd : keyEnd+valueLen]
 	}
 	return r
 }
 
-func (s *shard) write(slot *uint64, hash uint64, r record) {
+func (s *shard) write(slot uint32, hash uint64, r record) {
 	size := uint64(recordHeader + r.size())
-	if room := s.chunkBytes - s.end%s.chunkBytes; size > room {
+	if room := s.room(s.end); size > room {
+		if room >= recordHeader {
+			binary.LittleEndian.PutUint32(s.at(s.end), padding)
+		}
 		s.end += room
 	}
 	valueLen := uint16(absent)
@@ -198,9 +245,11 @@ func (s *shard) write(slot *uint64, hash uint64, r record) {
 	binary.LittleEndian.PutUint32(data, r.store)
 	binary.LittleEndian.PutUint16(data[4:], uint16(len(r.key)))
 	binary.LittleEndian.PutUint16(data[6:], valueLen)
+	binary.LittleEndian.PutUint32(data[8:], slot)
+	data[12] = r.moves
 	copy(data[recordHeader:], r.key)
 	copy(data[recordHeader+len(r.key):], r.value)
-	*slot = hash&^positionMask | s.end
+	s.slots[slot] = hash&^positionMask | s.end
 	s.end += size
 }
 

@@ -442,3 +442,36 @@ func TestARepeatableStoreWritesFilesOfTheSameSizesEveryTime(t *testing.T) {
 		}
 	}
 }
+
+// Most runs wake early, and the rest after the ring has come round twice. All that are asleep at a time fit in the cache.
+func TestRowCacheKeepsLongSleepersWhileOthersComeAndGo(t *testing.T) {
+	const budget, rowBytes = 4 << 20, 600
+	const round = budget / rowBytes
+	c, missed := NewRowCache(budget).share(), 0
+	flush := func(k kind, n int) {
+		r := new(spares).newRow(k, numbered(n), fmt.Appendf(nil, "%*d", rowBytes, n))
+		r.keep = k != deleted
+		c.follow(xxhash.Sum64(r.key()), r)
+	}
+	wake := func(n int) {
+		value, _, known := c.get(xxhash.Sum64(numbered(n)), numbered(n))
+		if !known {
+			missed++
+		} else if string(value) != fmt.Sprintf("%*d", rowBytes, n) {
+			t.Fatalf("row %d is %q", n, value)
+		}
+		flush(deleted, n)
+	}
+	for n := range 10 * round {
+		flush(inserted, n)
+		if early := n - round/4; early >= 0 && early%5 != 0 {
+			wake(early)
+		}
+		if late := n - 2*round; late >= 0 && late%5 == 0 {
+			wake(late)
+		}
+	}
+	if missed > round/20 { // A few find their set of slots full.
+		t.Errorf("%d of %d rows were no longer cached", missed, 10*round)
+	}
+}
