@@ -21,12 +21,14 @@ type batch struct {
 	arrivedAt, proposedAt time.Duration
 }
 
+func (b *batch) requests() int { return len(b.relayed) + len(b.commands) }
+
 // gather makes the next entry, or says how long that can wait.
 func (l *leader) gather() (*batch, time.Duration) {
 	if l.cut != nil {
 		return l.cutEntry(), 0
 	}
-	if wait := max(l.proposedAt+l.pace(), l.pausedUntil) - l.host.Mono(); wait > 0 {
+	if wait := l.nextEntryAt() - l.host.Mono(); wait > 0 {
 		return nil, wait
 	}
 	if b := l.splitEntry(); b != nil {
@@ -55,15 +57,18 @@ func (l *leader) gather() (*batch, time.Duration) {
 	return b, 0
 }
 
-// pace is how long after the last entry the next may be made.
-func (l *leader) pace() time.Duration {
-	switch {
-	case l.queue.fillsEntry():
-		return 0
-	case len(l.inFlight) > 0:
-		return gatherTime
+// nextEntryAt is the earliest time for the next entry.
+func (l *leader) nextEntryAt() time.Duration {
+	if l.queue.fillsEntry() {
+		return l.pausedUntil
 	}
-	return min(time.Duration(l.lastSize)*gatherPerRequest, gatherTime)
+	return max(l.pacer.nextAt(len(l.inFlight)), l.pausedUntil)
+}
+
+// hasRoomInFlight keeps the requests of an overloaded partition in the queue, where it is decided who goes first.
+func (l *leader) hasRoomInFlight() bool {
+	overloaded := l.queue.fillsEntry() || l.Committed() > l.Applied()
+	return len(l.inFlight) < entriesInFlight || len(l.inFlight) < smallEntriesInFlight && !overloaded
 }
 
 // takeQueued fills an entry from the queue, and returns the topics that it will feed.
@@ -113,7 +118,7 @@ func (l *leader) untilDue() time.Duration {
 	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
 	wait := due.Sub(time.UnixMicro(l.Now().Time))
 	if len(l.courier.delivered) > 0 {
-		wait = min(wait, l.proposedAt+housekeepingDelay-l.host.Mono())
+		wait = min(wait, l.pacer.lastAt+housekeepingDelay-l.host.Mono())
 	}
 	return wait
 }

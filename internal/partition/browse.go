@@ -48,7 +48,7 @@ func (p *Partition) browseFirst(now time.Duration, late func() bool) {
 	}
 	r.draft, r.answeredBefore = draft, rs.answered
 	rs.browsing.park(r)
-	if p.leader != nil && now-p.leader.proposedAt < busyLeader {
+	if p.leader != nil && now-p.leader.pacer.lastAt < busyLeader {
 		rs.restUntil = p.host.Mono() + browseSlice
 	}
 }

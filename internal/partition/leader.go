@@ -16,7 +16,7 @@ import (
 // leader is the commit path, for one term.
 //
 // Cost is paid for each entry and hardly for each command, so requests queue and all go into the
-// next. An idle partition proposes at once. A busy one makes an entry every gatherTime, whether or
+// next. An idle partition proposes at once. A busy one makes entries as the pacer says, whether or
 // not the last has been applied, so that committing and applying overlap. Answers are made only from
 // what Apply gave, so none is sent before a majority has the entry on disk.
 type leader struct {
@@ -29,9 +29,7 @@ type leader struct {
 	next *batch
 	// lastIndex is 0 until the term's first entry, which tells the views that there is a new leader.
 	lastIndex uint64
-	// proposedAt is when the last entry was made, and lastSize is its number of requests.
-	proposedAt time.Duration
-	lastSize   int
+	pacer     pacer
 
 	// For a backup: no entry is made before pausedUntil, except that of cut, which goes ahead of all others.
 	pausedUntil time.Duration
@@ -103,7 +101,7 @@ func (l *leader) enqueue(r *Request) {
 // propose makes the entries whose time has come, and says how long the next can wait.
 func (l *leader) propose() time.Duration {
 	l.admitPolls()
-	for len(l.inFlight) < entriesInFlight {
+	for l.hasRoomInFlight() {
 		if l.next == nil {
 			var wait time.Duration
 			l.next, wait = l.gather()
@@ -121,8 +119,8 @@ func (l *leader) propose() time.Duration {
 			l.turnAway(b, err)
 			break
 		}
-		l.lastIndex, l.proposedAt = index, l.host.Mono()
-		l.lastSize = len(b.relayed) + len(b.commands)
+		l.lastIndex = index
+		l.pacer.proposed(l.host.Mono(), b.requests())
 		b.index, b.entry = index, nil
 		l.inFlight = append(l.inFlight, b)
 	}
@@ -169,6 +167,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.inFlight = slices.Delete(l.inFlight, 0, 1)
 		now := l.host.Mono()
 		l.ration.observe(b.proposedAt, now, applied.Behind)
+		l.pacer.applied(now-b.proposedAt, b.requests())
 		l.work.Commits.Add(now - b.proposedAt)
 		l.TimeEntry(cmp.Or(b.arrivedAt, b.proposedAt), b.proposedAt, now)
 	}

@@ -16,8 +16,10 @@ const (
 	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands. The entry's budget does not, since
 	// it counts a run at the size that it had then, and a later command may make it grow after any number of copies of its claim.
 	claimRepliesWork = 2 * state.PhaseWork
-	// entriesInFlight bounds the entries that are proposed and not applied.
-	entriesInFlight = 4
+	// entriesInFlight bounds the entries that are proposed and not applied. While they wait only for a distant or slow
+	// majority, and the next is not full, the bound is smallEntriesInFlight.
+	entriesInFlight      = 4
+	smallEntriesInFlight = 16
 
 	// A client counts as costly once a command of at least costlyWork has helped to use up an entry's budget. Its commands then
 	// go last, in all but one of undeferredEvery entries, and an entry has at most costlyRequests of them for as long as
@@ -27,10 +29,19 @@ const (
 	costlyRequests  = 64
 	costlyClients   = 1 << 14
 	costlyEntries   = 1024
-	// Entries that are not full are gatherTime apart. Once the last is applied, gatherPerRequest for
-	// each of its requests is enough, which is less than a commit takes for a lone client.
+
+	// Entries that are not full are between these times apart. See pacer.
+	minGatherTime = 500 * time.Microsecond
+	maxGatherTime = 3 * time.Millisecond
+	// The interval, times the requests of an entry, is at least gatherTotal. And no more than entriesPerCommit
+	// entries are made in the time that one takes.
+	gatherTotal      = 18 * time.Millisecond
+	entriesPerCommit = 3
+	// Once the last entry is applied, gatherPerRequest for each of its requests is enough, which is less than a commit
+	// takes for a lone client.
 	gatherPerRequest = 200 * time.Microsecond
-	gatherTime       = 3 * time.Millisecond
+	// pacerMemory is about how many entries the pacer's averages are over.
+	pacerMemory = 16
 
 	// An entry handles between these many deadlines, if so many are due. See deadlineRation.
 	minDeadlines = 8
@@ -69,7 +80,7 @@ const (
 	maxBrowseSlice    = 5 * time.Millisecond
 	otherWorkPerSlice = 3
 	// busyLeader is how long after an entry a leader rests between the slices of a page.
-	busyLeader = 4 * gatherTime
+	busyLeader = 4 * maxGatherTime
 	// maxDrafts bounds the pages that are half read. Behind a longer line, a page ends with its slice.
 	maxDrafts = 16
 

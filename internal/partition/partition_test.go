@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -115,4 +116,14 @@ func TestWaitsEndOnTimeAtRest(t *testing.T) {
 			t.Errorf("%s of %v took %v", name, wait, took)
 		}
 	}
+}
+
+func TestEntriesKeepTheirPaceWhileCommitsAreSlowUpToABound(t *testing.T) {
+	d := newDesk(t)
+	before := d.p.Status().LastIndex
+	for range 2 * partition.SmallEntriesInFlight {
+		d.send(push())
+		d.now += replica.TickInterval
+	}
+	want(t, "entries in flight", d.p.Status().LastIndex-before, partition.SmallEntriesInFlight)
 }

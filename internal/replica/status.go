@@ -66,6 +66,9 @@ type Member struct {
 // Applied returns the index of the last applied entry. Within Machine.Apply, that is the entry itself.
 func (r *Replica) Applied() uint64 { return r.applied.index }
 
+// Committed returns the index of the last entry that was known to be committed at the last Advance.
+func (r *Replica) Committed() uint64 { return r.commit }
+
 // Stopped tells that the next Advance will fail, and that the store must not be read any more.
 func (r *Replica) Stopped() bool { return r.err != nil }
 
