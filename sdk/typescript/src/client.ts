@@ -8,6 +8,7 @@ import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driv
 import { MAX_TRACE_BYTES } from "./driver/limits.js";
 import { parseAddr, type Credentials } from "./driver/link.js";
 import { Popper } from "./driver/pop.js";
+import type { Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Reply } from "./gen/api/command_pb.js";
@@ -189,11 +190,11 @@ export class Client {
   }
 
   /** @internal As W3C Trace Context asks, it drops what it cannot use. */
-  apply(command: CommandInit, signal?: AbortSignal): Promise<Reply> {
+  apply(command: CommandInit, signal?: AbortSignal, turn?: Turn): Promise<Reply> {
     const { traceparent, tracestate = "" } = this.#trace?.() ?? {};
-    if (traceparent?.length !== TRACEPARENT_LENGTH) return this.driver.apply(command, signal);
+    if (traceparent?.length !== TRACEPARENT_LENGTH) return this.driver.apply(command, signal, turn);
     const fits = Buffer.byteLength(traceparent + tracestate) < MAX_TRACE_BYTES - 8;
-    return this.driver.apply({ ...command, trace: { traceparent, tracestate: fits ? tracestate : "" } } as CommandInit, signal);
+    return this.driver.apply({ ...command, trace: { traceparent, tracestate: fits ? tracestate : "" } } as CommandInit, signal, turn);
   }
 
   /** @internal */

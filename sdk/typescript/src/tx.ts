@@ -2,9 +2,11 @@ import { Backoff, drained, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
+import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
 import { compareNames } from "./driver/spans.js";
-import { UNCOMMITTED, Turn } from "./driver/turn.js";
+import type { Read, Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
+import type { FirstReads } from "./engine/prefetch.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
 import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/api/command_pb.js";
 import type { Condition, Effect } from "./gen/api/command_pb.js";
@@ -36,6 +38,8 @@ export class Contention {
 export interface StepOfTx {
   name: string;
   slot: number;
+  /** Only the first attempt after a claim has them. */
+  firstReads?: FirstReads;
 }
 
 /** Bounds how many of its reads through the client a Tx remembers. */
@@ -189,7 +193,7 @@ export class Tx {
       const { outcome, conditions, effects, turn } = await tx.draft(code, (value) => value);
       try {
         if (conditions.length + effects.length > 0) {
-          tx.#commit.results = (await client.apply({ conditions, effects, endsTurn: turn?.use() }, signal)).results;
+          tx.#commit.results = (await client.apply({ conditions, effects }, signal, turn)).results;
         }
       } catch (error) {
         if (codeOf(error) !== Code.CONFLICT) throw error;
@@ -214,6 +218,7 @@ export class Tx {
     await drained();
     if (this.#stage !== "finishing" && "value" in outcome) outcome = { thrown: this.#usedLate("so none of it has applied") };
     this.#stage = "over";
+    this.#step?.firstReads?.end({ read: this.#keys, effects: this.#effects, needsVersions: this.#contention.needsVersions });
     if (this.#failed && "value" in outcome) outcome = this.#failed;
     this.#stray ??= this.#findBlindOverwrite();
     if (this.#stray ?? this.#broken) {
@@ -323,11 +328,9 @@ export class Tx {
       if (kind.case === "delete" && kind.value.key === key) return create(KeyValueSchema, { key });
       if (kind.case === "add" && kind.value.key === key) {
         const { value, expiresAtMs } = await this.#keyAfter(key, effects);
-        const before = Buffer.from(value).toString();
-        const sum = (/^[-+]?\d+$/.test(before) ? BigInt(before) : 0n) + kind.value.delta; // the commit refuses an add to anything else
         return create(KeyValueSchema, {
           key,
-          value: text.encode(String(sum)),
+          value: text.encode(String(sumAfter(value, kind.value.delta))),
           version: UNCOMMITTED,
           expiresAtMs: expiry(kind.value.ttlMs) || expiresAtMs,
         });
@@ -335,7 +338,15 @@ export class Tx {
     }
     const known = this.#keys.get(key);
     if (known && (known.version !== UNCOMMITTED || !this.#contention.needsVersions)) return known;
-    const stored = await this.#fetch(key).catch((error: unknown) => this.#break(error));
+    let read;
+    try {
+      read = this.#fetch(key);
+      if (read instanceof Promise) read = await read;
+    } catch (error) {
+      this.#break(error);
+    }
+    const { value: stored, turn } = read;
+    this.#turn ??= turn;
     const unchanged = stored.version === UNCOMMITTED ? { key, value: stored.value } : { key, version: stored.version };
     this.#keys.set(key, stored);
     this.#conditions.push(create(ConditionSchema, { kind: { case: "key", value: unchanged } }));
@@ -343,19 +354,22 @@ export class Tx {
   }
 
   /**
-   * Reads are only hints from the leader, and the log judges them. One of them takes a turn: that of the key which was last lost
+   * Reads are only hints from the leader, which a claim may have brought, and the log judges them. One of them takes a turn: that of the key which was last lost
    * on, or else the first. None does if the function looks at versions, which swaps on their way don't have yet, or if the command
    * would reach the key only through another partition.
    */
-  async #fetch(key: string): Promise<KeyValue> {
+  #fetch(key: string): Read | Promise<Read> {
     const { driver } = this.#client;
     const { key: contended, needsVersions } = this.#contention;
+    const mayTakeTurn = !needsVersions && !this.#turn;
+    const prefetched = this.#step?.firstReads?.read(key, mayTakeTurn, this.#signal);
+    if (prefetched) return prefetched;
     const chosen = contended ? key === contended : this.#keys.size === 0;
-    const takesTurn = chosen && !needsVersions && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key));
-    const turn = !takesTurn ? Wish.UNSPECIFIED : contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY;
-    const reply = await driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal);
-    if (reply.turn) this.#turn = new Turn(driver, key, reply.turn);
-    return partOf(reply, "key");
+    if (chosen && mayTakeTurn && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key))) {
+      return driver.turns.take(key, contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
+    }
+    const asking = driver.ask({ consistency: Consistency.HINT, kind: { case: "get", value: { key } } }, this.#signal);
+    return asking.then((reply) => ({ value: partOf(reply, "key") }));
   }
 
   async #end(stream: string): Promise<bigint> {

@@ -92,6 +92,12 @@ export class Connection implements Owner {
     return this.#links.barred;
   }
 
+  /** Whether the node that last answered for a partition is in this client's zone. */
+  isNear(partition: number): boolean {
+    const leader = this.zone ? this.#leaders.get(partition) : undefined;
+    return !!leader && !leader.failed && this.layout.nodes.find(({ id }) => id === leader.node)?.zone === this.zone;
+  }
+
   close(reason: unknown = new Error("the client is closed")): void {
     this.#life.abort(reason);
     clearInterval(this.#sweeper);

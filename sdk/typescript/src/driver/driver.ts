@@ -7,11 +7,13 @@ import type { Answer, Command, EffectSchema, Reply } from "../gen/api/command_pb
 import { Code } from "../gen/api/errors_pb.js";
 import { RunStatus } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
+import type { Activation, ClaimSchema } from "../gen/api/workers_pb.js";
 import type { Connection } from "./connection.js";
 import { Lane } from "./lane.js";
 import { MAX_COMMAND_BYTES } from "./limits.js";
 import { Request } from "./request.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
+import { Turns, type Prefetched, type Turn } from "./turn.js";
 
 /** Bounds the effort to give back a job that nobody wants. Its lease covers the rest. */
 const RELEASE_TIMEOUT_MS = 5000;
@@ -34,6 +36,22 @@ export function partOf<Case extends keyof Replies>(reply: Reply, kind: Case): Re
   return reply.kind.value as Replies[Case];
 }
 
+/** What some commands need beyond their message. */
+interface Sending {
+  /** The turn in which the command's key was read. */
+  turn?: Turn;
+  /** It is a lone pop. */
+  pop?: boolean;
+  /** Is given the reply before any later answer is taken in, and is told whether the command was ever in doubt. */
+  onReply?(reply: Reply, doubt: boolean): void;
+}
+
+/** A run that has been claimed, and the keys that have come with it. Those must be used or dropped. */
+export interface Claimed {
+  activation: Activation;
+  keys: Prefetched[];
+}
+
 /**
  * Sends the commands and queries of one namespace, and repeats them until they are settled or their signal aborts.
  *
@@ -41,6 +59,7 @@ export function partOf<Case extends keyof Replies>(reply: Reply, kind: Case): Re
  * if the refusal is the one that the partition recorded.
  */
 export class Driver {
+  readonly turns: Turns = new Turns(this);
   readonly #lanes = new Map<number, Lane>();
   /** What to add to this machine's clock to get the cluster's. */
   #clockMs = 0;
@@ -73,8 +92,8 @@ export class Driver {
   }
 
   /** Applies a command at most once. One without a route, such as a lone pop, goes to the slot that it has. */
-  apply(init: CommandInit, signal?: Abort): Promise<Reply> {
-    return this.#apply(init, signal);
+  apply(init: CommandInit, signal?: Abort, turn?: Turn): Promise<Reply> {
+    return this.#apply(init, signal, { turn });
   }
 
   /**
@@ -82,23 +101,44 @@ export class Driver {
    * given back, and must be extended before anybody sees them.
    */
   async pop(init: CommandInit, signal?: Abort): Promise<{ reply: Reply; repeated: boolean }> {
-    const pop = { repeated: false };
-    return { reply: await this.#apply(init, signal, pop), repeated: pop.repeated };
+    let repeated = false;
+    const reply = await this.#apply(init, signal, { pop: true, onReply: (_, doubt) => (repeated = doubt) });
+    return { reply, repeated };
   }
 
-  async #apply(init: CommandInit, signal?: Abort, pop?: { repeated: boolean }): Promise<Reply> {
+  /** Applies a claim. Its keys are taken in at once, since the order of answers says whether they are out of date. */
+  async claim(value: MessageInitShape<typeof ClaimSchema>, slot: number, waitMs: number, signal: Abort): Promise<Claimed[]> {
+    let claimed: Claimed[] = [];
+    const onReply = ({ results }: Reply) => {
+      if (results[0]?.kind.case !== "claim") return;
+      const { runs, partition, index } = results[0].kind.value;
+      const fresh = this.#lanes.get(partition)?.index === index;
+      claimed = runs.map((activation) => ({ activation, keys: activation.prefetched.map((key) => this.turns.receive(key, fresh)) }));
+    };
+    await this.#apply({ slot, waitMs, effects: [{ kind: { case: "claim", value } }] }, signal, { onReply });
+    return claimed;
+  }
+
+  async #apply(init: CommandInit, signal: Abort | undefined, { turn, pop, onReply }: Sending): Promise<Reply> {
     const command = create(CommandSchema, init);
     command.namespace = this.namespace;
     if (command.waitMs > 0) command.zone = this.connection.zone; // The leader gives work to those near it first.
-    addressCommand(command);
+    try {
+      addressCommand(command);
+    } catch (error) {
+      turn?.pass();
+      throw error;
+    }
     const lane = this.#lane(command.slot);
     const byWorker = !!command.step || WORKERS_EFFECTS.includes(command.effects[0]?.kind.case);
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
       const session = lane.borrowSession(command.waitMs > 0);
       const number = session.begin();
       let request: Request | undefined;
+      let reply: Reply | undefined;
       let abandoning: Promise<unknown> | undefined;
       try {
+        command.endsTurn = turn?.numberToEnd() ?? 0n;
         const firstSentMs = BigInt(Date.now() + this.#clockMs);
         command.id = create(RequestIdSchema, {
           session: session.id,
@@ -107,9 +147,11 @@ export class Driver {
           firstSentMs,
         });
         request = new Request(this, lane, pop ? "pop" : "command", command, encode(CommandSchema, command), byWorker, signal);
-        let reply;
-        while (!(reply = request.judge(await request.attempt())));
-        if (pop) pop.repeated = request.doubt;
+        const first = request.attempt();
+        turn?.sent(command);
+        reply = request.judge(await first);
+        while (!reply) reply = request.judge(await request.attempt());
+        onReply?.(reply, request.doubt);
         return reply;
       } catch (error) {
         request?.end(); // The abandoning may need its room.
@@ -120,6 +162,8 @@ export class Driver {
         // Every copy was refused, so it is safe to begin again under a new id and a better clock.
       } finally {
         request?.end();
+        this.turns.noteCommand(command, turn);
+        turn?.answered(!!reply && !(reply.kind.case === "step" && (reply.kind.value.tooEarly || reply.kind.value.refusal)));
         // The partition must keep a pop's reply until it has heard that the pop is abandoned.
         if (abandoning) void abandoning.then(() => lane.returnSession(session, number));
         else lane.returnSession(session, number);
@@ -175,6 +219,7 @@ export class Driver {
       try {
         let reply;
         while (!(reply = request.judge(await request.attempt())));
+        this.turns.noteQuery(query);
         if (query.consistency === Consistency.LINEARIZABLE && this.#lane(query.slot) === lane) {
           lane.effectsCovered = Math.max(lane.effectsCovered, heard);
         }

@@ -1,29 +1,334 @@
-import { ignore } from "../async.js";
-import { Consistency } from "../gen/api/command_pb.js";
-import type { Driver } from "./driver.js";
+// Turns on a key, which keep the swaps of a busy key from undoing each other.
+//
+// To pass a turn from one client to another takes a round trip, so one turn serves all of a client's readers of the key. Each sends its
+// command, and hands the next the value that the command will leave. The last one's command ends the turn. A turn comes either because
+// the first reader in line has asked for it, or with a claim. All of this is only a hint: the log judges every read, so a mistake costs
+// a conflict.
 
-/** The version of a key whose value comes from a write that is still on its way. */
-export const UNCOMMITTED = 2n ** 64n - 1n;
+import { ignore, onAbort, type Abort } from "../async.js";
+import { Consistency, Turn as Wish, type Command, type Query } from "../gen/api/command_pb.js";
+import type { KeyValue } from "../gen/api/keys_pb.js";
+import type { Prefetched as Brought } from "../gen/api/workers_pb.js";
+import { partOf, type Driver } from "./driver.js";
+import { leaves, writtenKey } from "./guess.js";
+import { TURN_MS } from "./limits.js";
 
-/** A reader's turn on a busy key. The other readers wait until it is used or passed, or has run out. */
-export class Turn {
+/** For how long one turn is handed on. */
+const SHARE_MS = TURN_MS / 2;
+/** How long a reader waits behind others of this client before it asks for itself. */
+const LINE_PATIENCE_MS = 2000;
+const SWEEP_MS = 50;
+
+/** A key's value. With a turn, it may be one that has no version yet. */
+export interface Read {
+  value: KeyValue;
+  turn?: Turn;
+}
+
+/** A driver's lines of readers. A key has one only while something is under way on it. */
+export class Turns {
+  readonly #lines = new Map<string, Line>();
+  #sweeper?: NodeJS.Timeout;
+
+  constructor(readonly driver: Driver) {}
+
+  /** Reads a key for a swap. The read has no turn unless others may be swapping the key too. */
+  take(key: string, wish: Wish, signal?: Abort): Read | Promise<Read> {
+    return this.lineOf(key).take({ wish, signal });
+  }
+
+  /** Takes in a key that has come with a claim. It is not `fresh` if the client may have heard of the key as it was later. */
+  receive(brought: Brought, fresh: boolean): Prefetched {
+    const line = this.lineOf(brought.key!.key);
+    line.expect(brought, fresh);
+    return new Prefetched(line, !!brought.turn, fresh ? brought.key : undefined);
+  }
+
+  /** Hears that a command has been answered. A step must not then be given a value from before that. */
+  noteCommand({ conditions, effects }: Command, turn?: Turn): void {
+    if (this.#lines.size === 0) return;
+    for (const { kind } of conditions) if (kind.case === "key") this.#lines.get(kind.value.key)?.hear(turn);
+    for (const effect of effects) this.#lines.get(writtenKey(effect))?.hear(turn);
+  }
+
+  /** Does the same for a query. One that only ends a turn is shown to nobody. */
+  noteQuery({ kind, turn, endsTurn }: Query): void {
+    if (kind.case === "get" && (turn || !endsTurn)) this.#lines.get(kind.value.key)?.hear();
+    if (kind.case === "scan" || kind.case === "changes") for (const line of this.#lines.values()) line.hear();
+  }
+
+  lineOf(key: string): Line {
+    let line = this.#lines.get(key);
+    if (!line) this.#lines.set(key, (line = new Line(this, key)));
+    this.#sweeper ??= setInterval(() => this.#sweep(), SWEEP_MS).unref();
+    return line;
+  }
+
+  forget(line: Line): void {
+    if (this.#lines.get(line.key) === line) this.#lines.delete(line.key);
+  }
+
+  #sweep(): void {
+    if (this.#lines.size === 0) this.#sweeper = void clearInterval(this.#sweeper);
+    const now = performance.now();
+    for (const line of this.#lines.values()) line.sweep(now);
+  }
+}
+
+interface Reader {
+  wish: Wish;
+  signal: Abort | undefined;
+}
+
+interface Waiter extends Reader {
+  sinceMs: number;
+  resolve(read: Read | Promise<Read>): void;
+}
+
+/** A client's readers of one key, and its turn on that key. */
+class Line {
+  /** Counts the answers that have told of the key. */
+  heard = 0;
+  #waiting: Waiter[] = [];
+  /** Counts the runs that a claim has brought the key for, and that have not read it yet; and those of them for which a turn came. */
+  #prefetched = 0;
+  #expected = 0;
+  /** The first in line is asking the leader. */
+  #asking = false;
+  /** The reader who has been given the value, until it has sent its command. */
+  #reader?: Turn;
+  /** Counts the commands on their way. The line outlives them, since a later turn may go on from what they leave. */
+  #unanswered = 0;
+  /** What the commands so far will leave, if that is known. They are one chain, each resting on the one before, and chains are counted. */
+  #value?: KeyValue;
+  #chain = 0;
+  /** The number of the latest turn, and whether nothing has been sent to end it. */
+  #latest = 0n;
+  #held = false;
+  /** When it came, and how many more may use it: those who were waiting or expected then. */
+  #sinceMs = 0;
+  #shares = 0;
+
   constructor(
-    private readonly driver: Driver,
-    private readonly key: string,
-    private number: bigint,
+    private readonly turns: Turns,
+    readonly key: string,
   ) {}
 
-  /** Gives the number for the command that ends the turn. After that it is 0, which ends none. */
-  use(): bigint {
-    const { number } = this;
-    this.number = 0n;
+  take(reader: Reader, first = false): Read | Promise<Read> {
+    const read = (first || this.#waiting.length === 0) && this.#serve(reader);
+    if (read) return read;
+    return new Promise((resolve) => {
+      let forget = ignore;
+      const waiter: Waiter = { ...reader, sinceMs: performance.now(), resolve: (read) => (forget(), resolve(read)) };
+      if (first) this.#waiting.unshift(waiter);
+      else this.#waiting.push(waiter);
+      forget = onAbort(reader.signal, () => this.#dismiss((each) => each === waiter));
+    });
+  }
+
+  /** Takes in a key that has come with a claim, for one more run. */
+  expect({ key, turn, follows }: Brought, fresh: boolean): void {
+    this.#prefetched++;
+    if (!turn) return;
+    this.#expected++;
+    if (!follows) this.#beginChain(fresh ? key : undefined);
+    else if (follows !== this.#latest) this.#beginChain(undefined);
+    this.#hold(turn);
+    this.#advance();
+  }
+
+  /** Undoes `expect`. The run may take its place in line at the same time. */
+  arrive(withTurn: boolean, reader?: Reader): Read | Promise<Read> | undefined {
+    this.#prefetched--;
+    if (withTurn) this.#expected--;
+    const read = reader && this.take(reader);
+    this.#advance();
+    return read;
+  }
+
+  /** The value has what was written in turn, but may lack what any other answer has shown. */
+  hear(turn?: Turn): void {
+    this.heard++;
+    if (turn?.line !== this || turn.stage !== "sent") this.#beginChain(undefined);
+  }
+
+  /** Gives the number that the reader's command must carry: 0 if others will share the turn. */
+  numberToEnd(): bigint {
+    return this.#isStillWanted ? 0n : this.#letGo();
+  }
+
+  /** Lets the next reader go on, from what this one's command will leave, if it has sent one. */
+  pass(turn: Turn, command?: Command): void {
+    if (command && this.#value && turn.chain === this.#chain) this.#value = leaves(command, this.#value);
+    if (command) this.#unanswered++;
+    this.#reader = undefined;
+    this.#advance();
+  }
+
+  /** If a command was not applied, neither will be those that rest on it. */
+  answered(turn: Turn, applied: boolean): void {
+    if (!applied && turn.chain === this.#chain) this.#beginChain(undefined);
+    this.#unanswered--;
+    this.#advance();
+  }
+
+  /** A reader's code may be slow, or never return. The leader has then ended the turn, and nobody need wait for it here either. */
+  sweep(nowMs: number): void {
+    if (this.#reader && nowMs - this.#reader.sinceMs > TURN_MS) this.#reader.pass();
+    this.#dismiss((waiter) => nowMs - waiter.sinceMs > LINE_PATIENCE_MS);
+  }
+
+  /** Ends a turn for which no command will come. If this fails, the turn runs out. */
+  end(endsTurn: bigint): void {
+    const kind = { case: "get", value: { key: this.key } } as const;
+    this.turns.driver.ask({ consistency: Consistency.HINT, endsTurn, kind }).catch(ignore);
+  }
+
+  /** Lets the first in line go on, with the value or to ask for it, unless it must wait. */
+  #serve(reader: Reader): Read | Promise<Read> | undefined {
+    if (this.#reader) return undefined;
+    if (!this.#canShare) return this.#asking ? undefined : this.#ask(reader, true);
+    this.#shares--;
+    return { value: this.#value!, turn: (this.#reader = new Turn(this, this.#chain)) };
+  }
+
+  async #ask(reader: Reader, inLine: boolean): Promise<Read> {
+    this.#asking ||= inLine;
+    const kind = { case: "get", value: { key: this.key } } as const;
+    const query = { consistency: Consistency.HINT, turn: reader.wish, endsTurn: inLine ? this.#letGo() : 0n, kind };
+    let value, turn;
+    try {
+      const reply = await this.turns.driver.ask(query, reader.signal);
+      value = partOf(reply, "key");
+      turn = reply.turn;
+    } finally {
+      if (inLine) this.#asking = false;
+      // Nobody needs to wait for a key that is not busy.
+      if (inLine && !turn) this.#dismiss(() => !this.#held && !this.#reader);
+    }
+    if (!turn) return { value };
+    const line = inLine ? this : this.turns.lineOf(this.key);
+    line.#beginChain(value);
+    line.#hold(turn);
+    line.#shares++; // for this reader
+    return line.take(reader, true);
+  }
+
+  /** Sends some of those who wait to ask for themselves. */
+  #dismiss(which: (waiter: Waiter) => boolean): void {
+    const leaving = this.#waiting.filter(which);
+    if (leaving.length > 0) this.#waiting = this.#waiting.filter((waiter) => !which(waiter));
+    for (const waiter of leaving) waiter.resolve(this.#ask(waiter, false));
+    this.#advance();
+  }
+
+  /** Follows every change. It lets the next reader go on, hands back a turn that is of no more use, and forgets an idle line. */
+  #advance(): void {
+    const read = this.#waiting[0] && this.#serve(this.#waiting[0]);
+    if (read) this.#waiting.shift()!.resolve(read);
+    if (this.#reader) return;
+    if (this.#held && !this.#isStillWanted) this.end(this.#letGo());
+    if (!this.#asking && this.#waiting.length + this.#prefetched + this.#unanswered === 0) this.turns.forget(this);
+  }
+
+  /** Without a value, the next reader asks the leader. */
+  #beginChain(value: KeyValue | undefined): void {
+    this.#value = value;
+    this.#chain++;
+  }
+
+  #hold(turn: bigint): void {
+    this.#latest = turn;
+    this.#held = true;
+    this.#sinceMs = performance.now();
+    this.#shares = this.#waiting.length + this.#expected;
+  }
+
+  /** Gives the number of the turn that is held, or 0. The caller must end that turn. */
+  #letGo(): bigint {
+    const number = this.#held ? this.#latest : 0n;
+    this.#held = false;
     return number;
   }
 
-  /** Ends a turn for which no command will come. */
+  get #canShare(): boolean {
+    return this.#held && !!this.#value && this.#shares > 0 && performance.now() - this.#sinceMs < SHARE_MS;
+  }
+
+  get #isStillWanted(): boolean {
+    return this.#waiting.length + this.#expected > 0 && this.#canShare;
+  }
+}
+
+/** One reader's share of a turn. It must be given to the driver with the reader's command, or passed. */
+export class Turn {
+  stage: "reading" | "sent" | "over" = "reading";
+  readonly sinceMs = performance.now();
+  #ends = 0n;
+
+  constructor(
+    readonly line: Line,
+    readonly chain: number,
+  ) {}
+
+  /** Gives the number for the command's `endsTurn`. */
+  numberToEnd(): bigint {
+    return this.stage === "reading" ? (this.#ends ||= this.line.numberToEnd()) : 0n;
+  }
+
+  /** Lets the next reader go on, once the command has its place on a link. */
+  sent(command: Command): void {
+    if (this.stage !== "reading") return;
+    this.stage = "sent";
+    this.line.pass(this, command);
+  }
+
+  /** Takes the outcome of the command, whether or not that was sent. */
+  answered(applied: boolean): void {
+    if (this.stage !== "sent") return this.pass();
+    this.stage = "over";
+    this.line.answered(this, applied);
+  }
+
+  /** Lets the next reader go on, if no command has been sent. */
   pass(): void {
-    const endsTurn = this.use();
-    if (endsTurn)
-      this.driver.ask({ consistency: Consistency.HINT, endsTurn, kind: { case: "get", value: { key: this.key } } }).catch(ignore);
+    if (this.stage !== "reading") return;
+    this.stage = "over";
+    if (this.#ends) this.line.end(this.#ends);
+    this.line.pass(this);
+  }
+}
+
+/** A key that has come with a claimed run. It must be used or dropped, since it may hold a turn. */
+export class Prefetched {
+  readonly #line: Line;
+  readonly #heard: number;
+  #taken = false;
+
+  constructor(
+    line: Line,
+    readonly hasTurn: boolean,
+    private readonly value: KeyValue | undefined,
+  ) {
+    this.#line = line;
+    this.#heard = line.heard;
+  }
+
+  get key(): string {
+    return this.#line.key;
+  }
+
+  /** Gives the key as `Turns.take` does, or nothing if it must be read after all. */
+  use(signal?: Abort): Read | Promise<Read> | undefined {
+    if (this.#taken) return undefined;
+    this.#taken = true;
+    if (this.hasTurn) return this.#line.arrive(true, { wish: Wish.IF_BUSY, signal });
+    void this.#line.arrive(false);
+    return this.value && this.#line.heard === this.#heard ? { value: this.value } : undefined;
+  }
+
+  drop(): void {
+    if (!this.#taken) void this.#line.arrive(this.hasTurn);
+    this.#taken = true;
   }
 }

@@ -8,6 +8,7 @@ import { EventSchema, type Event } from "../gen/api/workers_pb.js";
 import { create } from "../protobuf.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName, type Track } from "./history.js";
+import type { FirstReads } from "./prefetch.js";
 import { Step } from "./step.js";
 
 /**
@@ -51,6 +52,11 @@ export class Branch {
   /** The kind of the step that the history has next, if it has one. */
   get nextKind(): StepKind | undefined {
     return this.#track.next?.kind;
+  }
+
+  /** The keys that came with the run, while the step in progress may use them. */
+  get firstReads(): FirstReads | undefined {
+    return this.run.firstReads?.for(this);
   }
 
   /** Does one step: it gives the recorded event if there is one, and otherwise what `live` gives. */
@@ -205,6 +211,7 @@ export class Branch {
     // A Promise.all or a missing await shows here, before the step has done anything.
     await (run.history.unmatched > 0 ? run.stall() : drained());
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
+    run.firstReads?.begin(this, step.kind === StepKind.COMMIT && !step.open);
     if (run.mustStandDown) return step.standDown();
     try {
       return await live(step);

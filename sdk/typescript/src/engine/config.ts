@@ -3,6 +3,7 @@ import type { Driver } from "../driver/driver.js";
 import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
 import type { Sealer } from "../payload.js";
 import type { Branch } from "./branch.js";
+import type { Prefetcher } from "./prefetch.js";
 import type { Workload } from "./probation.js";
 import type { Step } from "./step.js";
 
@@ -20,7 +21,7 @@ export const PARKED_CLAIMS = 2;
 /** Bounds the runs of one claim, so that a backlog is shared between workers. */
 export const CLAIM_LIMIT = 128;
 /**
- * A worker with a zone parks up to so many more claims while it gets work. They are small, since each keeps its share of the credit
+ * A worker that the leader prefers parks up to so many more claims while it gets work. They are small, since each keeps its share of the credit
  * from the runs that are in memory.
  */
 export const MAX_EXTRA_CLAIMS = 6;
@@ -58,6 +59,7 @@ export interface Config {
   maxRuns: number;
   calls: CallSlots;
   workload: Workload;
+  prefetcher: Prefetcher;
   logger: Logger;
   /** For what many runs may meet at once. */
   warn(message: string): void;

@@ -9,6 +9,7 @@ import { Branch } from "./branch.js";
 import type { Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
 import type { Lease } from "./lease.js";
+import type { FirstReads } from "./prefetch.js";
 import type { Step } from "./step.js";
 import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
@@ -52,6 +53,7 @@ export class Execution {
   /** Set once a branch waits for the others to finish their steps, so that the run can be handed back. */
   standingDown = false;
   probation?: Probation;
+  firstReads?: FirstReads;
   #exit: Exit;
   /** The attempts whose code is running. */
   #attempts?: Set<{ abort(reason: Error): void }>;
@@ -123,6 +125,7 @@ export class Execution {
     if (this.stopped) return;
     this.stopped = true;
     this.#exit = exit;
+    this.firstReads?.end();
     if (!this.#attempts?.size) return this.ended(exit);
     for (const attempt of this.#attempts) attempt.abort(new Error("the worker no longer holds the run"));
   }

@@ -1,10 +1,10 @@
 import { Bell, childOf, ignore, onAbort, sleep, within } from "../async.js";
-import type { EffectInit } from "../driver/driver.js";
+import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
 import { isRetryable, KeelsonError } from "../errors.js";
 import { refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
-import type { Activation, RenewResult } from "../gen/api/workers_pb.js";
+import type { RenewResult } from "../gen/api/workers_pb.js";
 import {
   CLAIM_LAG_MS,
   CLAIM_LIMIT,
@@ -19,6 +19,7 @@ import {
   type Config,
 } from "./config.js";
 import { Execution, HAND_BACK, troubleOf, type Exit } from "./execution.js";
+import { FirstReads } from "./prefetch.js";
 import { Probation } from "./probation.js";
 
 /** Whether a refusal means that the worker does not hold the run. */
@@ -204,8 +205,8 @@ export class Lease {
    * loop ends when its claim has waited in vain.
    */
   async #keepClaiming(extra: boolean): Promise<void> {
-    const { driver, sources, stopping, workload, calls } = this.config;
-    const { zone } = driver.connection;
+    const { driver, sources, stopping, workload, calls, prefetcher } = this.config;
+    const { connection } = driver;
     while (!this.claiming.aborted && !stopping.aborted) {
       if (this.#credit <= 0 || workload.isolating) {
         await (workload.isolating ? workload.reopened : this.#freed).next(this.claiming);
@@ -213,24 +214,34 @@ export class Lease {
       }
       const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), extra ? EXTRA_CLAIM_LIMIT : CLAIM_LIMIT);
       this.#credit -= limit;
-      const claim = { case: "claim", value: { lease: this.#id, sources, limit, busy: !!zone && calls.areScarce } } as const;
-      const result = await driver.applyOne(claim, { slot: this.#slot, waitMs: this.#untilMoment(CLAIM_LAG_MS) }, this.#life.signal);
-      const activations = result.case === "claim" && !this.#life.signal.aborted ? result.value.runs : [];
-      this.#free(limit - activations.length);
-      for (const activation of activations) this.#execute(activation);
-      if (activations.length === 0 && extra) return;
-      // The leader keeps no work back for a near worker, which therefore needs a claim for each entry that is on its way.
-      const wantsMore = zone && activations.length > 0 && this.hasPlentyOfCredit;
-      if (wantsMore && this.#claimLoops < PARKED_CLAIMS + MAX_EXTRA_CLAIMS) void this.#addClaimLoop(true);
+      const claim = { lease: this.#id, sources, limit, busy: !!connection.zone && calls.areScarce, prefetch: prefetcher.asked };
+      const claimed = await driver.claim(claim, this.#slot, this.#untilMoment(CLAIM_LAG_MS), this.#life.signal);
+      if (this.#life.signal.aborted) return claimed.forEach(({ keys }) => keys.forEach((key) => key.drop()));
+      this.#free(limit - claimed.length);
+      for (const each of claimed) this.#execute(each);
+      if (claimed.length > 0) this.#claimMore(claimed);
+      else if (extra) return;
     }
   }
 
-  #execute(activation: Activation): void {
+  /**
+   * Parks one more claim if the leader prefers this worker: for its zone, or because it keeps the turn on a busy key. The leader keeps
+   * no work back for such a worker, which therefore needs a claim for each entry that is on its way.
+   */
+  #claimMore(claimed: Claimed[]): void {
+    if (this.#claimLoops >= PARKED_CLAIMS + MAX_EXTRA_CLAIMS || !this.hasPlentyOfCredit) return;
+    const { driver } = this.config;
+    const keepsTurn = claimed.some(({ activation }) => activation.prefetched.some(({ follows }) => follows));
+    if (keepsTurn || driver.connection.isNear(driver.owner(this.#slot).id)) void this.#addClaimLoop(true);
+  }
+
+  #execute({ activation, keys }: Claimed): void {
     const { version } = this.config.sources.find((source) => source.workflow === activation.workflow)!;
     const run: Execution = new Execution(activation, version, this, (exit) => {
       void this.#release(run, exit).then(() => (run.probation?.end(), this.#runs.delete(run), this.#free(1)));
     });
     if (activation.probation) run.probation = new Probation(run, activation.probation);
+    run.firstReads = new FirstReads(this.config.prefetcher, activation, keys);
     this.#runs.add(run);
     this.#idle = 0;
     this.#gotRuns.ring();

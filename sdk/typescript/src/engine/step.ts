@@ -269,6 +269,7 @@ export class Step {
 
   /** Gives an outcome with an event, a refusal or a `retryNow`. */
   async #send(command: Command): Promise<StepOutcome> {
+    this.branch.firstReads?.end(); // The step may have made no attempt, or one that has not returned.
     const atSite = this.#site && (await this.#sendToSite(command));
     if (atSite) return atSite;
     const step = command.step!;
@@ -334,14 +335,14 @@ export class Step {
     for (let sent = 0, pause: Backoff | undefined; !this.#run.stopped; await (pause ??= new Backoff()).wait()) {
       if (sent++ >= 2 && ((await this.#isTooEarly()) || this.#run.stopped)) continue;
       try {
-        command.endsTurn = this.#turn?.use() ?? 0n;
-        const outcome = partOf(await this.#lease.config.driver.apply(command), "step");
+        const outcome = partOf(await this.#lease.config.driver.apply(command, undefined, this.#turn), "step");
         if (!outcome.tooEarly) return outcome;
       } catch (error) {
         const { refusal } = error as KeelsonError;
         return refusal && isFinal(refusal) ? create(StepOutcomeSchema, { refusal }) : this.#run.leave(HAND_BACK);
       }
     }
+    this.#turn?.pass();
     return never();
   }
 
