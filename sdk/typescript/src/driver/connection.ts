@@ -6,8 +6,8 @@ import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { race } from "./dial.js";
 import type { Call } from "./frames.js";
-import { BadToken, SWEEP_MS, type Link } from "./link.js";
-import { Links, PARTITION_PATIENCE_MS, type Owner, type Reach } from "./links.js";
+import { BadToken, type Link } from "./link.js";
+import { Links, PARTITION_PATIENCE_MS, SWEEP_MS, type Owner, type Reach } from "./links.js";
 
 /** Bounds the first dialing, if its caller gives no signal. */
 const CONNECT_TIMEOUT_MS = 10_000;
@@ -149,13 +149,13 @@ export class Connection implements Owner {
     const code = reply.error?.code;
     if (code === Code.UNAVAILABLE) {
       this.#noteFailure(call, link);
-      if (call.direct) link.troubleMs = undefined; // It is no fault of the link that its node has ceased to lead.
+      // It is no fault of the link that its node has ceased to lead.
+      if (call.direct) [link.troubleMs, link.refused] = [undefined, true];
       return;
     }
     // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
     if (code !== Code.OVERLOADED && call.kind !== "stale query") {
-      link.troubleMs = undefined;
-      link.worked = true;
+      this.#links.noteSuccess(link);
       if (this.#troubleMs.size > 0) this.#troubleMs.delete(call.partition);
     }
     if (!answer.leader || answer.partition !== call.partition) return;

@@ -14,8 +14,6 @@ const CALLS_PATH = "/keelson.v1/calls";
 const PROTOCOL = "keelson/1";
 /** Bounds the opening of a link, since a paused process still accepts connections. */
 const DIAL_TIMEOUT_MS = 3000;
-/** Time-outs are counted in sweeps, so that a pause of this process is not blamed on a node. */
-export const SWEEP_MS = 250;
 const BEAT_MS = 200;
 const BEATS_IN_SLOW_BEAT = 6;
 /** A node that sends nothing for this many of its beats counts as gone. */
@@ -55,11 +53,13 @@ export class Link {
   readonly unsent = new Map<number, Call>();
   /** That of the last layout which the node has sent. */
   version = 0n;
-  /** For how long nothing has worked through it, and whether anything ever has. */
+  /** For how long nothing has worked through it. */
   troubleMs?: number;
-  worked = false;
-  /** When it was taken into use, and when it was last worth having, as `Links` counts time. */
+  /** Its node has sent a direct call away since its last success, and so may be cut off. */
+  refused = false;
+  /** When it was taken into use, last worked, and was last worth having, as `Links` counts time. */
   openedMs = 0;
+  workedMs = 0;
   neededMs = 0;
   #onAnswer: (answer: Answer) => void = ignore;
   #onBroken: () => void = ignore;
@@ -108,9 +108,8 @@ export class Link {
     return this.greeting.node;
   }
 
-  /** Each sweep finds trouble on a link that is merely busy, so only more than one sweep's counts. */
-  get isHealthy(): boolean {
-    return !this.#socket.destroyed && (this.troubleMs ?? 0) <= SWEEP_MS;
+  get isOpen(): boolean {
+    return !this.#socket.destroyed;
   }
 
   #greeted(): Promise<void> {

@@ -9,8 +9,10 @@ import type { Layout } from "../gen/api/cluster_pb.js";
 import type { Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { candidates, isDoubtful, race } from "./dial.js";
-import { BadToken, SWEEP_MS, type Credentials, type Link } from "./link.js";
+import { BadToken, type Credentials, type Link } from "./link.js";
 
+/** Times are counted in sweeps, so that a pause of this process is not blamed on a node. */
+export const SWEEP_MS = 250;
 /**
  * A link through which nothing has worked for this long is left. The fault may lie elsewhere, and a move sends every outstanding
  * request again, so for the main link the time doubles while moves don't help.
@@ -92,6 +94,13 @@ export class Links {
     this.main = undefined;
   }
 
+  noteSuccess(link: Link): void {
+    link.troubleMs = undefined;
+    link.refused = false;
+    link.workedMs = this.#nowMs;
+    if (link === this.main) this.#mainPatienceMs = NODE_PATIENCE_MS;
+  }
+
   countUse(leader: number): void {
     this.#uses.set(leader, (this.#uses.get(leader) ?? 0) + 1);
   }
@@ -110,14 +119,13 @@ export class Links {
   /** Lets one sweep's time pass. `busy` has the links with attempts on them. */
   sweep(busy: Set<Link>, partitionStuck: boolean): void {
     this.#nowMs += SWEEP_MS;
-    if (this.main?.worked) this.#mainPatienceMs = NODE_PATIENCE_MS;
     for (const link of this.#all) {
       const troubleMs = link.troubleMs === undefined ? 0 : (link.troubleMs += SWEEP_MS);
       if (link !== this.main) {
         if (troubleMs > NODE_PATIENCE_MS) this.#drop(link);
         else if (this.byNode.get(link.node) !== link && !busy.has(link)) (link.close(), this.#all.delete(link));
       } else if ((troubleMs > this.#mainPatienceMs || partitionStuck) && !this.#replacing && this.owner.layout.nodes.length > 1) {
-        link.worked = partitionStuck = false;
+        partitionStuck = false;
         this.#mainPatienceMs = Math.min(2 * this.#mainPatienceMs, PARTITION_PATIENCE_MS);
         void this.#replaceMain(link);
       }
@@ -126,7 +134,7 @@ export class Links {
   }
 
   #add(link: Link): void {
-    link.openedMs = link.neededMs = this.#nowMs;
+    link.openedMs = link.workedMs = link.neededMs = this.#nowMs;
     this.#all.add(link);
     this.byNode.set(link.node, link); // An older link to that node is thereby drained.
     this.owner.receive(link, link.greeting);
@@ -146,12 +154,20 @@ export class Links {
     if (!this.#all.delete(link)) return;
     this.#drain(link);
     link.close();
-    if (link.worked && this.#nowMs - link.openedMs > USE_PERIOD_MS) this.#redials.delete(link.node); // It had long been well.
+    if (link.workedMs - link.openedMs > USE_PERIOD_MS) this.#redials.delete(link.node); // It had long been well.
     this.#backOff(link.node);
     const wasMain = link === this.main;
     if (wasMain) this.main = undefined;
     this.owner.lost(link);
     if (wasMain) void this.#replaceMain(link);
+  }
+
+  /**
+   * Whether a link has just worked, or just been opened. One that is merely open may well lead to a node that has lost the lead by being
+   * cut off, and which would be of no use for the main link.
+   */
+  #isProven(link: Link): boolean {
+    return link.isOpen && !link.refused && this.#nowMs - link.workedMs <= SWEEP_MS;
   }
 
   /** Takes a direct link that works, or else dials until a node answers. If the old link is not broken, calls go on using it meanwhile. */
@@ -161,7 +177,7 @@ export class Links {
     const { owner, reach } = this;
     for (const pause = new Backoff(); !owner.life.aborted; await pause.wait(owner.life)) {
       const addrs = candidates(reach.addrs, owner.layout, old.addr, reach.zone);
-      const spare = [...this.byNode.values()].filter((link) => link !== old && link.isHealthy);
+      const spare = [...this.byNode.values()].filter((link) => link !== old && this.#isProven(link));
       const outcome =
         spare.sort((a, b) => addrs.indexOf(a.addr) - addrs.indexOf(b.addr))[0] ??
         (await race(addrs, reach.credentials, owner.layout, owner.life));
@@ -210,8 +226,8 @@ export class Links {
   #moveNear(main: Link): void {
     const inZone = this.owner.layout.nodes.filter(({ zone }) => zone && zone === this.reach.zone);
     if (inZone.length === 0 || inZone.some(({ id }) => id === main.node)) return;
-    const near = inZone.filter((node) => !isDoubtful(node)).map(({ id }) => id);
-    const linked = near.map((node) => this.byNode.get(node)).find((link) => link?.isHealthy);
+    const near = inZone.filter((node) => !isDoubtful(node) && !this.#redials.has(node.id)).map(({ id }) => id);
+    const linked = near.map((node) => this.byNode.get(node)).find((link) => link && this.#isProven(link));
     if (linked) {
       this.main = linked;
       this.#mainPatienceMs = NODE_PATIENCE_MS;
