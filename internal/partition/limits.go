@@ -109,6 +109,10 @@ const (
 	maxNearWorkers     = 4096
 	forgetUnfollowed   = 5 * time.Second
 
+	// After a late claim it stays behind for lateFactor times as long as it was late, and longestBehind at most.
+	lateFactor    = 32
+	longestBehind = 2 * time.Second
+
 	// A key stays busy for this long after readers last met on it.
 	busyTime = 10 * time.Second
 	// The prefetched keys of one claim take up to this much work, which counts their bytes.

@@ -22,7 +22,7 @@ const (
 	rankNear pollRank = iota
 	// rankFar is also that of a near worker that says it is busy, which so takes turns with the far ones.
 	rankFar
-	// rankBehind is that of a near worker that is late with a claim.
+	// rankBehind is that of a near worker that is late with a claim, or has just been.
 	rankBehind
 )
 
@@ -31,6 +31,8 @@ type nearWorker struct {
 	busy bool
 	// answered has the times of the answers that no new claim has followed yet, oldest first.
 	answered []time.Duration
+	// behindUntil ends the time for which it counts as behind because a claim came late.
+	behindUntil time.Duration
 }
 
 type leaseOnTopic struct {
@@ -58,6 +60,19 @@ func (l *leader) locate(r *Request) {
 		l.nearWorkers[key] = w
 	}
 	r.worker, w.busy = w, claim.Busy
+	w.noteClaim(l.host.Mono(), l.claimPatience())
+}
+
+// claimPatience is how long a near worker may take over its next claim: as long as a commit takes. With replicas in
+// several zones that is a little over one round trip between them, which is about what a far worker would add to a step.
+func (l *leader) claimPatience() time.Duration { return max(l.ration.usual, leastClaimPatience) }
+
+// noteClaim keeps a worker behind for a multiple of the time by which it was late. One that is short of CPU runs in
+// bursts, and sends all of its claims in each. If that made it near again, it would get work just before every stall.
+func (w *nearWorker) noteClaim(now, patience time.Duration) {
+	if late := w.lateness(now, patience); late > 0 {
+		w.behindUntil = max(w.behindUntil, now+min(lateFactor*late, longestBehind))
+	}
 	w.dropOldest()
 }
 
@@ -73,27 +88,27 @@ func (w *nearWorker) dropOldest() {
 	}
 }
 
-// isLate tells whether an answer has gone without a new claim for longer than patience. An old one is
+// lateness is by how much an answer has gone without a new claim for longer than patience. An old one is
 // forgotten, since both copies of a claim that was sent twice are answered, and only one claim follows.
-func (w *nearWorker) isLate(now, patience time.Duration) bool {
+func (w *nearWorker) lateness(now, patience time.Duration) time.Duration {
 	for len(w.answered) > 0 && now-w.answered[0] > forgetUnfollowed {
 		w.dropOldest()
 	}
-	return len(w.answered) > 0 && now-w.answered[0] > patience
+	if len(w.answered) == 0 {
+		return 0
+	}
+	return max(now-w.answered[0]-patience, 0)
 }
 
 // sortPolls puts a line in the order of its ranks, and keeps the order within each.
-//
-// A near worker may take as long over its next claim as a commit takes. With replicas in several zones that is
-// a little over one round trip between them, which is about what a far worker would add to a step.
 func (l *leader) sortPolls(topic state.Topic) {
 	if l.zone == "" {
 		return
 	}
-	now, patience := l.host.Mono(), max(l.ration.usual, leastClaimPatience)
+	now, patience := l.host.Mono(), l.claimPatience()
 	rank := func(r *Request) pollRank {
 		switch w := r.worker; {
-		case w != nil && w.isLate(now, patience):
+		case w != nil && (now < w.behindUntil || w.lateness(now, patience) > 0):
 			return rankBehind
 		case r.far || w != nil && w.busy:
 			return rankFar

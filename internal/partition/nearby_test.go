@@ -100,7 +100,12 @@ func TestANearWorkerThatIsBehindGetsOnlyWhatNobodyElseTakes(t *testing.T) {
 	near.claim()
 	near.claim()
 	d.pushJobs(1)
-	want(t, "runs of the near worker, once it has caught up", near.runs(), 3)
+	want(t, "runs of the far worker, just after the near one has caught up", far.runs(), 3)
+
+	far.claim()
+	d.pass(3 * time.Second)
+	d.pushJobs(1)
+	want(t, "runs of the near worker, in the end", near.runs(), 3)
 }
 
 func TestABusyNearWorkerTakesTurnsWithFarOnes(t *testing.T) {
