@@ -58,7 +58,11 @@ func TestARunAllocatesLittle(t *testing.T) {
 	}
 	stopped := make(chan error, 1)
 	go func() { stopped <- worker.Run(t.Context()) }()
-	t.Cleanup(func() { <-stopped })
+	t.Cleanup(func() {
+		if err := <-stopped; err != nil {
+			t.Error(err)
+		}
+	})
 
 	checkAllocations(t, allocations{objects: 175, bytes: 12500}, func(i int) error {
 		id := "{truck}/" + strconv.Itoa(i)

@@ -1,7 +1,9 @@
 package keelson
 
 import (
+	"encoding"
 	"encoding/json"
+	"errors"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -15,15 +17,40 @@ var jsonOptions = jsonv2.JoinOptions(
 	jsonv1.DefaultOptionsV1(),
 	jsontext.AllowInvalidUTF8(false),
 	jsonv1.UnmarshalArrayFromAnyLength(false),
-	// The package has a Number of its own, and would take that of encoding/json for a string.
-	jsonv2.WithMarshalers(jsonv2.MarshalToFunc(func(to *jsontext.Encoder, n json.Number) error {
-		return jsonv1.Number(n).MarshalJSONTo(to)
-	})),
-	jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(func(from *jsontext.Decoder, n *json.Number) error {
-		return (*jsonv1.Number)(n).UnmarshalJSONFrom(from)
-	})),
+	jsonv2.WithMarshalers(jsonv2.JoinMarshalers(jsonv2.MarshalToFunc(writeNumber), jsonv2.MarshalToFunc(writeText))),
+	jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(readNumber)),
 )
 
 func marshalJSON(value any) ([]byte, error) { return jsonv2.Marshal(value, jsonOptions) }
 
 func unmarshalJSON(data []byte, into any) error { return jsonv2.Unmarshal(data, into, jsonOptions) }
+
+// The package has a Number of its own, and would take that of encoding/json for a string.
+
+func writeNumber(to *jsontext.Encoder, n json.Number) error {
+	return jsonv1.Number(n).MarshalJSONTo(to)
+}
+
+func readNumber(from *jsontext.Decoder, n *json.Number) error {
+	return (*jsonv1.Number)(n).UnmarshalJSONFrom(from)
+}
+
+// textInTwoWays is a type for which the package would call AppendText, and encoding/json MarshalText.
+type textInTwoWays interface {
+	encoding.TextMarshaler
+	encoding.TextAppender
+}
+
+// writeText calls MarshalText. A struct that embeds a time.Time, say, may have replaced only that of the two.
+func writeText(to *jsontext.Encoder, value textInTwoWays) error {
+	within, written := to.StackIndex(to.StackDepth())
+	isName := within == '{' && written%2 == 0
+	if _, ownJSON := value.(json.Marshaler); ownJSON && !isName {
+		return errors.ErrUnsupported // That leaves it to the package, which calls MarshalJSON.
+	}
+	text, err := value.MarshalText()
+	if err != nil {
+		return err
+	}
+	return to.WriteToken(jsontext.String(string(text)))
+}

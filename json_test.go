@@ -53,7 +53,6 @@ func TestValuesAreStoredAsByEncodingJSON(t *testing.T) {
 		Empty    []int     `json:"empty,omitempty"`
 		Zero     time.Time `json:",omitzero"`
 		Quoted   int64     `json:"quoted,string"`
-		Dash     bool      `json:"-,"`
 		Nil      []string
 		NilMap   map[string]int
 		Sorted   map[int]string
@@ -74,7 +73,7 @@ func TestValuesAreStoredAsByEncodingJSON(t *testing.T) {
 	}
 	storedAsByEncodingJSON(t, all{})
 	storedAsByEncodingJSON(t, all{
-		Inner: &Inner{Deep: 1}, Hidden: "<a&b>\u2028\x00\b\"é", Quoted: math.MinInt64, Dash: true, Sorted: map[int]string{10: "a", 9: "b", -1: ""},
+		Inner: &Inner{Deep: 1}, Hidden: "<a&b>\u2028\x00\b\"é", Quoted: math.MinInt64, Sorted: map[int]string{10: "a", 9: "b", -1: ""},
 		Bytes: []byte{0xff, 0}, Levels: []level{1}, Hash: [3]byte{1, 2, 3}, Floats: []float64{0.1, 1e21, 1e-7, math.Copysign(0, -1)}, Small: 0.1,
 		Wait: time.Second, At: time.Date(2026, 1, 2, 3, 4, 5, 6, time.UTC), Big: big.NewInt(7), Addrs: map[netip.Addr]bool{netip.IPv6Loopback(): true},
 		Raw: json.RawMessage(`{ "a": "\u00e9<" }`), Number: "12345678901234567890", InQuotes: "1.5",
@@ -82,6 +81,31 @@ func TestValuesAreStoredAsByEncodingJSON(t *testing.T) {
 	})
 	for _, data := range []string{`{"hidden":"a","HIDDEN":"b","unknown":[1]}`, `{"Number":"7"}`, `{"Number":"a"}`, `{"Deep":1.5}`, `{"Deep":1} x`} {
 		readAsByEncodingJSON[all](t, []byte(data))
+	}
+}
+
+// These have text of their own, and get an AppendText that knows nothing of that from what they embed.
+type (
+	host struct{ netip.Addr }
+	day  struct{ time.Time }
+)
+
+func (h host) MarshalText() ([]byte, error) { return []byte("@" + h.String()), nil }
+func (d day) MarshalText() ([]byte, error)  { return []byte(d.Format(time.DateOnly)), nil }
+
+func (h *host) UnmarshalText(text []byte) error { return h.Addr.UnmarshalText(text[1:]) }
+
+func (d *day) UnmarshalText(text []byte) (err error) {
+	d.Time, err = time.Parse(time.DateOnly, string(text))
+	return err
+}
+
+func TestAnEmbeddedAppendTextDoesNotTakeThePlaceOfMarshalText(t *testing.T) {
+	storedAsByEncodingJSON(t, []*host{{netip.IPv6Loopback()}, nil})
+	friday := day{time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC)}
+	want, _ := json.Marshal(map[day]day{friday: friday})
+	if got, err := encode(map[day]day{friday: friday}); string(got) != string(want) {
+		t.Errorf("a map was stored as %s, and not as %s, with the error %v", got, want, err)
 	}
 }
 

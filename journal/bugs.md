@@ -1049,6 +1049,9 @@ Three relatives:
 So a struct could come back other than it was stored. The Go SDK now uses the second version of that package, with the first one's options except for these two, and both are errors.
 `TestTextThatIsNotUTF8IsNeverChanged` and `TestAnArrayIsReadOnlyFromAListOfItsLength` fail without it, and `TestValuesAreStoredAsByEncodingJSON` compares the bytes.
 
+The second version prefers `AppendText` to `MarshalText`, and a struct that embeds a `time.Time` inherits the one while it may have replaced the other. Our first commit
+stored such a type in the wrong form. `writeText` now calls `MarshalText`, and `TestAnEmbeddedAppendTextDoesNotTakeThePlaceOfMarshalText` fails without it.
+
 ## Steps that waited for the relay kept it from catching up
 
 **Found by** seeds 253 and 256 of the simulator with tight limits, which did not end in five minutes. A stack showed a step that was too early again and again, so we first looked for a step that is
