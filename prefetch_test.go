@@ -81,14 +81,20 @@ func (s *shelf) put(c *keelson.Client, item string, n int) {
 func (s *shelf) take(changer *keelson.Client, from, to int) (firstSeen, result int, err error) {
 	item := fmt.Sprintf("{item%d}", s.items.Add(1))
 	s.put(s.other, item, from)
-	s.seen = nil
+	s.takeSeen()
 	if changer != nil {
 		s.beforeRead.Store(new(func() { s.put(changer, item, to) }))
 	}
 	result, err = s.taking.Execute(s.t.Context(), s.other, item+"/order", item)
+	return s.takeSeen()[0], result, err
+}
+
+// takeSeen gives what attempts have read since the last call.
+func (s *shelf) takeSeen() (seen []int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.seen[0], result, err
+	seen, s.seen = s.seen, nil
+	return seen
 }
 
 // teach lets the worker see runs until its claims bring the key. A step then reads the value of the claim's time.
@@ -136,7 +142,10 @@ func TestAKeyThatCameWithTheClaimIsNotOlderThanWhatItsClientKnows(t *testing.T) 
 				},
 				"scanned": func(item string) {
 					s.put(s.other, item, -7)
-					for range s.stock.Scan(t.Context(), s.own, keelson.ScanOptions{Prefix: item}) {
+					for _, err := range s.stock.Scan(t.Context(), s.own, keelson.ScanOptions{Prefix: item}) {
+						if err != nil {
+							t.Error(err)
+						}
 					}
 				},
 			}
@@ -158,7 +167,7 @@ func TestRunsThatAreClaimedTogetherGetANumberEach(t *testing.T) {
 	s := newShelf(t)
 	_, _ = s.teach(9, 5, 6)
 	s.put(s.other, "{hot}", stock)
-	s.seen = nil
+	s.takeSeen()
 	var all errgroup.Group
 	all.SetLimit(50)
 	var got sync.Map
@@ -185,5 +194,5 @@ func TestRunsThatAreClaimedTogetherGetANumberEach(t *testing.T) {
 	if left, err := s.stock.Get(t.Context(), s.other, "{hot}"); left != stock-runs-transactions || err != nil {
 		t.Errorf("%d are left (%v), want %d", left, err, stock-runs-transactions)
 	}
-	t.Logf("%d runs took %d attempts", runs, len(s.seen))
+	t.Logf("%d runs took %d attempts", runs, len(s.takeSeen()))
 }

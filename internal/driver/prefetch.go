@@ -121,16 +121,16 @@ func (d *Driver) keysHeardIn(partition uint32) *keysHeard {
 }
 
 // noteQuery is called when a query has been answered.
-func (l *lane) noteQuery(q *api.Query) {
+func (l *lane) noteQuery(q *api.Query, reply *api.Reply) {
 	h := l.keysHeard.Load()
 	if h == nil {
 		return
 	}
 	switch kind := q.Kind.(type) {
 	case *api.Query_Get:
-		// A read for a turn begins a chain of its own, and one that only ends a turn is shown to nobody.
+		// A read that only ends a turn is shown to nobody. One that is told that the key is busy is made again, in turn.
 		if q.Turn != api.Turn_TURN_UNSPECIFIED || q.EndsTurn == 0 {
-			raiseTo(h.indexOf(kind.Get.Key, false), l.index.Load())
+			raiseTo(h.indexOf(kind.Get.Key, reply.GetBusy()), l.index.Load())
 		}
 	case *api.Query_Scan, *api.Query_Changes:
 		raiseTo(&h.any, l.index.Load())

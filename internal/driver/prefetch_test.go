@@ -115,3 +115,13 @@ func TestATurnThatFollowsALostOneIsEndedAndItsRunReads(t *testing.T) {
 	}
 	s.expectEnd(8)
 }
+
+func TestAReaderWhoNeverPassesItsTurnDoesNotKeepOthersOutForEver(t *testing.T) {
+	s := newSwapper(t)
+	swap := driver.Swap{Namespace: api.DefaultNamespace, Key: "k", AfterConflict: true}
+	for range 2 {
+		if _, turn, err := s.TakeTurn(s.ctx, swap); turn == nil || err != nil {
+			t.Fatalf("the reader has no turn: %v", err)
+		}
+	}
+}

@@ -187,7 +187,7 @@ func (d *Driver) askOnce(ctx context.Context, q *api.Query, urgent bool) (*api.R
 	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
 	c.wire.Query, c.urgent = c.encode(q), urgent
 	reply, err := d.settle(ctx, lane, c)
-	lane.noteQuery(q)
+	lane.noteQuery(q, reply)
 	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {
 		raiseTo(&lane.effectsCovered, heard)
 	}

@@ -38,8 +38,10 @@ type turnLine struct {
 	waiting []chan handover
 	// expected counts the runs that a claim has brought the turn for, and that have not read the key yet.
 	expected int
-	// asking is set while a reader asks the leader, and inUse from when one is given the value until it has sent its command.
-	asking, inUse bool
+	// asking is set while a reader asks the leader.
+	asking bool
+	// user is the reader who has been given the value and has not sent its command yet.
+	user *Turn
 	// unanswered counts the commands on their way. The line outlives them, since a later turn may go on from what they leave.
 	unanswered int
 
@@ -61,8 +63,8 @@ type turnLine struct {
 
 // handover is what a reader gets when it is first in line. Without a key, it is to ask the leader.
 type handover struct {
-	key   *api.KeyValue
-	chain int
+	key  *api.KeyValue
+	turn *Turn
 	// ends is a turn that the reader is to end, when it asks.
 	ends uint64
 }
@@ -133,7 +135,7 @@ func (l *turnLine) take(ctx context.Context, swap Swap) (*api.KeyValue, *Turn, e
 		l.shares++ // for this reader
 		h, inLine = l.wait(ctx, 0)
 	}
-	return h.key, &Turn{line: l, chain: h.chain}, nil
+	return h.key, h.turn, nil
 }
 
 func (n keyName) hintQuery() *api.Query {
@@ -177,14 +179,14 @@ func (l *turnLine) canShare() bool {
 
 // canServe tells whether the first in line can go on, with the value or to ask for it.
 func (l *turnLine) canServe() bool {
-	return !l.inUse && (!l.asking && len(l.early) == 0 || l.canShare())
+	return l.user == nil && (!l.asking && len(l.early) == 0 || l.canShare())
 }
 
 func (l *turnLine) serve() handover {
 	if l.canShare() {
-		l.inUse = true
+		l.user = &Turn{line: l, chain: l.chain}
 		l.shares--
-		return handover{key: l.value, chain: l.chain}
+		return handover{key: l.value, turn: l.user}
 	}
 	l.asking = true
 	return handover{ends: l.letGo()}
@@ -205,19 +207,20 @@ func (l *turnLine) advance() {
 		l.waiting[0] <- l.serve()
 		l.waiting = l.waiting[1:]
 	}
-	if l.held && !l.inUse && !l.isStillWanted() {
+	if l.held && l.user == nil && !l.isStillWanted() {
 		go l.driver.endTurn(l.keyName, l.letGo())
 	}
-	if !l.inUse && !l.asking && len(l.waiting)+l.expected+l.unanswered+len(l.early) == 0 && l.driver.turnLines.lines[l.keyName] == l {
+	if l.user == nil && !l.asking && len(l.waiting)+l.expected+l.unanswered+len(l.early) == 0 && l.driver.turnLines.lines[l.keyName] == l {
 		delete(l.driver.turnLines.lines, l.keyName)
 	}
 }
 
 func (l *turnLine) isStillWanted() bool { return len(l.waiting)+l.expected > 0 && l.canShare() }
 
-// begin starts a new chain from a value that the leader has given with a turn.
+// begin starts a new chain from a value that the leader has given with a turn. A reader who still uses
+// the last turn has outlasted it, and is waited for no longer.
 func (l *turnLine) begin(value *api.KeyValue, turn, index uint64) {
-	l.value, l.index = value, index
+	l.value, l.index, l.user = value, index, nil
 	l.chain++
 	l.hold(turn)
 }
@@ -271,7 +274,7 @@ func (l *turnLine) dissolve() {
 	l.lock()
 	defer l.unlock()
 	l.asking = false
-	if !l.held && !l.inUse {
+	if !l.held && l.user == nil {
 		for _, own := range l.waiting {
 			close(own)
 		}
@@ -287,7 +290,7 @@ func (t *Turn) numberToEnd() uint64 {
 	}
 	t.line.lock()
 	defer t.line.unlock()
-	if !t.line.isStillWanted() {
+	if t.line.user == t && !t.line.isStillWanted() {
 		t.ends = t.line.letGo()
 	}
 	return t.ends
@@ -305,9 +308,8 @@ func (t *Turn) passAfter(cmd *api.Command) {
 	if l.chain == t.chain {
 		l.value = cmd.Leaves(l.value)
 	}
-	l.inUse = false
 	l.unanswered++
-	l.advance()
+	l.doneWith(t)
 }
 
 // answered takes the outcome of the turn's command. If that was not applied, neither will be those that rest on it.
@@ -338,7 +340,13 @@ func (t *Turn) Pass() {
 	if t.ends != 0 { // The command that was to carry it has not been sent.
 		go l.driver.endTurn(l.keyName, t.ends)
 	}
-	l.inUse = false
+	l.doneWith(t)
+}
+
+func (l *turnLine) doneWith(t *Turn) {
+	if l.user == t {
+		l.user = nil
+	}
 	l.advance()
 }
 
