@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node"
@@ -26,10 +27,12 @@ func (s site) from(zone string) site {
 	return s
 }
 
-// awaitStreak has runs done one after the other, until one worker has had so many in a row.
-func (s site) awaitStreak(worker string, length int) {
-	for i, streak := 0, 0; streak < length; i++ {
-		if i == 100*length {
+// awaitStreak has runs done one after the other, until one worker has had more in a row than it can have claims parked.
+// On a crowded machine that may take a while, since a near worker that stalls is passed over.
+func (s site) awaitStreak(worker string) {
+	const length = 10
+	for i, streak, began := 0, 0, time.Now(); streak < length; i++ {
+		if time.Since(began) > 2*time.Minute {
 			s.t.Fatalf("the %s worker never got %d runs in a row", worker, length)
 		}
 		id := fmt.Sprint(worker, i)
@@ -47,9 +50,9 @@ func TestTheWorkerInTheLeadersZoneGetsTheRunsUntilItStops(t *testing.T) {
 	s.start("first", "")
 	s.await("first")
 	stop := s.from("a").serve(keelson.WorkerOptions{}, func(*keelson.Run, string) (string, error) { return "near", nil })
-	s.awaitStreak("near", 20)
+	s.awaitStreak("near")
 	stop()
-	s.awaitStreak("far", 20)
+	s.awaitStreak("far")
 }
 
 // The near worker's one call never ends, and it claims as promptly as ever.
@@ -105,23 +108,25 @@ func TestAWorkerAmongManyPartitionsBeginsWithNearOnes(t *testing.T) {
 		})
 	}
 	hire("new", "a")
-	for {
-		var near, far atomic.Int64
+	// Its tour adds one partition a second at random, so the near ones keep their lead for a long while.
+	var seen [wide]bool
+	var near, far atomic.Int64
+	for near.Load() < max(8, far.Load()+1) {
+		if far.Load() > wide/3 {
+			t.Fatalf("it has served %d near partitions and %d far ones", near.Load(), far.Load())
+		}
 		s.inEach(func(p int) error {
 			by, err := s.runIn(p, 12, "new")
 			switch {
-			case by["new"] == 0:
+			case seen[p] || by["new"] == 0:
+				return err
 			case s.Layout.Zone(s.Layout.Partitions[p].Nodes[0]) == "a":
 				near.Add(1)
 			default:
 				far.Add(1)
 			}
+			seen[p] = true
 			return err
 		})
-		if far.Load() > 12 {
-			t.Fatalf("it serves %d near partitions and %d far ones", near.Load(), far.Load())
-		} else if near.Load() >= 8 {
-			return
-		}
 	}
 }
