@@ -109,8 +109,8 @@ const (
 	maxNearWorkers     = 4096
 	forgetUnfollowed   = 5 * time.Second
 
-	// After a late claim it stays behind for lateFactor times as long as it was late, and longestBehind at most.
-	lateFactor    = 32
+	// After a late claim it stays behind for lateFactor * lateness² / patience, and longestBehind at most.
+	lateFactor    = 4
 	longestBehind = 2 * time.Second
 
 	// A key stays busy for this long after readers last met on it.

@@ -67,11 +67,13 @@ func (l *leader) locate(r *Request) {
 // several zones that is a little over one round trip between them, which is about what a far worker would add to a step.
 func (l *leader) claimPatience() time.Duration { return max(l.ration.usual, leastClaimPatience) }
 
-// noteClaim keeps a worker behind for a multiple of the time by which it was late. One that is short of CPU runs in
-// bursts, and sends all of its claims in each. If that made it near again, it would get work just before every stall.
+// noteClaim keeps a worker behind for a while if it was late. One that is short of CPU runs in bursts, and sends all
+// of its claims in each. If that made it near again, it would get work just before every stall. The time grows with
+// the square of the lateness, because a healthy worker is often late by a little.
 func (w *nearWorker) noteClaim(now, patience time.Duration) {
 	if late := w.lateness(now, patience); late > 0 {
-		w.behindUntil = max(w.behindUntil, now+min(lateFactor*late, longestBehind))
+		behind := time.Duration(lateFactor * float64(late) * float64(late) / float64(patience))
+		w.behindUntil = max(w.behindUntil, now+min(behind, longestBehind))
 	}
 	w.dropOldest()
 }
