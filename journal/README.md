@@ -109,6 +109,7 @@ In about the order of the work.
 | [A commit by any majority](any-majority.md) | A leader answers ahead of its own disk. Forks, changes of members and flushes still wait for it. |
 | [Rows in memory](rows-in-memory.md) | Hash tables in place of sorted ones, and sleeping runs stay in a cache. |
 | [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
+| [Untuned workers](untuned-workers.md) | Steps come from a pool, and a booking allocates a third less. That saves 7% of the CPU; running runs as coroutines saved nothing. |
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
 | [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
 | [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |

@@ -83,7 +83,7 @@ func (l *lease) letGo(r *run) {
 }
 
 // growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs
-// about half of that, which leaves the rest for the user's code.
+// about half of that, which leaves the rest for the user's code. Callers pass false, which the compiler cannot see.
 //
 //go:noinline
 func growStack(use bool) {
