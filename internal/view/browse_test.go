@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // browse answers a query that is always late, and counts its goes. It calls between after each but the last.
@@ -114,5 +115,22 @@ func TestAPageThatRetentionOvertakesKeepsWhatItHasRead(t *testing.T) {
 	})
 	if read := reply.GetRead(); len(read.GetRecords()) == 0 || read.NextOffset != uint64(len(read.Records)) || read.NextOffset == read.End {
 		t.Errorf("got %v, want the first few records", reply)
+	}
+}
+
+// The two clocks are rounded apart, so their distance wavers by a millisecond from one entry to the next.
+func TestTheListedEndOfALeaseMovesOnlyWhenItIsExtended(t *testing.T) {
+	p := newPartition(t)
+	listed := func() int64 { return p.answer(&api.ListLeased{Queue: "q"}).GetListLeased().GetJobs()[0].LeaseEndsAtMs }
+	p.do(effect(&api.Push{Queue: "q"}))
+	lease := p.do(effect(&api.Pop{Queue: "q", LeaseMs: 1000})).GetPop().Jobs[0].Lease
+	p.do(effect(&api.Extend{Lease: lease, LeaseMs: 5000}))
+	want := p.at.Now + 5001
+	for range 2 {
+		if got := listed(); got != want {
+			t.Errorf("the lease ends at %d, want %d", got, want)
+		}
+		p.at.Now++
+		p.apply(new(viewpb.Entry))
 	}
 }

@@ -38,8 +38,17 @@ func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
 	}
 	j.LeaseEndMs = max(j.LeaseEndMs, leaseEnd(tx, extend.LeaseMs))
 	j.Extended = true
+	j.scheduleLeaseEnd(tx, j.key(tx, Jobs))
 	j.save(tx)
 	return nil
+}
+
+// scheduleLeaseEnd moves a leased job on the agenda to the log time at which its lease ends. Lists show that time.
+// If they worked it out for each query, it would waver by a millisecond, since the two clocks are rounded apart.
+func (j *job) scheduleLeaseEnd(tx *state.Tx, key state.Key) {
+	due := tx.FromSteady(j.LeaseEndMs)
+	tx.Reschedule(state.Deadlines, key, j.DueMs, due)
+	j.DueMs = due
 }
 
 // Release gives a leased job back.
@@ -107,7 +116,7 @@ func ListLeased(tx *state.Tx, slots state.Slots, q *api.ListLeased) *api.ListLea
 		last = api.JobID(j.number, j.Route)
 		if wanted {
 			listed := j.toAPI(tx)
-			listed.Lease, listed.LeaseEndsAtMs = "", tx.FromSteady(j.LeaseEndMs)
+			listed.Lease, listed.LeaseEndsAtMs = "", j.DueMs
 			result.Jobs = append(result.Jobs, listed)
 		}
 	}
@@ -129,8 +138,7 @@ func Due(tx *state.Tx, key state.Key, at int64) int {
 		j.advance(tx)
 		j.save(tx)
 	case tx.Steady < j.LeaseEndMs:
-		j.DueMs = tx.FromSteady(j.LeaseEndMs)
-		tx.Reschedule(state.Deadlines, key, 0, j.DueMs)
+		j.scheduleLeaseEnd(tx, key)
 		j.save(tx)
 	default:
 		j.fail(tx, 0)
