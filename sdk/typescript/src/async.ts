@@ -1,19 +1,22 @@
 // Small tools for waiting.
 
+import { YoungMap } from "./young.js";
+
 /** Does for the SDK's own requests what an AbortController does, at a small part of the cost. */
 export class Halt {
   aborted = false;
   reason: unknown;
-  #listeners?: Set<() => void>;
+  #listeners?: YoungMap<() => void, true>;
 
   abort(reason: unknown): void {
     if (this.aborted) return;
     [this.aborted, this.reason] = [true, reason];
-    this.#listeners?.forEach((listener) => listener());
+    for (const listener of this.#listeners?.keys() ?? []) listener();
   }
 
   listen(listener: () => void): () => void {
-    const all = (this.#listeners ??= new Set()).add(listener);
+    const all = (this.#listeners ??= new YoungMap());
+    all.set(listener, true);
     return () => void all.delete(listener);
   }
 }

@@ -416,11 +416,11 @@ class Context implements CallContext {
   }
 }
 
-function productOf({ outcome, conditions, effects, sent, turn }: Draft<Uint8Array>): Product {
-  if ("value" in outcome) return { result: outcome.value, conditions, effects, sent, turn };
+function productOf({ outcome, conditions, effects, sent, turn, readBusyKey }: Draft<Uint8Array>): Product {
+  if ("value" in outcome) return { result: outcome.value, conditions, effects, sent, turn, readBusyKey };
   const failed = failedWith(outcome.thrown);
   failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
-  return { ...failed, conditions, effects, sent, turn };
+  return { ...failed, conditions, effects, sent, turn, readBusyKey };
 }
 
 /** No bytes stand for no result, so an empty text is recorded in quotes. */

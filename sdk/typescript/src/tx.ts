@@ -52,6 +52,8 @@ export interface Draft<T> {
   effects: Effect[];
   sent: Effect[];
   turn?: Turn;
+  /** It has read a busy key on which it could take no turn. */
+  readBusyKey?: boolean;
 }
 
 /**
@@ -84,6 +86,7 @@ export class Tx {
   readonly #sent: Effect[] = [];
   readonly #commit: Commit;
   #turn?: Turn;
+  #readBusyKey = false;
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
   /** The first write that failed, or the first value that could not be decoded. */
@@ -232,6 +235,7 @@ export class Tx {
       effects: commits ? this.#effects : [],
       sent: commits ? this.#sent : [],
       turn: this.#turn,
+      readBusyKey: this.#readBusyKey,
     };
   }
 
@@ -355,8 +359,8 @@ export class Tx {
 
   /**
    * Reads are only hints from the leader, which a claim may have brought, and the log judges them. One of them takes a turn: that of the key which was last lost
-   * on, or else the first. None does if the function looks at versions, which swaps on their way don't have yet, or if the command
-   * would reach the key only through another partition.
+   * on, or else the first. None does if the function looks at versions, which swaps on their way don't have yet. If the command
+   * would reach the key only through another partition, the read only finds out whether the key is busy.
    */
   #fetch(key: string): Read | Promise<Read> {
     const { driver } = this.#client;
@@ -365,11 +369,15 @@ export class Tx {
     const prefetched = this.#step?.firstReads?.read(key, mayTakeTurn, this.#signal);
     if (prefetched) return prefetched;
     const chosen = contended ? key === contended : this.#keys.size === 0;
-    if (chosen && mayTakeTurn && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key))) {
+    const wantsTurn = chosen && mayTakeTurn;
+    if (wantsTurn && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key))) {
       return driver.turns.take(key, contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
     }
-    const asking = driver.ask({ consistency: Consistency.HINT, kind: { case: "get", value: { key } } }, this.#signal);
-    return asking.then((reply) => ({ value: partOf(reply, "key") }));
+    const turn = wantsTurn ? Wish.NOT_YET : Wish.UNSPECIFIED;
+    return driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal).then((reply) => {
+      this.#readBusyKey ||= reply.busy;
+      return { value: partOf(reply, "key") };
+    });
   }
 
   async #end(stream: string): Promise<bigint> {

@@ -4,6 +4,7 @@ import type { Layout } from "../gen/api/cluster_pb.js";
 import { ReplySchema, type Answer, type Reply } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
+import { YoungMap } from "../young.js";
 import { race } from "./dial.js";
 import type { Call } from "./frames.js";
 import { BadToken, type Link } from "./link.js";
@@ -51,7 +52,7 @@ export class Connection implements Owner {
   readonly zone: string;
   readonly #links: Links;
   readonly #life = new AbortController();
-  readonly #attempts = new Map<number, Attempt>();
+  readonly #attempts = new YoungMap<number, Attempt>();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
   #lastTag = 0;
   /** The node that gave each partition's last answer, or the one that has failed it since. A wrong belief only costs time. */

@@ -8,6 +8,7 @@ import { invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import { AnswerSchema, type Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
+import { YoungMap } from "../young.js";
 import { frameCalls, FrameReader, SLOW_PING, type Call } from "./frames.js";
 
 const CALLS_PATH = "/keelson.v1/calls";
@@ -50,7 +51,7 @@ export class Link {
   /** The node's first message. */
   greeting!: Answer;
   /** The calls that wait to be written, by tag. One that is taken out of here is known not to have applied. */
-  readonly unsent = new Map<number, Call>();
+  readonly unsent = new YoungMap<number, Call>();
   /** That of the last layout which the node has sent. */
   version = 0n;
   /** For how long nothing has worked through it. */

@@ -9,6 +9,7 @@ import { ignore, onAbort, type Abort } from "../async.js";
 import { Consistency, Turn as Wish, type Command, type Query } from "../gen/api/command_pb.js";
 import type { KeyValue } from "../gen/api/keys_pb.js";
 import type { Prefetched as Brought } from "../gen/api/workers_pb.js";
+import { YoungMap } from "../young.js";
 import { partOf, type Driver } from "./driver.js";
 import { leaves, writtenKey } from "./guess.js";
 import { TURN_MS } from "./limits.js";
@@ -27,7 +28,7 @@ export interface Read {
 
 /** A driver's lines of readers. A key has one only while something is under way on it. */
 export class Turns {
-  readonly #lines = new Map<string, Line>();
+  readonly #lines = new YoungMap<string, Line>();
   #sweeper?: NodeJS.Timeout;
 
   constructor(readonly driver: Driver) {}

@@ -28,6 +28,8 @@ export interface Product {
   effects?: Effect[];
   sent?: Effect[];
   turn?: Turn;
+  /** It has read a busy key in another partition, and so could take no turn. */
+  readBusyKey?: boolean;
 }
 
 export function failedWith(thrown: unknown): Product {

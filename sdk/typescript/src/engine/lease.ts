@@ -5,6 +5,7 @@ import { isRetryable, KeelsonError } from "../errors.js";
 import { refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { RenewResult } from "../gen/api/workers_pb.js";
+import { YoungMap } from "../young.js";
 import {
   CLAIM_LAG_MS,
   CLAIM_LIMIT,
@@ -50,7 +51,7 @@ export class Lease {
   readonly #life = new AbortController();
   /** Aborts, with the reason, once the lease claims no more. After a split the reason is "split". */
   readonly #claiming = childOf(this.#life.signal);
-  readonly #runs = new Set<Execution>();
+  readonly #runs = new YoungMap<Execution, true>();
   /** Rings when a run has left, or has lent its credit. */
   readonly #freed = new Bell();
   /** Rings when a claim has brought runs, which ends a doze. */
@@ -134,7 +135,7 @@ export class Lease {
 
   #end(reason: unknown): void {
     this.#life.abort(reason);
-    for (const run of this.#runs) run.stop();
+    for (const run of this.#runs.keys()) run.stop();
     this.changed.ring();
   }
 
@@ -242,7 +243,7 @@ export class Lease {
     });
     if (activation.probation) run.probation = new Probation(run, activation.probation);
     run.firstReads = new FirstReads(this.config.prefetcher, activation, keys);
-    this.#runs.add(run);
+    this.#runs.set(run, true);
     this.#idle = 0;
     this.#gotRuns.ring();
     void run.play(this.config.handlers.get(activation.workflow)!);

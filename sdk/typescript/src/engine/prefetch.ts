@@ -25,6 +25,8 @@ const MAX_SCORE = 16;
  * long, and a round trip is little beside that time.
  */
 const PROMPT_READ_MS = 50;
+/** For the same reason, one that ends later than this counts as not writing. Its keys then come without a turn. */
+const PROMPT_WRITE_MS = TURN_MS / 2;
 
 /** What an attempt has done with keys. */
 export interface KeyUse {
@@ -155,6 +157,7 @@ export class FirstReads {
     for (const prefetched of this.keys) prefetched.drop();
     let worthSending = this.#prompt;
     for (const { value } of use?.read.values() ?? []) worthSending &&= value.length <= MAX_PREFETCHED_BYTES;
+    if (use && performance.now() - this.#claimedMs > PROMPT_WRITE_MS) use = { ...use, effects: [] };
     this.prefetcher.learn(this.activation, worthSending ? use : undefined);
   }
 }

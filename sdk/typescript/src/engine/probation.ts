@@ -1,6 +1,7 @@
 import { Bell, Halt, Room, sleep, within } from "../async.js";
 import { MAX_ABANDONED_ATTEMPTS, PROBATIONS_AT_ONCE } from "../driver/limits.js";
 import { ProbationTerms_Isolation as Level, type Probation as Told, type ProbationTerms } from "../gen/api/workers_pb.js";
+import { YoungMap } from "../young.js";
 import type { Attempt } from "./attempt.js";
 import { LEASE_MS, STOP_GRACE_MS } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
@@ -16,7 +17,7 @@ export class Workload {
   isolating = false;
   /** Rings when that is over. */
   readonly reopened = new Bell();
-  readonly #running = new Map<Attempt, Execution>();
+  readonly #running = new YoungMap<Attempt, Execution>();
   readonly #left = new Bell();
   /** Counts, by the step's name, the code that has outlasted its time-out and has not settled. */
   readonly #abandoned = new Map<string, number>();

@@ -6,7 +6,7 @@ import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
 import type { Turn } from "../driver/turn.js";
 import { codeOf, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
-import { CommandSchema, Consistency, type Command, type StepSchema } from "../gen/api/command_pb.js";
+import { CommandSchema, Consistency, type Command, type Effect, type StepSchema } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
@@ -26,6 +26,19 @@ import {
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
 import { isFinal, isGone, type Lease } from "./lease.js";
+
+/** Is more than an effect's record takes beside its name. */
+const RECORD_BYTES = 96;
+
+/** Is at least the size of the effects' records in a history, without the jobs in them. */
+function recordBytes(effects: Effect[]): number {
+  let size = 0;
+  for (const { kind } of effects) {
+    const { key, stream, queue, lease, runId } = kind.value as Partial<Record<"key" | "stream" | "queue" | "lease" | "runId", string>>;
+    size += RECORD_BYTES + Buffer.byteLength(key ?? stream ?? queue ?? lease ?? runId ?? "");
+  }
+  return size;
+}
 
 type StepFields = Pick<MessageInitShape<typeof StepSchema>, "result" | "failure" | "sent" | "wait" | "retry">;
 
@@ -198,7 +211,10 @@ export class Step {
       this.#turn?.pass();
       return this.#run.panic(bug);
     }
-    if (!failure) return this.#command({ result, sent }, conditions, effects);
+    if (!failure) {
+      const command = this.#command({ result, sent }, conditions, effects);
+      return product.readBusyKey && !this.#site ? this.#openingFor(command) : command;
+    }
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
     this.#failures++;
     if (this.failures >= QUIET_FAILURES) {
@@ -208,6 +224,18 @@ export class Step {
       );
     }
     return this.#command({ retry: { error: failure.message, afterMs: delayAfter(this.failures, policy) } });
+  }
+
+  /**
+   * An attempt that has read a busy key without a turn would only lose. So home is asked to open the step at its site, and the next
+   * attempt takes a turn there. Home keeps room in the history for a record like this attempt's.
+   */
+  #openingFor(attempt: Command): Command {
+    const opening = this.#command({});
+    const { result, sent } = attempt.step!;
+    opening.step!.openAt = siteOf(attempt);
+    opening.step!.reserveBytes = result.length + recordBytes([...attempt.effects, ...sent]);
+    return opening;
   }
 
   #postponed(why: string): Command {
@@ -281,7 +309,7 @@ export class Step {
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();
     if (!this.#isDecided(outcome)) outcome = await this.#await(outcome.news, patienceMs);
-    if (outcome.openAtSite) this.#site = siteOf(command);
+    if (outcome.openAtSite) this.#site = step.openAt || siteOf(command);
     return outcome;
   }
 
