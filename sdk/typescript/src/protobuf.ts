@@ -58,7 +58,7 @@ function functionsOf(schema: DescMessage): Functions {
   // It is entered before it is filled in, since a message may contain itself.
   compiled.set(schema, (functions = {} as Functions));
   const nested = schema.fields.filter((field) => field.message);
-  const source = `${constructorSource(schema)}; return { ${createSource(schema)}, ${writeSource(schema)}, ${readSource(schema)} }`;
+  const source = `return { ${createSource(schema)}, ${writeSource(schema)}, ${readSource(schema)} }`;
   const compile = new Function("NO_BYTES", ...nested.map(nestedName), source);
   return Object.assign(functions, compile(NO_BYTES, ...nested.map((field) => functionsOf(field.message!))));
 }
@@ -98,27 +98,12 @@ function zeroOf(field: DescField): string {
   return field.message || field.presence !== Presence.IMPLICIT ? "undefined" : scalarOf(field).zero;
 }
 
-/**
- * Messages are plain objects, but are not made by literals. If a literal's objects once survive a collection, as in a backlog, V8 puts
- * all its later ones into the old generation. There they would keep all that they point to alive, long after their own end.
- */
-function constructorSource({ typeName, members }: DescMessage): string {
-  const names = members.map(({ localName }) => localName);
-  return `
-    function Message(${names.map((name) => `_${name}`)}) {
-      this.$typeName = "${typeName}";
-      ${names.map((name) => `this.${name} = _${name};`).join("\n")}
-    }
-    function Oneof(kind, value) { this.case = kind; this.value = value; }
-    Message.prototype = Oneof.prototype = Object.prototype`;
-}
-
 function createSource({ typeName, members }: DescMessage): string {
   const made = (field: DescField, init: string) => (field.message ? `${nestedName(field)}.create(${init})` : init);
   const values = members.map((member) => {
     if (member.kind === "oneof") {
       const cases = member.fields.map(
-        (field) => `v.case === "${field.localName}" ? new Oneof("${field.localName}", ${made(field, "v.value")}) : `,
+        (field) => `v.case === "${field.localName}" ? { case: "${field.localName}", value: ${made(field, "v.value")} } : `,
       );
       return `{ case: undefined } : ${cases.join("")}{ case: undefined }`;
     }
@@ -127,7 +112,7 @@ function createSource({ typeName, members }: DescMessage): string {
   return `create(init) {
     if (init.$typeName === "${typeName}") return init;
     let v;
-    return new Message(${members.map(({ localName }, i) => `(v = init.${localName}) == null ? ${values[i]}`)});
+    return { $typeName: "${typeName}", ${members.map(({ localName }, i) => `${localName}: (v = init.${localName}) == null ? ${values[i]}`)} };
   }`;
 }
 
@@ -152,11 +137,11 @@ function writeSource({ fields }: DescMessage): string {
   return `write(w, m) { let v; ${statements.join("\n")} }`;
 }
 
-function readSource({ members, fields }: DescMessage): string {
+function readSource({ typeName, members, fields }: DescMessage): string {
   const cases = fields.map((field) => {
     const value = field.message ? `${nestedName(field)}.read(r, r.delimited())` : `r.${scalarOf(field).method}()`;
     const [label, variable] = [`case ${keyOf(field)}:`, `_${(field.oneof ?? field).localName}`];
-    if (field.oneof) return `${label} ${variable} = new Oneof("${field.localName}", ${value}); break;`;
+    if (field.oneof) return `${label} ${variable} = { case: "${field.localName}", value: ${value} }; break;`;
     if (field.fieldKind !== "list") return `${label} ${variable} = ${value}; break;`;
     const packed = `case ${keyOf(field, DELIMITED)}: for (const end = r.delimited(); r.before(end);) ${variable}.push(${value}); break;`;
     return `${label} ${variable}.push(${value}); break; ${field.packed ? packed : ""}`;
@@ -167,6 +152,9 @@ function readSource({ members, fields }: DescMessage): string {
       const key = r.uint32();
       switch (key) { ${cases.join("\n")} default: r.skip(key % 8); }
     }
-    return new Message(${members.map(({ kind, localName }) => `_${localName}${kind === "oneof" ? " ?? { case: undefined }" : ""}`)});
+    return {
+      $typeName: "${typeName}",
+      ${members.map(({ kind, localName }) => `${localName}: _${localName}${kind === "oneof" ? " ?? { case: undefined }" : ""}`)}
+    };
   }`;
 }
