@@ -34,14 +34,16 @@ const (
 	minGatherTime = 500 * time.Microsecond
 	maxGatherTime = 3 * time.Millisecond
 	// The interval, times the requests of an entry, is at least gatherTotal. And no more than entriesPerCommit
-	// entries are made in the time that one takes.
-	gatherTotal      = 18 * time.Millisecond
+	// entries are made in the time that the quickest take.
+	gatherTotal      = 36 * time.Millisecond
 	entriesPerCommit = 3
 	// Once the last entry is applied, gatherPerRequest for each of its requests is enough, which is less than a commit
 	// takes for a lone client.
 	gatherPerRequest = 200 * time.Microsecond
-	// pacerMemory is about how many entries the pacer's averages are over.
-	pacerMemory = 16
+	// pacerMemory is about how many entries the pacer's averages are over, and quickestMemory how many it takes to
+	// accept that all of them have become slower.
+	pacerMemory    = 16
+	quickestMemory = 256
 
 	// An entry handles between these many deadlines, if so many are due. See deadlineRation.
 	minDeadlines = 8
