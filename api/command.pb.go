@@ -2381,6 +2381,9 @@ type Answer struct {
 	Leader uint32 `protobuf:"varint,11,opt,name=leader,proto3" json:"leader,omitempty"`
 	// With the first layout: the id of the node at this end of the connection.
 	Node uint32 `protobuf:"varint,12,opt,name=node,proto3" json:"node,omitempty"`
+	// With tag 0: a partition that this node leads has lost touch with its peers, so the node may be cut off from all others.
+	// A client does well to leave it now, and not wait to find that out. The connection stays open.
+	CutOff bool `protobuf:"varint,13,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Only between nodes: in the answer to a CutOrder, the leader's term.
 	Term          uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2499,6 +2502,13 @@ func (x *Answer) GetNode() uint32 {
 		return x.Node
 	}
 	return 0
+}
+
+func (x *Answer) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 func (x *Answer) GetTerm() uint64 {
@@ -2690,7 +2700,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x16\n" +
 	"\x06client\x18\r \x01(\x04R\x06client\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
-	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xec\x02\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\x85\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2704,7 +2714,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\bwithheld\x18\n" +
 	" \x01(\rR\bwithheld\x12\x16\n" +
 	"\x06leader\x18\v \x01(\rR\x06leader\x12\x12\n" +
-	"\x04node\x18\f \x01(\rR\x04node\x12\x12\n" +
+	"\x04node\x18\f \x01(\rR\x04node\x12\x17\n" +
+	"\acut_off\x18\r \x01(\bR\x06cutOff\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +

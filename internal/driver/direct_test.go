@@ -303,6 +303,25 @@ func TestTheMainLinkIsLeftAtOnceWhenADirectOneTellsOfARecovery(t *testing.T) {
 	})
 }
 
+func TestANodeThatSaysItIsCutOffIsLeftAtOnce(t *testing.T) {
+	withNodes(t, 3, Options{}, func(n *scriptedNodes) {
+		n.use(2*minUses, 1, 2)
+		time.Sleep(10 * time.Second) // so that the link to node 2 is not taken for the main one without a dial
+		n.set(func() {
+			n.mute[1], n.leaders[1] = true, 3
+			n.reaches = func(uint32) uint32 { return 3 }
+			for conn, node := range n.open {
+				if node == 1 {
+					_ = conn.Send(&api.Answer{CutOff: true})
+				}
+			}
+		})
+		synctest.Wait()
+		n.wantWay(1, 0, arrival{node: 3, suspect: 1})
+		n.wantWay(2, 0, arrival{node: 2, direct: true})
+	})
+}
+
 func TestTheMainLinkMovesIntoTheClientsZone(t *testing.T) {
 	for _, one := range []bool{false, true} {
 		withNodes(t, 4, Options{Zone: "0", OneConnection: one}, func(n *scriptedNodes) {

@@ -68,8 +68,8 @@ type Driver struct {
 	opts   Options
 	routes atomic.Pointer[routes]
 	paths  atomic.Pointer[paths]
-	// These have a token if an attempt has begun, or a link has broken, since the supervisor last looked.
-	attempted, linkBroke chan struct{}
+	// These have a token if an attempt has begun, or a link has failed, since the supervisor last looked.
+	attempted, linkFailed chan struct{}
 	// grant is what its token allows, and sessionPrefix ties its sessions to that. Every node names the same.
 	grant         *api.Grant
 	sessionPrefix []byte
@@ -123,7 +123,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		ctx, cancel = context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
 	}
-	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkBroke: make(chan struct{}, 1)}
+	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkFailed: make(chan struct{}, 1)}
 	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
 	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.finders.all = map[queueName]*jobFinder{}

@@ -26,7 +26,7 @@ type directRig struct {
 
 func newDirectRig(t *testing.T) *directRig {
 	t.Parallel()
-	r := &directRig{cluster: nodetest.Start(t, nodetest.Options{Nodes: 3}), tap: new(tap)}
+	r := &directRig{cluster: nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: nodetest.InMemory}), tap: new(tap)}
 	r.tap.onAnswer = func(call *request, a *api.Answer) bool {
 		if r.last = call; a.Leader != 0 {
 			r.leader = int(a.Leader) - 1
@@ -143,4 +143,17 @@ func TestANodeThatCeasesToLeadRefusesItsDirectCalls(t *testing.T) {
 	})
 	r.Close()
 	<-popped
+}
+
+func TestALeaderThatLosesItsPeersWarnsItsClients(t *testing.T) {
+	r := newDirectRig(t)
+	for i := range r.cluster.Addrs {
+		if i != r.lastLeader() {
+			r.cluster.Stop(i)
+		}
+	}
+	r.cluster.Await("the warning", func() (warned bool) {
+		r.tap.locked(func() { warned = r.tap.warned })
+		return warned
+	})
 }

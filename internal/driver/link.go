@@ -26,6 +26,8 @@ type link struct {
 	worked, retired atomic.Bool
 	// refused is set from when its node has sent a direct call away until its next success.
 	refused atomic.Bool
+	// warned is set once its node has said that it may be cut off.
+	warned atomic.Bool
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.
@@ -39,7 +41,7 @@ type link struct {
 
 // receive hands out a link's answers until it breaks.
 func (d *Driver) receive(l *link) {
-	defer nudge(d.linkBroke)
+	defer nudge(d.linkFailed)
 	defer close(l.broken)
 	var a api.Answer
 	var err error
@@ -49,7 +51,10 @@ func (d *Driver) receive(l *link) {
 			if a.UnmarshalVTUnsafe(message) != nil {
 				return
 			}
-			if a.Layout != nil {
+			if a.CutOff {
+				l.warned.Store(true)
+				nudge(d.linkFailed)
+			} else if a.Layout != nil {
 				a = api.Answer{}
 				_ = a.UnmarshalVT(message) // The layout is kept, so it needs a copy of what it has borrowed.
 				l.version.Store(a.Layout.Version)
@@ -63,6 +68,8 @@ func (d *Driver) receive(l *link) {
 		}
 	}
 }
+
+func (l *link) hasFailed() bool { return l.isBroken() || l.warned.Load() }
 
 func (l *link) isBroken() bool {
 	select {

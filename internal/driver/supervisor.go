@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"context"
 	"slices"
 	"time"
 )
@@ -44,8 +45,8 @@ func (s *supervisor) supervise() {
 	for s.life.Err() == nil {
 		select {
 		case <-s.life.Done():
-		case <-s.linkBroke:
-			s.leave((*link).isBroken)
+		case <-s.linkFailed:
+			s.leave((*link).hasFailed)
 		case result := <-s.dialed:
 			s.finishDial(result)
 		case <-wake:
@@ -152,8 +153,18 @@ func (s *supervisor) replaceMain() {
 			return
 		}
 	}
-	s.leave(func(*link) bool { return true }) // Nothing would watch them during the dial.
-	next, err := s.dial(s.life, addrs)
+	// Nothing watches the direct links during a dial, so they are given up if that takes long.
+	brief, cancel := context.WithTimeout(s.life, nodePatience)
+	defer cancel()
+	var next *link
+	var err error
+	if len(s.links) > 0 {
+		next, _ = s.dial(brief, addrs)
+	}
+	if next == nil {
+		s.leave(func(*link) bool { return true })
+		next, err = s.dial(s.life, addrs)
+	}
 	if next != nil {
 		s.main = next
 		s.add(next)
@@ -165,7 +176,7 @@ func (s *supervisor) replaceMain() {
 // isProven tells whether a link has just worked, or just been opened. One that is merely open may well lead to a
 // node that has lost the lead by being cut off, and which would be of no use for the main link.
 func (s *supervisor) isProven(l *link) bool {
-	return !l.draining && !l.isBroken() && !l.refused.Load() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
+	return !l.draining && !l.hasFailed() && !l.refused.Load() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
 }
 
 // add takes a new link into use.
@@ -182,7 +193,7 @@ func (s *supervisor) add(l *link) {
 func (s *supervisor) publish() {
 	next := &paths{main: s.main, byNode: map[uint32]*link{}}
 	for _, l := range s.links {
-		if !l.draining {
+		if !l.draining && (l == s.main || l.node != s.main.node) {
 			next.byNode[l.node] = l
 		}
 	}

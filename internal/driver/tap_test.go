@@ -34,6 +34,8 @@ type tap struct {
 	onAnswer func(r *request, a *api.Answer) bool
 	// deaf loses the layouts that nodes announce.
 	deaf bool
+	// warned is set once a node has said that it is cut off.
+	warned bool
 
 	mu sync.Mutex
 }
@@ -60,6 +62,7 @@ func (p *tap) dial(ctx context.Context, addr string) (*transport.Conn, error) {
 		_ = node.Send(call)
 	})
 	go relay(p, node, hangUp, func(a *api.Answer) {
+		p.warned = p.warned || a.CutOff
 		if a.Tag == 0 && p.deaf {
 			return
 		}

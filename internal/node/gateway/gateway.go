@@ -85,6 +85,18 @@ func (g *Gateway) SetLayout(layout *api.Layout) {
 	}
 }
 
+// WarnClients tells the SDKs that this node may be cut off from the others. By themselves they would be slow to
+// notice, since a leader goes on answering reads that are only hints, and their other calls go by direct links.
+func (g *Gateway) WarnClients() {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for conn, client := range g.clients {
+		if client.Memory != nil { // The node's own clients have nowhere else to go.
+			Answers{conn}.Answer([]*api.Answer{{CutOff: true}})
+		}
+	}
+}
+
 // CloseClients ends every client's connection, so that each looks for a node again.
 func (g *Gateway) CloseClients() {
 	g.mu.RLock()

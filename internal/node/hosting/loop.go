@@ -160,6 +160,9 @@ func (l *loop) turn() (again bool) {
 			l.cutOff = cutOff
 			l.closeUnfitLinks()
 		})
+		if cutOff {
+			l.working.Go(l.cfg.Gateway.WarnClients)
+		}
 	}
 	if wait <= 0 {
 		return true
