@@ -119,8 +119,8 @@ const (
 	busyTime = 10 * time.Second
 	// The prefetched keys of one claim take up to this much work, which counts their bytes.
 	prefetchWork = 512 << 10
-	// While meetingsForFavorites claimed runs in a second find their key's turn out, one worker is given the new runs for
-	// favoriteTime. That is done for up to maxFavorites crews at once. It makes a worker's load less even, so it must pay.
+	// While meetingsForFavorites claimed runs in a second find their key's turn out, up to maxFavorites workers are given
+	// the new runs first, for favoriteTime each. That makes a worker's load less even, so it must pay.
 	meetingsForFavorites = 16
 	favoriteTime         = 50 * time.Millisecond
 	maxFavorites         = 16

@@ -7,7 +7,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
 )
 
 // A run's first step usually begins by reading a key of the run's own route, which lies in this partition. A claim can
@@ -56,54 +55,44 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 	}
 }
 
-// favorite is the lease that is given a crew's runs for the moment, ahead of the claims that have waited longer.
+// favorite is a lease that is given runs for the moment, ahead of the claims that have waited longer.
 //
 // To pass a turn from one worker to another takes a round trip, while a worker passes it among its own runs at once. If
 // each entry's runs went to the next worker in line, a busy key would spend all of its time in travel. So while runs often
-// meet on keys, the workers take the partition's runs for favoriteTime each, and not for one entry each. That also limits the
-// workers that want a key of another partition at any one time. A favorite that falls behind has no claim parked, and loses its place.
+// meet on keys, a worker that is given runs stays first in line for favoriteTime. That also limits the workers that want
+// a key of another partition at any one time. No run is kept back for a favorite. If it has no claim parked, the next in
+// line takes the run and becomes a favorite too, so there are as few as can keep up.
 type favorite struct {
-	topic      state.Topic
-	sourceHash uint64
-	lease      uint64
-	until      time.Duration
-}
-
-func (f favorite) isOfCrew(r *Request) bool {
-	return r.topic == f.topic && r.sourceHash == f.sourceHash
+	leaseOnTopic
+	until time.Duration
 }
 
 func (f favorite) hasSent(r *Request) bool {
-	return f.isOfCrew(r) && r.command.Effects[0].GetClaim().GetLease() == f.lease
+	return r.topic == f.topic && r.command.Effects[0].GetClaim().GetLease() == f.lease
 }
 
-// putFavoritesFirst also puts last the claims of one whose time is over, or it would be chosen again.
+// putFavoritesFirst has the oldest favorite first of all. It puts last one whose time is over, which would otherwise be chosen again.
 func (l *leader) putFavoritesFirst() {
 	if len(l.favorites) == 0 {
 		return
 	}
 	now := l.host.Mono()
-	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool {
-		over := now >= f.until
-		l.polls.moveToFront(f.topic, func(r *Request) bool { return f.hasSent(r) != over })
-		return over
-	})
+	for _, f := range slices.Backward(l.favorites) {
+		l.polls.moveToFront(f.topic, func(r *Request) bool { return f.hasSent(r) == (now < f.until) })
+	}
+	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool { return now >= f.until })
 }
 
-// chooseFavorites is given the polls of a new entry. The first claim of a crew makes its lease the favorite.
+// chooseFavorites is given the polls of a new entry.
 func (l *leader) chooseFavorites(polls []*Request) {
 	if len(polls) == 0 || max(l.turns.meetings, l.turns.lastMeetings) < meetingsForFavorites {
 		return
 	}
-	now := l.host.Mono()
-	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool {
-		return slices.ContainsFunc(polls, f.isOfCrew) && !slices.ContainsFunc(polls, f.hasSent)
-	})
 	for _, r := range polls {
 		claim := r.command.Effects[0].GetClaim()
 		if len(l.favorites) < maxFavorites && slices.ContainsFunc(claim.GetPrefetch(), (*api.Prefetch).GetSwaps) &&
-			!slices.ContainsFunc(l.favorites, func(f favorite) bool { return f.isOfCrew(r) }) {
-			l.favorites = append(l.favorites, favorite{r.topic, r.sourceHash, claim.Lease, now + favoriteTime})
+			!slices.ContainsFunc(l.favorites, func(f favorite) bool { return f.hasSent(r) }) {
+			l.favorites = append(l.favorites, favorite{leaseOnTopic{r.topic, claim.Lease}, l.host.Mono() + favoriteTime})
 		}
 	}
 }

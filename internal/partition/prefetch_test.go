@@ -3,6 +3,7 @@ package partition_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -146,6 +147,19 @@ func TestAReaderWhoDoesNotSwapIsSentNoBusyKey(t *testing.T) {
 	d := newDesk(t)
 	d.read(api.Turn_TURN_AFTER_CONFLICT)
 	want(t, "keys", len(d.fetcher(false).take("k")), 0)
+}
+
+func TestAFavoriteThatHasRunOutOfClaimsIsFirstAgainWithItsNext(t *testing.T) {
+	d := newDesk(t)
+	favorite, standIn, third := d.fetcher(true), d.fetcher(true), d.fetcher(true)
+	favorite.take(slices.Repeat([]string{"k"}, 20)...)
+	favorite.take("k")
+	standIn.take("k")
+	third.claim()
+	standIn.claim()
+	claim := favorite.claim()
+	d.start("k")
+	want(t, "it has the run", d.reply(claim) != nil, true)
 }
 
 func TestWhileRunsMeetOnAKeyEachWorkerGetsThemForAWhile(t *testing.T) {

@@ -45,10 +45,10 @@ const (
 	parkedClaims = 2
 	// claimLimit bounds the runs of one claim, so that a backlog is shared between workers.
 	claimLimit = 128
-	// A worker in the leader's zone parks up to maxExtraClaims more while it gets work. They are
+	// A worker that the leader prefers parks up to maxExtraClaims more while it gets work. They are
 	// small, since each keeps its share of the credit from the runs that are in memory.
-	maxExtraClaims  = 6
-	extraClaimLimit = 32
+	maxExtraClaims  = 14
+	extraClaimLimit = 16
 	// shortWait is the longest timer or back-off that a run sits out in memory.
 	shortWait = 250 * time.Millisecond
 	// remotePatience is how long a run stays in memory for a step in another partition.
