@@ -66,8 +66,9 @@ func (l *leader) nextEntryAt() time.Duration {
 }
 
 // hasRoomInFlight keeps the requests of an overloaded partition in the queue, where it is decided who goes first.
+// Its entries then become fewer and larger, which saves CPU when that is short.
 func (l *leader) hasRoomInFlight() bool {
-	overloaded := l.queue.fillsEntry() || l.Committed() > l.Applied()
+	overloaded := l.queue.fillsEntry() || l.Committed() > l.Applied() || l.pacer.congested()
 	return len(l.inFlight) < entriesInFlight || len(l.inFlight) < smallEntriesInFlight && !overloaded
 }
 

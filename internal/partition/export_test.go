@@ -6,4 +6,4 @@ func (p *Partition) ViewsWork() int { return p.views.Work() }
 // PollsWalked is how many parked polls the leader has gone past, to find the newest for the jobs of abandoned pops.
 func (p *Partition) PollsWalked() int { return p.leader.polls.walked }
 
-const SmallEntriesInFlight = smallEntriesInFlight
+const EntriesInFlight, SmallEntriesInFlight = entriesInFlight, smallEntriesInFlight

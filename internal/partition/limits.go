@@ -16,7 +16,7 @@ const (
 	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands. The entry's budget does not, since
 	// it counts a run at the size that it had then, and a later command may make it grow after any number of copies of its claim.
 	claimRepliesWork = 2 * state.PhaseWork
-	// entriesInFlight bounds the entries that are proposed and not applied. While they wait only for a distant or slow
+	// entriesInFlight bounds the entries that are proposed and not applied. While they wait only for a distant
 	// majority, and the next is not full, the bound is smallEntriesInFlight.
 	entriesInFlight      = 4
 	smallEntriesInFlight = 16

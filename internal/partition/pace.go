@@ -33,6 +33,9 @@ func (p *pacer) interval() time.Duration {
 	return min(max(shared, p.quickest/entriesPerCommit, p.queueing, minGatherTime), maxGatherTime)
 }
 
+// congested is true when entries wait in queues for longer than any interval.
+func (p *pacer) congested() bool { return p.queueing >= maxGatherTime }
+
 // nextAt is when the next entry may be made, unless it is full. When none is in flight, a few requests need
 // not wait for company that is not coming: a lone client's next one is logged as soon as it arrives.
 func (p *pacer) nextAt(inFlight int) time.Duration {

@@ -118,12 +118,28 @@ func TestWaitsEndOnTimeAtRest(t *testing.T) {
 	}
 }
 
-func TestEntriesKeepTheirPaceWhileCommitsAreSlowUpToABound(t *testing.T) {
-	d := newDesk(t)
+// entriesWhileTheDiskStandsStill sends more requests than may be in flight, well apart.
+func (d *desk) entriesWhileTheDiskStandsStill() uint64 {
 	before := d.p.Status().LastIndex
 	for range 2 * partition.SmallEntriesInFlight {
 		d.send(push())
 		d.now += replica.TickInterval
 	}
-	want(t, "entries in flight", d.p.Status().LastIndex-before, partition.SmallEntriesInFlight)
+	return d.p.Status().LastIndex - before
+}
+
+func TestManyEntriesMayBeInFlightUnlessTheyWaitInQueues(t *testing.T) {
+	d := newDesk(t)
+	commitAfter := func(took time.Duration) {
+		d.send(push())
+		d.now += took
+		d.commit()
+	}
+	want(t, "entries in flight", d.entriesWhileTheDiskStandsStill(), partition.SmallEntriesInFlight)
+	d.commit()
+	commitAfter(time.Millisecond)
+	for range 32 {
+		commitAfter(10 * time.Millisecond)
+	}
+	want(t, "entries in flight once commits have slowed down", d.entriesWhileTheDiskStandsStill(), partition.EntriesInFlight)
 }
