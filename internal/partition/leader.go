@@ -60,6 +60,11 @@ type leader struct {
 	courier     *courier
 	turns       *turns
 	favorites   []favorite
+	// prefetched is what the keys for the claims of the entry at index have cost so far.
+	prefetched struct {
+		index uint64
+		work  int
+	}
 }
 
 func newLeader(p *Partition) *leader {

@@ -117,8 +117,8 @@ const (
 
 	// A key stays busy for this long after readers last met on it.
 	busyTime = 10 * time.Second
-	// The prefetched keys of one claim take up to this much work, which counts their bytes.
-	prefetchWork = 512 << 10
+	// The keys for the claims of one entry take up to this much work. Their bytes count when they are read, and when they are sent.
+	prefetchWork = 1 << 20
 	// While meetingsForFavorites claimed runs in a second find their key's turn out, up to maxFavorites workers are given
 	// the new runs first, for favoriteTime each. That makes a worker's load less even, so it must pay.
 	meetingsForFavorites = 16

@@ -22,7 +22,10 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 	}
 	claimed.Index, claimed.Partition = index, l.id
 	namespace := strings.Clone(claim.command.Namespace) // It may be kept with a turn, and lies in a large buffer.
-	now, workBefore, bytes := l.host.Mono(), l.views.Work(), 0
+	if l.prefetched.index != index {
+		l.prefetched.index, l.prefetched.work = index, 0
+	}
+	now := l.host.Mono()
 	for _, run := range claimed.Runs {
 		// Such a run may wait for long before its first step begins.
 		if run.Probation != nil || len(run.OpenSteps) > 0 {
@@ -30,7 +33,7 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 		}
 		tried, hasTurn := 0, false
 		for _, pattern := range patterns {
-			if l.views.Work()-workBefore+bytes > prefetchWork {
+			if l.prefetched.work > prefetchWork {
 				return
 			}
 			if pattern.Workflow != run.Workflow || pattern.First != run.First || tried == api.MaxPrefetchedKeys {
@@ -38,6 +41,7 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 			}
 			tried++
 			var found *api.Prefetched
+			workBefore := l.views.Work()
 			switch name := (keyName{namespace, pattern.KeyOf(run.Hold.RunId)}); {
 			case name.key == "":
 			case pattern.Swaps && !hasTurn: // A command can end only one turn.
@@ -49,8 +53,8 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 			}
 			if found != nil {
 				run.Prefetched = append(run.Prefetched, found)
-				bytes += len(found.Key.Key) + len(found.Key.Value)
 			}
+			l.prefetched.work += l.views.Work() - workBefore + found.SizeVT()
 		}
 	}
 }

@@ -14,17 +14,18 @@ import (
 type fetcher struct {
 	d        *desk
 	lease    uint64
+	limit    uint32
 	patterns []*api.Prefetch
 }
 
 func (d *desk) fetcher(swaps bool) *fetcher {
 	opened := d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: time.Hour.Milliseconds()}}})
-	return &fetcher{d, opened.GetRenew().Lease, []*api.Prefetch{{Workflow: "w", First: true, Swaps: swaps}}}
+	return &fetcher{d, opened.GetRenew().Lease, 500, []*api.Prefetch{{Workflow: "w", First: true, Swaps: swaps}}}
 }
 
 func (f *fetcher) claimCall() *api.Call {
 	cmd := only(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{
-		Lease: f.lease, Limit: 500, Sources: []*api.Claim_Source{{Workflow: "w"}}, Prefetch: f.patterns,
+		Lease: f.lease, Limit: f.limit, Sources: []*api.Claim_Source{{Workflow: "w"}}, Prefetch: f.patterns,
 	}}})
 	cmd.Namespace, cmd.WaitMs = "test", uint32(api.MaxWait.Milliseconds())
 	cmd.Id = &api.RequestId{Session: bytes.Repeat([]byte{1}, api.SessionBytes), Number: f.d.tags + 1, FirstSentMs: f.d.Wall().UnixMilli()}
@@ -114,6 +115,25 @@ func TestAClaimBringsOnlyAFewSmallKeysOfItsRunsOwnRoutes(t *testing.T) {
 		size += len(p.Key.Value)
 	}
 	want(t, "the bytes of 400 runs' keys are bounded", size > 0 && size < 1<<20, true)
+}
+
+func TestManyClaimsInOneEntryShareTheBoundOnKeys(t *testing.T) {
+	d := newDesk(t)
+	f := d.fetcher(false)
+	f.limit = 1
+	d.putKey("k", make([]byte, api.MaxPrefetchedBytes))
+	var claims []uint64
+	for range 600 {
+		claims = append(claims, f.claim())
+	}
+	d.start(slices.Repeat([]string{"k"}, len(claims))...)
+	bytesOfEntry := map[uint64]int{}
+	for _, claim := range claims {
+		bytesOfEntry[d.answers[claim].Index] += len(d.prefetched(claim)) * api.MaxPrefetchedBytes
+	}
+	for _, size := range bytesOfEntry {
+		want(t, "the bytes of an entry's keys are bounded", size < 1<<20, true)
+	}
 }
 
 func TestAWorkerKeepsATurnUntilAnotherReaderWaits(t *testing.T) {
