@@ -330,7 +330,7 @@ func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
 		tx.readBusyKey = reply.GetBusy()
 		return reply.GetKey(), err
 	}
-	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended, InStep: tx.inStep()}
+	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended}
 	kv, tx.turn, err = c.driver.TakeTurn(tx.ctx, swap)
 	return kv, publicError(err)
 }

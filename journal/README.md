@@ -76,6 +76,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | entry | what was decided |
 |---|---|
 | [The wire](wire-protocol.md) | Our own batched frames on an upgraded HTTP connection, since gRPC-style calls and streams cost several times as much. |
+| [Direct links](direct-links.md) | A client's link to a leader is an ordinary connection to its node, and only a shortcut. What that did to failover, and why calls no longer overtake each other. |
 | [Calls and errors](client-api.md) | Why each request has a twin for transactions, failures have codes, and a codec lies below all types. "Not applied" only when it is sure. Also, what a first application taught us. |
 | [The TypeScript SDK](typescript.md) | It speaks the same protocol as Go's, and refuses `Promise.all` over steps. |
 

@@ -1,6 +1,6 @@
 # Finding the leader, and founding a cluster
 
-A client has one connection, to any node. That node must get each call to a leader that may die, freeze or be cut
+A client has one main connection, to any node ([direct links](direct-links.md) came later). That node must get each call to a leader that may die, freeze or be cut
 off at any moment, and must never let the client believe "not applied" of a call that may have been. These choices
 were reasoned; the alternatives were not built.
 

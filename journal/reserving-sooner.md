@@ -21,7 +21,7 @@ Twice on the way they wait for the worker's connection to gather. No one hop mak
 
 ## Kept: a step's read and its swap are sent ahead
 
-They have a buffer of their own (`transport/ahead.go`). Runs come to a worker in batches from one partition, so such a write wakes one leader. The
+[Direct links](direct-links.md) have since made this needless. They had a buffer of their own. Runs come to a worker in batches from one partition, so such a write wakes one leader. The
 worker's other calls pay for it, by gathering for 1.5 ms and not 0.6. Transactions outside steps are sent as before, unless they have a turn: they need not come in batches.
 
 | Xeon; a row's variants are from one run | p50 | p99 | node CPU |

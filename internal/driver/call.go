@@ -34,8 +34,6 @@ type call struct {
 	maybeApplied bool
 	// hasDeadline is set if its caller has a deadline, and may then need to hear that it was not applied.
 	hasDeadline bool
-	// urgent calls are sent ahead of the others.
-	urgent bool
 	// failedDirectly is set once an attempt has failed on a direct link. The others then take the main one.
 	failedDirectly bool
 	// onSent, if set, is called whenever the call has its place on a connection.
@@ -228,12 +226,7 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		l := d.choosePath(lane, c)
 		lane.beginAttempt(c, l)
 		nudge(d.attempted)
-		var err error
-		if c.urgent {
-			err = l.conn.SendAhead(ctx, &c.wire)
-		} else {
-			err = l.conn.SendWait(ctx, &c.wire)
-		}
+		err := l.conn.SendWait(ctx, &c.wire)
 		if err == nil {
 			return nil
 		}

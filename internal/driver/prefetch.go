@@ -67,7 +67,7 @@ func (p *Prefetched) Use(ctx context.Context) (*api.KeyValue, *Turn, error) {
 	if l.value != nil && p.heard.since(l.index, l.key, false) { // The value has what was written in turn.
 		l.breakChain()
 	}
-	return l.take(ctx, Swap{InStep: true})
+	return l.take(ctx, Swap{})
 }
 
 // Drop gives up a key that has not been used. Any goroutine may call it, at any time.

@@ -115,9 +115,6 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how s
 	session := lane.assignID(cmd)
 	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockOffsetMs.Load()
 	c.wire.Command, c.wire.AbandonOnClose, c.into = c.encode(cmd), how.abandonOnClose, how.into
-	// Until such a command arrives, others wait for its turn or may undo what it has read. Those that
-	// share a turn must also stay in order.
-	c.urgent = turn != nil || cmd.Step != nil && len(cmd.Conditions) > 0
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}
@@ -136,10 +133,6 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how s
 //
 // A stale read, or a hint, reflects every answer that this Driver has had before, from whichever node.
 func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
-	return d.ask(ctx, q, false)
-}
-
-func (d *Driver) ask(ctx context.Context, q *api.Query, urgent bool) (*api.Reply, error) {
 	if q.Namespace == "" {
 		q.Namespace = api.DefaultNamespace
 	}
@@ -149,7 +142,7 @@ func (d *Driver) ask(ctx context.Context, q *api.Query, urgent bool) (*api.Reply
 	}
 	var pause Backoff
 	for {
-		reply, err := d.askOnce(ctx, q, urgent)
+		reply, err := d.askOnce(ctx, q)
 		if !isMoved(err) || !d.inOnePartition(span{q.Slot, q.SlotEnd}) {
 			return reply, err
 		}
@@ -157,7 +150,7 @@ func (d *Driver) ask(ctx context.Context, q *api.Query, urgent bool) (*api.Reply
 	}
 }
 
-func (d *Driver) askOnce(ctx context.Context, q *api.Query, urgent bool) (*api.Reply, error) {
+func (d *Driver) askOnce(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	lane := d.lane(q.Slot)
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
@@ -185,7 +178,7 @@ func (d *Driver) askOnce(ctx context.Context, q *api.Query, urgent bool) (*api.R
 		defer func() { q.Consistency = api.Consistency_CONSISTENCY_STALE }()
 	}
 	c.wire.Stale = q.Consistency == api.Consistency_CONSISTENCY_STALE
-	c.wire.Query, c.urgent = c.encode(q), urgent
+	c.wire.Query = c.encode(q)
 	reply, err := d.settle(ctx, lane, c)
 	lane.noteQuery(q, reply)
 	if err == nil && q.Consistency == api.Consistency_CONSISTENCY_LINEARIZABLE && d.lane(q.Slot) == lane {

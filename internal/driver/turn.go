@@ -83,8 +83,6 @@ type Turn struct {
 type Swap struct {
 	Namespace, Key string
 	AfterConflict  bool
-	// InStep has the read sent ahead. That is cheap for a worker, whose runs come in batches.
-	InStep bool
 }
 
 // TakeTurn reads a key for a swap, as a hint. The Turn is nil unless others may be swapping the key too.
@@ -118,7 +116,7 @@ func (l *turnLine) take(ctx context.Context, swap Swap) (*api.KeyValue, *Turn, e
 		if swap.AfterConflict {
 			q.Turn = api.Turn_TURN_AFTER_CONFLICT
 		}
-		reply, err := l.driver.ask(ctx, q, swap.InStep)
+		reply, err := l.driver.Ask(ctx, q)
 		if reply.GetTurn() == 0 {
 			if inLine {
 				l.dissolve()
@@ -355,5 +353,5 @@ func (d *Driver) endTurn(name keyName, number uint64) {
 	defer cancel()
 	q := name.hintQuery()
 	q.EndsTurn = number
-	_, _ = d.ask(ctx, q, true) // it runs out in any case
+	_, _ = d.Ask(ctx, q) // it runs out in any case
 }

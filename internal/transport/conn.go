@@ -38,7 +38,7 @@ var (
 	ErrClosed = errors.New("connection is closed")
 )
 
-// Conn is a two-way stream of messages, which only SendAhead takes out of order. Its owner must call Close.
+// Conn is a two-way stream of messages, which stay in order. Its owner must call Close.
 //
 // Senders encode into one shared buffer, out, and one writer at a time claims
 // all of it. Whenever out is not empty, some goroutine is writing or gathering,
@@ -56,10 +56,8 @@ type Conn struct {
 
 	mu          sync.Mutex
 	out         []byte        // encoded, and not yet claimed
-	ahead       []byte        // the same, from SendAhead
-	overtakenAt time.Time     // when that last left
 	spare       []byte        // the buffer that was written last, to be the next out
-	queued      int           // bytes of messages in out, in ahead or being written
+	queued      int           // bytes of messages in out, or being written
 	calls       int           // how many sends are in out
 	hurry       bool          // one of them was a SendNow
 	writing     bool          // a batch or a ping is on its way to the socket
@@ -116,8 +114,8 @@ func (c *Conn) fail(err error) {
 
 // dropBuffers is for a caller who holds mu.
 func (c *Conn) dropBuffers() {
-	if held := cap(c.out) + cap(c.ahead) + cap(c.spare); held > 0 {
+	if held := cap(c.out) + cap(c.spare); held > 0 {
 		c.hold(-held)
 	}
-	c.out, c.ahead, c.spare = nil, nil, nil
+	c.out, c.spare = nil, nil
 }

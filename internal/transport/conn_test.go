@@ -91,9 +91,6 @@ func TestEachSendersMessagesArriveWholeAndInOrder(t *testing.T) {
 				wg.Go(func() {
 					for number := range uint32(count) {
 						send := ways[(int(sender)+int(number))%len(ways)]
-						if sender%3 == 0 {
-							send = func(m ...Message) error { return a.SendAhead(t.Context(), m...) }
-						}
 						if err := send(numbered(sender, number)); err != nil {
 							t.Error(err)
 						}
@@ -301,20 +298,5 @@ func TestMeterFollowsTheBuffers(t *testing.T) {
 	a.mu.Unlock()
 	if err != nil || held.Load() != 0 {
 		t.Fatalf("%d bytes are held after it was read: %v", held.Load(), err)
-	}
-}
-
-func TestMessageSentAheadLeavesThoseThatGatherBehind(t *testing.T) {
-	a, b := overTCP(t)
-	a.mu.Lock()
-	a.gathering = true // as if between two batches
-	a.mu.Unlock()
-	wantErr(t, errors.Join(a.Send(blob("patient")), a.SendAhead(t.Context(), blob("urgent"))), nil)
-	if got := receiveN(t, b, 1); len(got) != 1 || string(got[0]) != "urgent" {
-		t.Fatalf("got %q, want only the urgent one", got)
-	}
-	wantErr(t, a.SendNow(), nil)
-	if got := receiveN(t, b, 1); string(got[0]) != "patient" {
-		t.Fatalf("got %q, want the patient one", got)
 	}
 }

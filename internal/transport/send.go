@@ -13,7 +13,7 @@ import (
 const (
 	// busyCalls is how many calls in one batch show that a connection is busy.
 	busyCalls = 2
-	// gatherTime is how long a busy connection lets its next batch grow.
+	// gatherTime is how long a busy connection lets its next batch grow. journal/direct-links.md has the numbers.
 	gatherTime = 600 * time.Microsecond
 	// fullBatchBytes is a batch that would gain little from growing.
 	fullBatchBytes = 64 << 10
@@ -81,40 +81,31 @@ func (c *Conn) Queued() int {
 }
 
 // enqueue adds to out. The caller holds mu.
-func (c *Conn) enqueue(msgs []Message) error {
+func (c *Conn) enqueue(msgs []Message) (err error) {
 	c.calls++
-	return c.enqueueIn(&c.out, msgs)
-}
-
-func (c *Conn) enqueueIn(buffer *[]byte, msgs []Message) (err error) {
 	if c.err != nil || len(msgs) == 0 {
 		return c.err
 	}
 	if c.queued >= MaxQueuedBytes {
 		return ErrFull
 	}
-	out := *buffer
+	out := c.out
 	for _, m := range msgs {
 		if out, err = appendMessage(out, m); err != nil {
 			return err
 		}
 	}
 	out = append(out, c.paceSend()...)
-	c.queued += len(out) - len(*buffer)
-	c.replace(buffer, out)
+	c.queued += len(out) - len(c.out)
+	if grown := cap(out) - cap(c.out); grown > 0 {
+		c.hold(grown)
+	}
+	c.out = out
 	c.sent = true
 	if c.rest == restAsked {
 		c.setRest(awake)
 	}
 	return nil
-}
-
-// replace gives a buffer more contents, and the meter what that has cost.
-func (c *Conn) replace(buffer *[]byte, longer []byte) {
-	if grown := cap(longer) - cap(*buffer); grown > 0 {
-		c.hold(grown)
-	}
-	*buffer = longer
 }
 
 func appendMessage(buf []byte, m Message) ([]byte, error) {
@@ -154,7 +145,7 @@ func (c *Conn) gather() {
 		c.mu.Lock()
 		// A Pipe has no system calls to save.
 		busy := c.pinger != nil && c.calls >= busyCalls && len(c.out) < fullBatchBytes
-		batch, pause := c.claim(), c.timeToGather()
+		batch := c.claim()
 		c.gathering = batch != nil
 		c.mu.Unlock()
 		if batch == nil {
@@ -162,7 +153,7 @@ func (c *Conn) gather() {
 		}
 		c.write(batch, 0)
 		if busy {
-			nap.Sleep(pause)
+			nap.Sleep(gatherTime)
 		}
 	}
 }
