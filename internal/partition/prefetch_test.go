@@ -172,8 +172,10 @@ func TestAReaderWhoDoesNotSwapIsSentNoBusyKey(t *testing.T) {
 func TestAFavoriteThatHasRunOutOfClaimsIsFirstAgainWithItsNext(t *testing.T) {
 	d := newDesk(t)
 	favorite, standIn, third := d.fetcher(true), d.fetcher(true), d.fetcher(true)
-	favorite.take(slices.Repeat([]string{"k"}, 20)...)
-	favorite.take("k")
+	for range 20 {
+		d.now += time.Millisecond
+		favorite.take("k")
+	}
 	standIn.take("k")
 	third.claim()
 	standIn.claim()

@@ -108,7 +108,9 @@ func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time
 		k.busyUntil = now + busyTime
 	}
 	if k != nil && (k.isHeld(now) || len(k.line) > 0) {
-		t.meetings++
+		if cameWithThisClaim := k.turnUntil == now+api.TurnTime; !cameWithThisClaim { // No favorite could improve on that.
+			t.meetings++
+		}
 		if len(k.line) > 0 || k.holder != (clientID{claim.caller, claim.client}) {
 			return nil
 		}
