@@ -72,6 +72,8 @@ export class Lease {
    * lends its credit back during an outside call, and takes it again without asking.
    */
   #credit: number;
+  /** The credit that claims under way have taken. */
+  #reserved = 0;
 
   /** Takes out a lease on the partition that owns a slot. */
   static async open(config: Config, slot: number): Promise<Lease> {
@@ -101,7 +103,7 @@ export class Lease {
 
   /** Whether runs can idle in memory without keeping new ones out. */
   get hasPlentyOfCredit(): boolean {
-    return this.#credit > this.config.maxRuns / 2;
+    return this.#credit + this.#reserved > this.config.maxRuns / 2;
   }
 
   /** Claims and executes runs, and resolves when the lease has been given up. */
@@ -206,18 +208,22 @@ export class Lease {
    * loop ends when its claim has waited in vain.
    */
   async #keepClaiming(extra: boolean): Promise<void> {
-    const { driver, sources, stopping, workload, calls, prefetcher } = this.config;
+    const { driver, sources, stopping, workload, calls, prefetcher, maxRuns } = this.config;
     const { connection } = driver;
+    // All claims must fit into the credit at once.
+    const most = extra ? Math.min(EXTRA_CLAIM_LIMIT, Math.ceil(maxRuns / 16)) : Math.min(CLAIM_LIMIT, Math.ceil(maxRuns / 4));
     while (!this.claiming.aborted && !stopping.aborted) {
       if (this.#credit <= 0 || workload.isolating) {
         await (workload.isolating ? workload.reopened : this.#freed).next(this.claiming);
         continue;
       }
-      const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), extra ? EXTRA_CLAIM_LIMIT : CLAIM_LIMIT);
+      const limit = Math.min(Math.ceil(this.#credit / PARKED_CLAIMS), most);
       this.#credit -= limit;
+      this.#reserved += limit;
       const claim = { lease: this.#id, sources, limit, busy: !!connection.zone && calls.areScarce, prefetch: prefetcher.asked };
       const claimed = await driver.claim(claim, this.#slot, this.#untilMoment(CLAIM_LAG_MS), this.#life.signal);
       if (this.#life.signal.aborted) return claimed.forEach(({ keys }) => keys.forEach((key) => key.drop()));
+      this.#reserved -= limit;
       this.#free(limit - claimed.length);
       for (const each of claimed) this.#execute(each);
       if (claimed.length > 0) this.#claimMore(claimed);
