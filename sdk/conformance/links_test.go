@@ -45,6 +45,8 @@ const (
 	passOn verdict = iota
 	swallow
 	hangUp
+	// warn passes the answer on, and adds that the node may be cut off.
+	warn
 )
 
 func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
@@ -130,6 +132,8 @@ func (f *fronts) forwardAnswers(node, client *transport.Conn, calls *sync.Map) {
 			switch what {
 			case passOn:
 				_ = client.Send(answer) // the other direction notices a break
+			case warn:
+				_, _ = client.Send(answer), client.Send(&api.Answer{CutOff: true})
 			case hangUp:
 				return
 			case swallow:
@@ -258,6 +262,23 @@ func TestTheMainLinkMovesToTheClientsZone(t *testing.T) {
 		user := newAdder(t, startSubject(t, sdk), c, f)
 		user.options = with(with(user.options, "oneConnection", true), "zone", "c")
 		user.until("its one connection to be in its zone", func() bool { return f.lastMain.Load() == 2 && f.open.Load() == 1 })
+	})
+}
+
+func TestAClientLeavesANodeThatSaysItIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		var warned atomic.Bool
+		f := startFronts(t, c, frontRules{onAnswer: func(*api.Call, *api.Answer) verdict {
+			if warned.Swap(true) {
+				return passOn
+			}
+			return warn
+		}})
+		user := newAdder(t, startSubject(t, sdk), c, f)
+		user.options = with(user.options, "oneConnection", true)
+		user.until("it to move", func() bool { return f.lastMain.Load() != 0 })
 	})
 }
 

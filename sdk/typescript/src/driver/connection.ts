@@ -141,6 +141,7 @@ export class Connection implements Owner {
 
   receive(link: Link, answer: Answer): void {
     if (answer.layout) return this.#adopt(link, answer.layout);
+    if (answer.cutOff) return this.#links.leave(link);
     const tag = Number(answer.tag);
     const attempt = this.#attempts.get(tag);
     if (!attempt) return;

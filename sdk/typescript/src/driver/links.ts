@@ -116,6 +116,12 @@ export class Links {
     ruledOut.forEach((link) => this.#drop(link));
   }
 
+  /** Moves on from a node that says that it may be cut off from the others. */
+  leave(link: Link): void {
+    if (link === this.main) void this.#replaceMain(link);
+    else this.#drop(link);
+  }
+
   /** Lets one sweep's time pass. `busy` has the links with attempts on them. */
   sweep(busy: Set<Link>, partitionStuck: boolean): void {
     this.#nowMs += SWEEP_MS;
