@@ -6,11 +6,11 @@ import (
 
 // Caller is where calls come from, usually one connection.
 type Caller interface {
-	// Answer gets all of one Advance's answers at once. It must not block or keep the slice.
+	// Answer gets all the answers to one entry, or to one round of reads, at once. It must not block or keep the slice.
 	Answer([]*api.Answer)
 }
 
-// answers gathers the answers of one Advance, so that each caller gets them in one write.
+// answers gathers answers, so that each caller gets them in one write.
 type answers struct {
 	partition uint32
 	callers   []Caller

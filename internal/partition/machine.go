@@ -30,6 +30,7 @@ func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
 	}
 	if m.leader != nil {
 		m.leader.applied(index, applied)
+		m.out.flush() // Entries are often committed together, and these answers need not wait for the rest to be applied.
 	}
 	if applied.Split {
 		(*Partition)(m).afterSplit()

@@ -143,3 +143,33 @@ func TestManyEntriesMayBeInFlightUnlessTheyWaitInQueues(t *testing.T) {
 	}
 	want(t, "entries in flight once commits have slowed down", d.entriesWhileTheDiskStandsStill(), partition.EntriesInFlight)
 }
+
+// lateAnswers is a caller that counts the answers which leave only after a later entry has been applied.
+type lateAnswers struct {
+	p         *partition.Partition
+	all, late int
+}
+
+func (l *lateAnswers) Answer(answers []*api.Answer) {
+	for _, answer := range answers {
+		if l.all++; answer.Index < l.p.Applied() {
+			l.late++
+		}
+	}
+}
+
+func TestAnEntryIsAnsweredBeforeTheNextIsApplied(t *testing.T) {
+	d := newDesk(t)
+	caller := &lateAnswers{p: d.p}
+	for number := range uint64(3) { // The last two share a write, and so are committed together.
+		cmd := push()
+		cmd.Namespace, cmd.Id = "test", &api.RequestId{Session: make([]byte, api.SessionBytes), Number: number + 1, FirstSentMs: d.Wall().UnixMilli()}
+		want(t, "error", cmd.Address(func() string { return "any" }), nil)
+		d.p.Submit(partition.Decode(caller, &api.Call{Tag: number + 1, Command: api.Encode(cmd)}))
+		d.advance()
+		d.now += replica.TickInterval
+	}
+	d.commit()
+	want(t, "answers", caller.all, 3)
+	want(t, "late answers", caller.late, 0)
+}

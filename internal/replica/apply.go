@@ -64,6 +64,9 @@ func (r *Replica) apply() {
 		r.timing.writeStall = began
 	}
 	deadline := began + maxApplyTime
+	if r.soft.RaftState == raft.StateFollower {
+		deadline = began + followerApplyTime
+	}
 	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() && r.mayApplyEntry(batch.Entries[0]) {
 		e := batch.Entries[0]
 		batch.Entries = batch.Entries[1:]

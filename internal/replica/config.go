@@ -125,10 +125,11 @@ const (
 	// While more of its log than this is not on its own disk, a leader applies only what is.
 	maxUnsyncedBytes = 16 << 20
 
-	// One Advance applies entries up to this size, and begins no further one after this time. A leader's answers and its next
-	// entry wait for the end of the Advance, and so does a follower's acknowledgment.
+	// One Advance applies entries up to this size, and stops early after this time.
 	maxApplyBytes = 1 << 20
-	maxApplyTime  = 100 * time.Microsecond
+	maxApplyTime  = 5 * time.Millisecond
+	// A follower looks up sooner, since the leader may be waiting for its acknowledgment.
+	followerApplyTime = 100 * time.Microsecond
 
 	// A lagging follower gets the log in appends of this size, at 16 MiB/s and more (catchUp).
 	catchUpAppendBytes    = 256 << 10
