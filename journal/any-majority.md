@@ -36,6 +36,7 @@ That leaves everything that takes "applied here" to imply "in the log here".
 | A start that finds the state ahead of the log takes it for a snapshot, and drops the log. That is safe, but lagging followers would then need snapshots | a flush freezes the state at once, and writes it when the log has caught up. Waiting to freeze would not do, since a busy leader with a slow disk is always ahead |
 | Truncation, and the snapshots for peers | both follow a flush |
 | The [quarantine](quarantine.md) bounds what was applied before a reboot by the end of the log | it reads that end only once the replica serves. After a reboot, that is when its log has reached the best one in the group, which has every committed entry. Without a reboot, shared memory has the index itself |
+| A node answers nothing until its log has all that it has ever answered from (promise 6) | before it applies an entry ahead of its disk, a leader names that in its witness. The next process votes at once, but serves only when it has applied that entry or one of a later term. After a reboot it is in doubt, and serves only when it has the best log. **The first version missed this.** 104 seeds had passed before one found it |
 | A stale read never goes back | the client names the index that it has seen, as it always had to for followers |
 
 One thing is weaker. If both followers are lost for good, and the leader goes down within the same moment, its log may lack writes that were acknowledged.
@@ -44,5 +45,5 @@ That was always true of the other survivors, and a [recovery](lost-majority.md) 
 ## Tests
 
 `majority_test.go` has a story for each rule. The simulator has a fault that stalls a node's disk, and often a second one, and then kills it or cuts the power.
-Three bugs are planted. The obvious way to make the change is to let through at once all responses that the leader addresses to itself, and that is
-`leader-counts-its-unsynced-log`. The others are `fork-ahead-of-the-log` and `flush-ahead-of-the-log`.
+Four bugs are planted. The obvious way to make the change is to let through at once all responses that the leader addresses to itself, and that is
+`leader-counts-its-unsynced-log`. The others are `restarted-leader-answers-early`, `fork-ahead-of-the-log` and `flush-ahead-of-the-log`.

@@ -1088,3 +1088,9 @@ with room even when that is full. A step still never overtakes a batch that came
 - **A visit whose end was lost could take a late attempt**, after the step had been done another way. `TestAVisitFromBeforeARecoveryTakesNoAttempt`.
 
 We also tried to count effects in `TestEveryRunEndsWhateverARecoveryLoses`. That found nothing in 40 seeds even without the fixes, so it is not kept.
+
+## A leader ahead of its disk
+
+**A restarted leader served reads from a log that lacked what it had answered for.** It had applied entries that only its followers had synced, and was killed.
+Its disk was rightly proven, and that was taken as leave to serve. The simulator found it as a breach of promise 6. The witness now also names the last entry that was
+applied ahead of the disk ([any-majority.md](any-majority.md)). `TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp`.

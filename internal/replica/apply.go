@@ -95,6 +95,9 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 		return err
 	}
 	here := position{e.GetTerm(), e.GetIndex()}
+	if here.index > r.writer.durable() {
+		r.noteAhead(here)
+	}
 	if len(data) == 0 { // Raft's own, at the start of a term
 		r.applied = here
 		return nil

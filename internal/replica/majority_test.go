@@ -125,3 +125,20 @@ func TestAForkWaitsForTheLeadersOwnDisk(t *testing.T) {
 		t.Fatal("the leader applied a fork that a restart would not find in its log")
 	}
 }
+
+// Its disk is proven, since it has all that the leader acknowledged to Raft. But it lacks what clients were told.
+func TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	leader := g.writeAheadOfTheDisk(20)
+	g.kill(g.ids...)
+	g.Node(leader).StallDisk(0)
+	for range 2 {
+		g.kill(leader)
+		g.start(leader)
+		if g.RunUntil(5*time.Second, func() bool { return g.status(leader).Serving }) {
+			t.Fatalf("it serves with %d of the %d writes that it has answered for", g.procs[leader].count, g.acked)
+		}
+	}
+	g.start(g.ids...)
+	g.settle()
+}

@@ -58,6 +58,7 @@ type Replica struct {
 	unapplied  *raftpb.Message // a batch of committed entries, partly applied
 	applying   bool            // on a follower: from ApplyNow until it has caught up
 	servesFrom uint64          // the index to apply before answering stale reads
+	ahead      position        // the last entry that was applied ahead of the disk, perhaps by an earlier process
 
 	writer   writer
 	flusher  flusher

@@ -30,8 +30,16 @@ func (r *Replica) stagedMark() witness.Mark {
 func (r *Replica) noteSynced(synced witness.Mark) {
 	r.writer.synced = synced
 	if r.doubt == nil {
+		synced.AheadTerm, synced.AheadIndex = r.ahead.term, r.ahead.index
 		r.cfg.Witness.Store(synced)
 	}
+}
+
+// noteAhead runs before an entry is applied that the disk does not have yet. If the process is then killed, the next
+// one has a sound disk, but must answer no read until it has that entry again. After a reboot, doubt sees to that.
+func (r *Replica) noteAhead(entry position) {
+	r.ahead = entry
+	r.noteSynced(r.writer.synced)
 }
 
 // retractOverwritten runs before a write. If that replaces the entry which the
@@ -58,5 +66,7 @@ func (r *Replica) checkWitness() {
 		r.doubt = r.newDoubt("this disk has lost writes that it acknowledged")
 		r.doubt.lost, r.doubt.promised = true, promised
 		r.logger.Warn(r.doubt.why, "acknowledged", seen.Index, "holds", have.Index)
+	default:
+		r.ahead = position{seen.AheadTerm, seen.AheadIndex}
 	}
 }

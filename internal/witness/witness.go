@@ -22,6 +22,8 @@ type Mark struct {
 	Disk           uint64 // which member's folder it describes
 	Term, Vote     uint64
 	Index, LogTerm uint64 // of the last entry
+	// AheadIndex and AheadTerm are of the last entry that was applied before this disk had it.
+	AheadIndex, AheadTerm uint64
 }
 
 // page is the mapped file. A process may be killed between any two stores, so a

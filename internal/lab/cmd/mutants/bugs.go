@@ -15,6 +15,9 @@ var bugs = []bug{
 	{"leader-counts-its-unsynced-log", []edit{
 		{"internal/replica/write.go", "response.GetType() == raftpb.MsgStorageAppendResp", "response.GetTo() == r.home.member && len(m.Entries) > 0"},
 	}},
+	{"restarted-leader-answers-early", []edit{
+		{"internal/replica/status.go", " && !r.applied.before(r.ahead)", ""},
+	}},
 	{"fork-ahead-of-the-log", []edit{
 		{"internal/replica/apply.go", " && changesOnlyMemory(e)", ""},
 	}},
@@ -168,17 +171,18 @@ type pointedTest struct{ pkg, name string }
 
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
-	"move-turns-back":              {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
-	"fork-ahead-of-the-log":        {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
-	"flush-ahead-of-the-log":       {"./internal/replica", "TestAFlushWaitsForTheLog"},
-	"fork-is-not-resumed":          {"./internal/replica", "TestASnapshotAtTheForkItselfFoundsAWholeMember"},
-	"flush-passes-a-fork":          {"./internal/replica", "TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable"},
-	"old-disk-answers":             {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
-	"lease-renewed-in-one-half":    {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
-	"rousing-cuts-the-lease-short": {"./internal/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
-	"stale-read-in-the-wrong-half": {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
-	"retention-counts-on-log-time": {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
-	"backup-copies-a-later-state":  {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
+	"move-turns-back":                {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
+	"restarted-leader-answers-early": {"./internal/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
+	"fork-ahead-of-the-log":          {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
+	"flush-ahead-of-the-log":         {"./internal/replica", "TestAFlushWaitsForTheLog"},
+	"fork-is-not-resumed":            {"./internal/replica", "TestASnapshotAtTheForkItselfFoundsAWholeMember"},
+	"flush-passes-a-fork":            {"./internal/replica", "TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable"},
+	"old-disk-answers":               {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
+	"lease-renewed-in-one-half":      {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
+	"rousing-cuts-the-lease-short":   {"./internal/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
+	"stale-read-in-the-wrong-half":   {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
+	"retention-counts-on-log-time":   {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
+	"backup-copies-a-later-state":    {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }
 
 // firstSeeds says where the search begins for a bug that few seeds show, which saves minutes. If a change
