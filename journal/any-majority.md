@@ -42,6 +42,16 @@ That leaves everything that takes "applied here" to imply "in the log here".
 One thing is weaker. If both followers are lost for good, and the leader goes down within the same moment, its log may lack writes that were acknowledged.
 That was always true of the other survivors, and a [recovery](lost-majority.md) says that writes may be lost.
 
+## What it gains
+
+Three nodes on 8 EPYC cores, at 2,000 bookings a second, two runs each in turn. The new build also has direct links and a [shorter interval](entry-interval.md),
+so compare along the rows. With a slow leader a commit waits for the slower of two followers, and no longer for the second of three disks, which is what is left.
+
+| time to reserve p50, p99 in ms | sound disks | the leader's syncs take 20 ms longer |
+|---|---|---|
+| the second baseline | 7.7, 13.0; 6.4, 9.1 | 104, 136; 100, 126 |
+| now | 4.1, 7.0; 3.5, 5.8 | 5.0, 9.7; 5.0, 7.6 |
+
 ## Tests
 
 `majority_test.go` has a story for each rule. The simulator has a fault that stalls a node's disk, and often a second one, and then kills it or cuts the power.
