@@ -28,6 +28,9 @@ The gaps are those of `tidewell bench` on 6 nodes with 2 partitions, on 8 cores.
 3. **A client whose main node was that leader stayed for 1.5 s**, in three cuts of eight. Before, all of its work had stopped, and it left after a second. Now its other
    partitions went on, and sent it work whose hints the old leader still answered, which looked like health. So the node now warns its clients.
 
+After that, in two runs each of 12 cuts and pauses of a leader, in turn, the gap's median was 723 ms against the second baseline's 807, and its worst 1,193 against 1,423.
+In one run each, 999 nodes idled at 1.89 cores after use, against 1.98, and at 1.79 against 1.90 with two idle workers.
+
 ## Measured and dropped
 
 The virtual machine lost up to a quarter of its time to other guests, and whole runs differed fourfold. So a passing patch switched between the variants every 3 s within one
@@ -48,7 +51,7 @@ calls to all others on that node.
 | not at all | 5.0, 9.8 | 2.82 | 1.46 | 16,500 |
 
 Only the writes differ by more than the noise, so the buffer is gone. We had expected 200 µs to win. In time slowed tenfold, its p50 was 106.5 ms against 107.0, and the second buffer's 105.0.
-For 40,000 puts a second on two connections it did take 0.3 ms off the median, but for about 30% more CPU in the client and 12 to 16% more in the nodes, in two runs. So the time stays at 600 µs.
+For 40,000 puts a second on two connections it did take 0.3 ms off the median, but for about 30% more CPU in the client and 12 to 16% more in the nodes, in two runs of three, and a little less in the third. So the time stays at 600 µs.
 Not gathering deserves another look on a quiet machine at the full rate, where writes cost more than they did here.
 
 ## A crowd of clients
