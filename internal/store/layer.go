@@ -5,6 +5,9 @@ import (
 	"math"
 )
 
+// A layer of up to smallLayer rows can be sorted in well under a millisecond.
+const smallLayer = 4096
+
 // layer holds one table's writes between two flushes.
 //
 // Keeping rows in order costs several times as much as finding them by hash, and most tables are
@@ -12,6 +15,9 @@ import (
 // rows. That scan has to sort them, and the table's later layers keep their order from the start.
 // An order that was made ahead of a scan, as for a query, goes with its layer: one look at a table
 // must not make its writes cost more for ever.
+//
+// Some tables, such as that of stored replies, are written all the time, scanned seldom, and stay small because their
+// rows are soon deleted. Such a layer drops its order between scans, and takes it up again if it grows.
 type layer struct {
 	hashedRows
 	order *sortedRows // has no deleted rows, so that a scan never steps over them
@@ -19,6 +25,8 @@ type layer struct {
 	// unsorted are the rows that it had when the order was begun, and that are not in it yet.
 	unsorted []*row
 	lasting  bool // later layers keep an order too
+	// unscanned counts the writes since the order was last needed.
+	unscanned int
 }
 
 func (l *layer) empty() bool { return l.count == 0 }
@@ -66,6 +74,23 @@ func (l *layer) fill(i int, hash uint64, key []byte, r *row) {
 		l.order.remove(key)
 	}
 	l.set(i, hash, r)
+	l.unscanned++
+	switch {
+	case l.order == nil:
+		if l.lasting && l.count > smallLayer {
+			l.sort(math.MaxInt)
+		}
+	case l.unscanned > 2*smallLayer && l.count <= smallLayer/2 && l.unsorted == nil:
+		l.dropOrder()
+	}
+}
+
+func (l *layer) dropOrder() {
+	first := cursor{in: l.order}
+	if r := first.row(); r != nil {
+		l.least = bytes.Clone(r.key())
+	}
+	l.order = nil
 }
 
 // next is the layer that takes this one's place.
@@ -86,6 +111,7 @@ func (l *layer) seek(key []byte) cursor {
 
 // sort puts so many rows in order, and reports whether all are. Writes may go on between its calls.
 func (l *layer) sort(rows int) bool {
+	l.unscanned = 0
 	if l.order == nil {
 		l.order, l.least = new(sortedRows), nil
 		l.unsorted = l.unordered()

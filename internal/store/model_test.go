@@ -246,6 +246,15 @@ func (m *model) Disorder(*rapid.T) {
 	}
 }
 
+// DropOrder does to the active layers what many writes without a scan would.
+func (m *model) DropOrder(*rapid.T) {
+	for _, t := range m.store.tables {
+		if t != nil && t.active.order != nil && t.active.unsorted == nil {
+			t.active.dropOrder()
+		}
+	}
+}
+
 func (m *model) SortSome(t *rapid.T) {
 	m.store.SortSome(anyKey.Draw(t, "key"), rapid.IntRange(0, 3).Draw(t, "rows"))
 }

@@ -291,6 +291,38 @@ func TestOnlyAnOrderThatAScanHadToMakeOutlivesItsLayer(t *testing.T) {
 	}
 }
 
+func TestASmallLayerDropsItsOrderBetweenScansUntilItGrows(t *testing.T) {
+	s := memory(t)
+	sorted := func() bool { return s.tables[1].active.order != nil }
+	scan := func() (rows int) {
+		for range s.Scan(numbered(0), numbered(10*smallLayer)) {
+			rows++
+		}
+		return rows
+	}
+	churn := func() {
+		for range 2 * smallLayer {
+			s.Insert(numbered(2), nil)
+			s.Delete(numbered(2))
+		}
+	}
+	s.Put(numbered(1), nil)
+	for range 2 {
+		if rows := scan(); rows != 1 || !sorted() {
+			t.Fatalf("a scan found %d rows, and left the layer sorted: %v", rows, sorted())
+		}
+		if churn(); sorted() {
+			t.Fatal("a small layer keeps an order that nobody uses")
+		}
+	}
+	for n := range smallLayer {
+		s.Put(numbered(3+n), nil)
+	}
+	if churn(); !sorted() {
+		t.Error("a large layer has no order, so its next scan would hold up the loop")
+	}
+}
+
 func TestKeptRowIsNotReadFromDisk(t *testing.T) {
 	s, value := memory(t), make([]byte, 2*maxReadRow)
 	s.Put(numbered(1), value)
