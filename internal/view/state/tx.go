@@ -10,6 +10,7 @@ package state
 
 import (
 	"iter"
+	"reflect"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
@@ -45,6 +46,7 @@ type Tx struct {
 	gapMs    int64 // since the last entry
 	arena    []byte
 	lenders  []lender
+	pools    map[reflect.Type]*pool
 	owed     []lender // those that have lent since the last Enter
 }
 
@@ -55,7 +57,7 @@ var (
 
 // Open reads what a Tx keeps at hand.
 func Open(s *store.Store) *Tx {
-	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
+	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes), pools: map[reflect.Type]*pool{}}
 	tx.meter.beginItem()
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
@@ -287,16 +289,17 @@ func (tx *Tx) Load(key Key, row Row) bool {
 	return ok
 }
 
-// LoadBriefly is Load for a row that is often rewritten, so that its memory can be used again. What an
-// entry loads so is valid only until that ends. What a query does may be kept.
+// LoadBriefly is Load for a row that is often rewritten, so that its memory can be used again. When an entry loads
+// a row so, its strings and bytes are valid until the entry ends, and its messages and lists until the next Enter.
+// What a query loads may be kept.
 func (tx *Tx) LoadBriefly(key Key, row Row) bool {
 	if !tx.applying {
 		return tx.Load(key, row)
 	}
 	value, ok := tx.store.Peek(key)
 	tx.meter.countRow(len(key) + len(value))
-	if ok {
-		Decode(value, row)
+	if err := tx.DecodeBorrowed(value, row); err != nil {
+		panic(store.Failure{Err: err})
 	}
 	return ok
 }
