@@ -9,13 +9,8 @@ func (s *Store) Digest() uint64 { return s.digest }
 
 // fold is one-to-one in digest, so two digests that differ go on differing under the same writes.
 //
-// It is given the caller's key and value, and not the row's copy of them. The row's memory is seldom in the
-// processor's cache, and reading it back would wait for the copy to arrive there.
-func fold(digest uint64, k kind, key, value []byte) uint64 {
+// A write is its key's length, and its key and value together. A deletion has a length of 0.
+func fold(digest uint64, keyLen int, body []byte) uint64 {
 	const odd = 0x9E3779B97F4A7C15
-	digest = (digest^digest>>32)*odd + xxhash.Sum64(key)
-	if k == deleted {
-		return digest
-	}
-	return (digest^digest>>32)*odd + xxhash.Sum64(value)
+	return (digest^digest>>32^uint64(keyLen))*odd + xxhash.Sum64(body)
 }

@@ -38,7 +38,8 @@ func (l *layer) deletes(key []byte) bool {
 
 // apply makes a write, and returns the key's row before it and after it. Only the first write of a
 // key can tell whether something below has it.
-func (l *layer) apply(memory *spares, k kind, hash uint64, key, value []byte) (before, after *row) {
+func (l *layer) apply(memory *spares, k kind, key, value []byte) (before, after *row) {
+	hash := hashOf(key)
 	i := l.reserve(hash, key)
 	before = l.slots[i].row
 	switch isNew := before != nil && before.kind == inserted; {

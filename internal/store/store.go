@@ -169,12 +169,15 @@ func (s *Store) write(k kind, key, value []byte) {
 	if s.scanning {
 		panic(fmt.Sprintf("store: write of key %q during a Scan: collect the keys first", key))
 	}
-	l, hash := s.table(key).active, hashOf(key)
-	if key[0] != localTable {
-		s.digest = fold(s.digest, k, key, value)
-	}
-	before, after := l.apply(&s.spares, k, hash, key, value)
+	before, after := s.table(key).active.apply(&s.spares, k, key, value)
 	s.dirty += after.size() - before.size()
+	switch {
+	case key[0] == localTable: // not in the digest
+	case k == deleted:
+		s.digest = fold(s.digest, 0, key)
+	default:
+		s.digest = fold(s.digest, len(key), after.body())
+	}
 	if s.saving {
 		s.undos = append(s.undos, undo{before, after})
 	} else {

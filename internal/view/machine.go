@@ -198,8 +198,8 @@ func (m *Machine) Leap(by uint64, restoredMs, nowMs int64) {
 func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool) {
 	tx := m.tx
 	tx.Enter("")
-	cmd := state.Borrow[api.Command](tx)
-	if err := tx.DecodeBorrowed(data, cmd); err != nil {
+	cmd, err := decodeCommand(tx, data)
+	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
@@ -235,6 +235,30 @@ func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool
 	}
 	m.endItem(outer)
 	return reply, unfinished
+}
+
+// decodeCommand decodes into borrowed memory, as far as the generated code allows.
+func decodeCommand(tx *state.Tx, data []byte) (*api.Command, error) {
+	parts := state.Borrow[struct {
+		api.Command
+		id         api.RequestId
+		step       api.Step
+		hold       api.Hold
+		place      api.Place
+		conditions [2]*api.Condition
+		effects    [2]*api.Effect
+	}](tx)
+	cmd := &parts.Command
+	cmd.Id = &parts.id
+	cmd.Step = &parts.step
+	cmd.Conditions = parts.conditions[:0]
+	cmd.Effects = parts.effects[:0]
+	cmd.Step.Hold, cmd.Step.Place = &parts.hold, &parts.place
+	err := cmd.UnmarshalVTUnsafe(data)
+	if parts.hold.RunId == "" { // Every step names its run.
+		cmd.Step = nil
+	}
+	return cmd, err
 }
 
 func (m *Machine) owns(slot, end uint32) *api.Error {

@@ -59,7 +59,6 @@ func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.D
 	} else {
 		tx.Put(e.key, data)
 	}
-	tx.Keep(e.key)
 	tx.Reschedule(state.Deadlines, e.key, e.row.ExpiresAtMs, expiresAt)
 	logChange(tx, e, write.Version, data)
 	return write.Version

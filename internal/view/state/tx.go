@@ -10,7 +10,6 @@ package state
 
 import (
 	"iter"
-	"reflect"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
@@ -46,7 +45,6 @@ type Tx struct {
 	gapMs    int64 // since the last entry
 	arena    []byte
 	lenders  []lender
-	pools    map[reflect.Type]*pool
 	owed     []lender // those that have lent since the last Enter
 }
 
@@ -57,7 +55,7 @@ var (
 
 // Open reads what a Tx keeps at hand.
 func Open(s *store.Store) *Tx {
-	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes), pools: map[reflect.Type]*pool{}}
+	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
 	tx.meter.beginItem()
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
@@ -289,17 +287,16 @@ func (tx *Tx) Load(key Key, row Row) bool {
 	return ok
 }
 
-// LoadBriefly is Load for a row that is often rewritten, so that its memory can be used again. When an entry loads
-// a row so, its strings and bytes are valid until the entry ends, and its messages and lists until the next Enter.
-// What a query loads may be kept.
+// LoadBriefly is Load for a row that is often rewritten, so that its memory can be used again. What an
+// entry loads so is valid only until that ends. What a query does may be kept.
 func (tx *Tx) LoadBriefly(key Key, row Row) bool {
 	if !tx.applying {
 		return tx.Load(key, row)
 	}
 	value, ok := tx.store.Peek(key)
 	tx.meter.countRow(len(key) + len(value))
-	if err := tx.DecodeBorrowed(value, row); err != nil {
-		panic(store.Failure{Err: err})
+	if ok {
+		Decode(value, row)
 	}
 	return ok
 }

@@ -44,7 +44,6 @@ func (s *stream) save(tx *state.Tx) {
 		tx.Save(s.key(tx), &s.StreamHead)
 	} else {
 		tx.Create(s.key(tx), &s.StreamHead)
-		tx.Keep(s.key(tx))
 	}
 }
 

@@ -25,7 +25,7 @@ import (
 // Deliver handles a message from another partition.
 func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	message := state.Borrow[pb.Message](tx)
-	if err := tx.DecodeBorrowed(body, message); err != nil {
+	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		panic(err)
 	}
 	tx.Origin, tx.Trace = message.Origin, message.Trace
