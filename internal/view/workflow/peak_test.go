@@ -175,7 +175,7 @@ func recordPeak(b *testing.B, path string) {
 	t.partitions[home].follower = func(_ state.Time, _ uint64, entry []byte, _ *view.Applied) {
 		_, _ = out.Write(append(binary.AppendUvarint(nil, uint64(len(entry))), entry...)) // Flush tells
 	}
-	t.w = t.worker(home, 1000*minute)
+	t.w = t.worker(home, 60*minute)
 	for n := 1; n < *peakBookings/bookingsPerEntry; n++ {
 		t.at, t.woken = timeOfEntry(n), nil
 		t.arrive(n)

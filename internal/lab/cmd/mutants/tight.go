@@ -28,6 +28,7 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/view/state/budget.go", "PhaseWork", "4 << 10"},
 	{"internal/view/state/split.go", "sweepRows", "2"},
 	{"internal/view/workflow/tape.go", "tailBytes", "128"},
+	{"internal/store/layer.go", "smallLayer", "16"},
 	{"internal/replica/config.go", "defaultExtraLogBytes", "256 << 10"},
 	{"internal/replica/config.go", "maxAppendBytes", "1 << 10"},
 	{"internal/replica/config.go", "maxInflightMsgs", "4"},
