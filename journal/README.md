@@ -111,6 +111,7 @@ In about the order of the work.
 | [A commit by any majority](any-majority.md) | A leader answers ahead of its own disk. Forks, changes of members and flushes still wait for it. |
 | [A shorter interval](entry-interval.md) | Entries are about 1.5 ms apart at the peak, and further when they queue. It saves 3 ms for a tenth more CPU. |
 | [Rows in memory](rows-in-memory.md) | Hash tables in place of sorted ones, and sleeping runs stay in a cache. |
+| [Fewer rows](fewer-rows.md) | The numerous rows are the cheap ones, so they stay. The row cache keeps runs that sleep for long, and small tables drop their order. |
 | [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
 | [Untuned workers](untuned-workers.md) | Steps come from a pool, and a booking allocates a third less. That saves 7% of the CPU; running runs as coroutines saved nothing. |
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |

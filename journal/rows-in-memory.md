@@ -48,7 +48,7 @@ command from each booking and a commit from each remote step. The last figure is
 - **The first scan that comes to a table's new rows sorts them on the loop.** That took 25 ms for about 40,000 rows, when the change
   log was first trimmed. Now a layer knows its least key, and a scan that stays below it sorts nothing, which covers all
   trimming. A query that needs the order now [builds it a little at a time](heavy-reads.md).
-- **The cache is a ring, and does not reuse holes.** It holds about the last three minutes of sleepers at peak. Runs that sleep
+- **The cache is a ring, and does not reuse holes** ([it since does](fewer-rows.md)). It holds about the last three minutes of sleepers at peak. Runs that sleep
   longer, or a node that has just started, read from disk as before.
 - **A filter stops at 64 MiB.** A table with over 20 million live keys does without, and Pebble's own filters answer.
 - Sorting moved and did not vanish: it is 6 µs a booking in the flush.
