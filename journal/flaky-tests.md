@@ -173,3 +173,14 @@ The other two are about where renewals go, so their proxy turns each lease into 
 each half is still granting renewals of each after six seconds. It no longer shows that they come often enough, which the first two do.
 
 If a shell exits while a process that it has started is stopped, that process may get SIGHUP. It cost us three runs, so inject stalls from the foreground.
+
+## A round of `make stress` during the work on speed
+
+18 runs at `860e1b1` found four causes, besides two pages of the docs that were out of date.
+
+| test | runs | cause | change |
+|---|---|---|---|
+| `TestANamespaceNeitherSeesNorChangesAnother` | 13 | The product. A list of leased jobs worked out each lease's end from two clocks that are rounded apart, so it wavered by a millisecond. | The list shows the job's time on the agenda, and an extension moves that. `TestTheListedEndOfALeaseMovesOnlyWhenItIsExtended` fails without it. |
+| `TestAClusterGrowsFromOneNodeToNine…` | 2 | The benchmark's new comparison of replicas kept asking one node, which had been removed. | It asks the node that its client is connected to at the moment. |
+| `TestObserverHearsEachStepOnceAsNews` | 1 | The test read the worker's events as soon as it had the run's result, and the last was still on its way. | It waits for that event. |
+| TypeScript's "is told of a failed swap in a commit…" | 1 | The step ran twice in a test that took 13 s. We infer that a stall ended the lease: the test threw the worker's warnings away. | It reads the warnings, and starts another run, twice at most, only if the lease was lost. |

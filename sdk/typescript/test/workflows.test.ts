@@ -80,7 +80,15 @@ describe("a workflow", { concurrency: true }, () => {
       });
       return second.catch((failure: Failure) => failure.code);
     });
-    assert.equal(await taken.execute(await serve(t, [taken]), "r", undefined), "conflict");
+    // An attempt that is under way when a stall of the machine ends the lease is not recorded, and so is made again.
+    const said: string[] = [];
+    const client = await serve(t, [taken], { logger: { warn: (line) => said.push(line), error() {} } });
+    for (const id of ["first", "second", "third"]) {
+      attempts = said.length = 0;
+      assert.equal(await taken.execute(client, id, undefined), "conflict");
+      if (!said.some((line) => line.includes("its runs will be claimed anew"))) break;
+      assert.notEqual(id, "third", "the worker loses its lease in every run");
+    }
     assert.equal(attempts, 1);
   });
 

@@ -21,9 +21,10 @@ const (
 // readReplicas checks that the replicas of each partition have the same state. The rest of the audit
 // asks only leaders, so it would not notice a follower that has gone wrong.
 func (a *Audit) readReplicas(ctx context.Context, src Source) error {
-	admin, c := apiconnect.NewClusterClient(src.Driver.At()), comparison{}
+	c := comparison{}
 	for began := time.Now(); ; wait.For(ctx, compareEvery) {
-		status, err := admin.Status(ctx, &api.Empty{})
+		// The node is chosen anew each time, since the last may have been removed from the cluster meanwhile.
+		status, err := apiconnect.NewClusterClient(src.Driver.At()).Status(ctx, &api.Empty{})
 		late := time.Since(began) > agreeTimeout || ctx.Err() != nil
 		if err != nil && late {
 			return fmt.Errorf("ask for the replicas' digests: %w", err)
