@@ -22,28 +22,40 @@ const (
 
 var bulkBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bulkWriteBytes) }}
 
+// pacer has background work rest between short stretches, while there is time to spare.
+type pacer struct {
+	leisure *atomic.Bool
+	rested  time.Time
+}
+
+func newPacer(leisure *atomic.Bool) pacer { return pacer{leisure, time.Now()} }
+
+// rest is called between small steps of the work.
+func (p *pacer) rest() {
+	if p.leisure.Load() && time.Since(p.rested) > workTime {
+		time.Sleep(workTime)
+		p.rested = time.Now()
+	}
+}
+
 // bulkFile is a file that a flush or a compaction writes from start to end, syncs and closes.
 //
 // It paces its writer. At full speed that would fill a core and the disk's queue for a second or two,
 // and the log's syncs would wait behind it.
 type bulkFile struct {
 	vfs.File
-	buffer  *bufio.Writer
-	leisure *atomic.Bool
-	rested  time.Time
+	buffer *bufio.Writer
+	pace   pacer
 }
 
 func newBulkFile(f vfs.File, leisure *atomic.Bool) *bulkFile {
 	buffer := bulkBuffers.Get().(*bufio.Writer)
 	buffer.Reset(f)
-	return &bulkFile{f, buffer, leisure, time.Now()}
+	return &bulkFile{f, buffer, newPacer(leisure)}
 }
 
 func (f *bulkFile) Write(p []byte) (int, error) {
-	if f.leisure.Load() && time.Since(f.rested) > workTime {
-		time.Sleep(workTime)
-		f.rested = time.Now()
-	}
+	f.pace.rest()
 	return f.buffer.Write(p)
 }
 

@@ -16,6 +16,9 @@ type Flush struct {
 	digest  uint64
 	hurried bool
 	written bool
+
+	upcoming Upcoming
+	readFrom [ownTable]bool // the tables of which it has read rows ahead
 }
 
 // part is one table's share of a flush.
@@ -36,6 +39,9 @@ func (s *Store) Freeze() *Flush {
 	s.Forget()
 	s.flush = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}
 	s.dirty = 0
+	if s.upcoming != nil {
+		s.flush.upcoming = s.upcoming()
+	}
 	for id, t := range s.tables {
 		if t == nil || t.active.empty() {
 			continue
@@ -84,7 +90,7 @@ func (f *Flush) write() error {
 			}
 		}
 	}
-	return nil
+	return f.readAhead()
 }
 
 // Checkpoint creates dir as a synced store that holds exactly the frozen state, and shares files
@@ -110,6 +116,11 @@ func (s *Store) Finish(f *Flush) {
 		t.frozen = new(layer)
 		if p.builder != nil {
 			t.filter = p.builder.ready
+		}
+	}
+	for id, read := range f.readFrom {
+		if read { // Later flushes must keep those rows up to date.
+			s.table(tableStart(id)).cached = true
 		}
 	}
 	s.flush, f.parts = nil, nil
