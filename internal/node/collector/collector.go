@@ -126,16 +126,10 @@ func awaitWork(ctx context.Context) {
 func collectEarly(ctx context.Context, ground *ground) {
 	defer addProcessor()()
 	wasCalm := false
-	// Every cycle starts at the same size of the heap, so that the runtime finds no memory to give back.
-	var peak int64
-	var peakAt time.Time
 	for before, last := look(), look(); ctx.Err() == nil; {
 		ground.prepare()
 		now := look()
-		if limit := now.live + max(now.live/3, minGarbage); limit >= peak || now.at.Sub(peakAt) > time.Minute {
-			peak, peakAt = limit, now.at
-		}
-		if now.live+now.garbage > peak {
+		if now.garbage > max(now.live/3, minGarbage) {
 			collect()
 		}
 		if now.at.Sub(before.at) >= calmTime {

@@ -1,7 +1,9 @@
 package collector
 
 import (
+	"bytes"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 	"time"
@@ -57,6 +59,28 @@ func TestCollectsBeforeTheRuntimeWould(t *testing.T) {
 			t.Fatal("the runtime started a cycle of its own")
 		}
 		time.Sleep(lookEvery) // reading makes garbage too
+	}
+}
+
+// The heap has been a quarter larger for one cycle, as it is around a flush.
+func TestABusyHeapIsNotGivenBackBetweenCycles(t *testing.T) {
+	const live, burst = 1 << 30, 256 << 20
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(backstopPercent))
+	defer setPercent(0)
+	defer runtime.KeepAlive(make([]byte, live))
+	debug.FreeOSMemory()
+	sink = bytes.Repeat([]byte{1}, burst) // Pages that were never touched would all go in an instant.
+	sink = nil
+	for range 3 { // The runtime leaves alone what was in use a cycle ago.
+		collect()
+	}
+	// It gives memory back in the background and tells nobody, so there is no event to wait for.
+	for range time.Second / lookEvery {
+		time.Sleep(lookEvery)
+		if kept := read("/memory/classes/heap/free:bytes"); kept < burst/2 {
+			t.Fatalf("only %d MiB are kept of the %d that the next flush will need", kept>>20, burst>>20)
+		}
 	}
 }
 

@@ -10,9 +10,21 @@ import (
 // collecting is set during a cycle that was started from here.
 var collecting atomic.Bool
 
+// cyclePercent is the runtime's goal during such a cycle, which is still far away.
+const cyclePercent = 140
+
+// collect runs a cycle for a busy node, and keeps the memory that it frees.
+//
+// After a cycle the runtime gives back what it does not expect to need in the next, and it expects the heap to
+// change as its goal has. But what is live here rises and falls with every flush. The runtime would give back tens of
+// megabytes each time, which breaks up huge pages, and a moment later a loop would fault them in again, 4 KiB at a
+// time. A goal that is lower during the cycle than after it makes the runtime keep a quarter more, so that it
+// gives back only what it gets to while the cycle lasts.
 func collect() {
 	collecting.Store(true)
 	defer collecting.Store(false)
+	setPercent(cyclePercent)
+	defer setPercent(backstopPercent)
 	runtime.GC()
 }
 
