@@ -35,7 +35,7 @@ func (s *Store) ReadAhead(upcoming func() Upcoming) { s.upcoming = upcoming }
 // readAhead runs when the files and the cache have all of the flush. It is left out if flushes have no time to spare.
 func (f *Flush) readAhead() error {
 	d := f.disk
-	if f.upcoming.From == nil || f.hurried || !d.leisure.Load() && !d.repeatable {
+	if f.upcoming.From == nil || !d.paces.flush.hasTimeToSpare() && !d.repeatable {
 		return nil
 	}
 	keys, err := f.uncachedKeys()
@@ -47,7 +47,6 @@ func (f *Flush) readAhead() error {
 		return err
 	}
 	began, room := time.Now(), f.cache.capacity()/aheadShare
-	pace := newPacer(&d.leisure)
 	// Keys cost less in order, but if there is no time for all then the first must not be left out.
 	for some := range slices.Chunk(keys, maxAheadRows/16) {
 		slices.SortFunc(some, bytes.Compare)
@@ -65,7 +64,7 @@ func (f *Flush) readAhead() error {
 			f.cache.keep(xxhash.Sum64(key), r)
 			f.readFrom[key[0]] = true
 			room -= r.size()
-			pace.rest()
+			d.paces.flush.rest()
 		}
 	}
 	return it.Close()

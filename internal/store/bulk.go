@@ -4,54 +4,26 @@ import (
 	"bufio"
 	"errors"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// bulkWriteBytes is the size of a write to a table or a blob file. Pebble's own are of 4 KiB.
-	bulkWriteBytes = 128 << 10
-	// workTime is how long a flush or a compaction works before it rests for as long, if it has time to spare.
-	workTime = 500 * time.Microsecond
-	// There is time to spare while flushes are this far apart, and level 0 is no deeper than this.
-	leisureFlushGap = time.Second
-	leisureDepth    = compactionDepth * 5 / 4
-)
+// bulkWriteBytes is the size of a write to a table or a blob file. Pebble's own are of 4 KiB.
+const bulkWriteBytes = 128 << 10
 
 var bulkBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bulkWriteBytes) }}
 
-// pacer has background work rest between short stretches, while there is time to spare.
-type pacer struct {
-	leisure *atomic.Bool
-	rested  time.Time
-}
-
-func newPacer(leisure *atomic.Bool) pacer { return pacer{leisure, time.Now()} }
-
-// rest is called between small steps of the work.
-func (p *pacer) rest() {
-	if p.leisure.Load() && time.Since(p.rested) > workTime {
-		time.Sleep(workTime)
-		p.rested = time.Now()
-	}
-}
-
-// bulkFile is a file that a flush or a compaction writes from start to end, syncs and closes.
-//
-// It paces its writer. At full speed that would fill a core and the disk's queue for a second or two,
-// and the log's syncs would wait behind it.
+// bulkFile is a file that a flush or a compaction writes from start to end, syncs and closes. It paces its writer.
 type bulkFile struct {
 	vfs.File
 	buffer *bufio.Writer
-	pace   pacer
+	pace   *pacer
 }
 
-func newBulkFile(f vfs.File, leisure *atomic.Bool) *bulkFile {
+func newBulkFile(f vfs.File, pace *pacer) *bulkFile {
 	buffer := bulkBuffers.Get().(*bufio.Writer)
 	buffer.Reset(f)
-	return &bulkFile{f, buffer, newPacer(leisure)}
+	return &bulkFile{f, buffer, pace}
 }
 
 func (f *bulkFile) Write(p []byte) (int, error) {

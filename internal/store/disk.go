@@ -38,8 +38,8 @@ type disk struct {
 	flushes   uint64
 	bytes     atomic.Uint64 // of its files, as of the last flush
 
-	idleSince time.Time   // the end of the last flush
-	leisure   atomic.Bool // flushes and compactions have time to spare
+	idleSince time.Time // the end of the last flush
+	paces     paces
 	wasteful  atomic.Bool // much of the blob files is dead
 	late      lateSyncs
 	// noAnchorRow is true of a table that is known to have no row at its anchor's key, which spares each flush a read.
@@ -54,7 +54,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.flushEnded = make(chan struct{}, 1)
-	d.fs = newGuardedFS(fs, g, &d.leisure, &d.late)
+	d.fs = newGuardedFS(fs, g, &d.paces, &d.late)
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
 	}
@@ -78,7 +78,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 }
 
 func (d *disk) close() error {
-	d.leisure.Store(false) // Pebble waits for its compaction
+	d.paces.hurry() // Pebble waits for its compaction
 	err := d.db.Close()
 	_ = d.late.Sync() // This only closes files, which a failure has kept out of the manifest.
 	return errors.Join(err, d.lock.Close())
@@ -136,6 +136,9 @@ func (d *disk) writeMarker(dir string) error {
 func (d *disk) write(f *Flush) error {
 	if !d.repeatable {
 		d.paceCompactions()
+		if f.hurried {
+			d.paces.flush.restPercent.Store(0)
+		}
 		defer func() { d.idleSince = time.Now() }()
 	}
 	if err := d.guard.err(); err != nil {
@@ -147,7 +150,7 @@ func (d *disk) write(f *Flush) error {
 	b := d.db.NewBatchWithSize(f.size)
 	defer b.Close()
 	for _, p := range f.parts {
-		if err := errors.Join(addRows(b, p.rows), d.anchor(b, p)); err != nil {
+		if err := errors.Join(d.addRows(b, p.rows), d.anchor(b, p)); err != nil {
 			return err
 		}
 	}
@@ -188,15 +191,16 @@ func (d *disk) measure() *pebble.Metrics {
 func (d *disk) paceCompactions() {
 	m := d.measure()
 	d.wasteful.Store(float64(m.BlobFiles.ReferencedValueSize) < (1-maxBlobWaste)*float64(m.BlobFiles.ValueSize))
-	d.leisure.Store(time.Since(d.idleSince) > leisureFlushGap && m.Levels[0].Sublevels <= leisureDepth)
+	d.paces.set(time.Since(d.idleSince), int(m.Levels[0].Sublevels))
 	for m.Levels[0].Sublevels > maxDepth && d.scheduler.awaitCompaction() {
 		m = d.db.Metrics()
 	}
 }
 
 // addRows is given them in order, which spares Pebble from sorting.
-func addRows(b *pebble.Batch, rows []*row) (err error) {
-	for _, r := range rows {
+func (d *disk) addRows(b *pebble.Batch, rows []*row) (err error) {
+	for i, r := range rows {
+		d.paces.flush.restAt(i)
 		if r.exists() {
 			err = b.Set(r.key(), r.value(), nil)
 		} else {

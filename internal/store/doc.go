@@ -16,7 +16,7 @@
 //	sparing the disk      gaps.go, filter.go, cache.go, ahead.go
 //	a second store        clone.go
 //	undoing, comparing    savepoint.go, digest.go
-//	Pebble                disk.go, tuning.go, scheduler.go, bulk.go
+//	Pebble                disk.go, tuning.go, scheduler.go, bulk.go, pace.go
 //	when the disk fails   failure.go, guard.go, fs.go
 //	stores at rest        verify.go checks a checkpoint; survey.go reads one for a person
 package store

@@ -74,13 +74,17 @@ func (f *Flush) Write() error {
 func (f *Flush) write() error {
 	for _, p := range f.parts {
 		p.rows = p.frozen.rows()
+		if !f.hurried {
+			f.disk.paces.flush.rest()
+		}
 	}
 	if err := f.disk.write(f); err != nil {
 		return err
 	}
 	for _, p := range f.parts {
 		if p.cached {
-			for _, r := range p.rows {
+			for i, r := range p.rows {
+				f.disk.paces.flush.restAt(i)
 				f.cache.follow(xxhash.Sum64(r.key()), r)
 			}
 		}

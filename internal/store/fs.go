@@ -18,13 +18,16 @@ import (
 
 const tableSuffix, blobSuffix = ".sst", ".blob"
 
+// compactionWrites is how Pebble marks the files that a compaction creates.
+const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+
 // guardedFS is the file system as Pebble sees it. It refuses all writes once the guard has failed,
 // and works around faults of Pebble v2.1 that the tests in fault_test.go found.
 type guardedFS struct {
 	vfs.FS
-	guard   *guard
-	leisure *atomic.Bool // of its bulk files
-	late    *lateSyncs
+	guard *guard
+	paces *paces // of its bulk files
+	late  *lateSyncs
 }
 
 // lateSyncs are those that are put off, and then made side by side. Pebble syncs each file before it begins the
@@ -59,14 +62,14 @@ func (l *lateSyncs) inCheckpoint(dir string) bool {
 	return checkpoint != nil && *checkpoint == dir
 }
 
-func newGuardedFS(fs vfs.FS, g *guard, leisure *atomic.Bool, late *lateSyncs) guardedFS {
+func newGuardedFS(fs vfs.FS, g *guard, paces *paces, late *lateSyncs) guardedFS {
 	fence := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return g.err()
 		}
 		return nil
 	})
-	return guardedFS{errorfs.Wrap(fs, fence), g, leisure, late}
+	return guardedFS{errorfs.Wrap(fs, fence), g, paces, late}
 }
 
 // Create hides the failures of the files that Pebble cannot survive: it panics if it cannot finish
@@ -82,7 +85,11 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		f = fs.late.File(f)
 	}
 	if err == nil && bulk {
-		f = newBulkFile(f, fs.leisure)
+		pace := &fs.paces.flush
+		if category == compactionWrites {
+			pace = &fs.paces.compaction
+		}
+		f = newBulkFile(f, pace)
 	}
 	manifest := strings.Contains(fs.PathBase(name), "MANIFEST-") // or the marker that names one
 	if !manifest && !strings.HasSuffix(name, blobSuffix) {
