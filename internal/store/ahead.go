@@ -15,7 +15,7 @@ const (
 	maxAheadRows = 32 << 10
 	maxAheadTime = time.Second
 	// aheadShare is the part of the row cache that it may fill: one in so many.
-	aheadShare = 16
+	aheadShare = 4
 )
 
 // Upcoming names rows that will soon be read, by a range of an index. Each key in [From, To) is a prefix

@@ -127,7 +127,8 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	return due, horizon
 }
 
-// A flush reads ahead for twice as long as it is since the last flush, within these bounds.
+// A flush reads ahead for three times as long as it is since the last flush, within these bounds.
+// That must last until the next flush has ended, and flushes are unevenly spaced.
 const minReadAheadMs, maxReadAheadMs = 1000, 45_000
 
 // readDeadlinesAhead has the store fetch the rows whose deadlines are near. What has slept long is on disk
@@ -136,7 +137,7 @@ func (tx *Tx) readDeadlinesAhead() {
 	last := tx.head.NowMs
 	tx.store.ReadAhead(func() store.Upcoming {
 		now := tx.head.NowMs
-		horizon := now + min(max(2*(now-last), minReadAheadMs), maxReadAheadMs)
+		horizon := now + min(max(3*(now-last), minReadAheadMs), maxReadAheadMs)
 		last = now
 		from, to := Key{byte(Deadlines)}.Uint(uint64(min(tx.head.DeadlinesFromMs, horizon))), Key{byte(Deadlines)}.Uint(uint64(horizon))
 		return store.Upcoming{From: from, To: to, Prefix: len(from)}
