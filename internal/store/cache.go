@@ -133,26 +133,6 @@ func (c cacheShare) follow(keyHash uint64, flushed *row) {
 	}
 }
 
-// keep is given a row that was read ahead, and is as the files have it.
-func (c cacheShare) keep(keyHash uint64, r record) {
-	if s, hash := c.shard(keyHash); r.size() <= maxKeptRow {
-		s.Lock()
-		defer s.Unlock()
-		s.write(s.choose(hash), hash, r)
-	}
-}
-
-// lasts tells whether a key is probably cached, and not among the rows that will be overwritten next.
-func (c cacheShare) lasts(keyHash uint64) bool {
-	s, hash := c.shard(keyHash)
-	s.Lock()
-	defer s.Unlock()
-	slot, found := s.find(hash)
-	return found && s.end-s.slots[slot]&positionMask < s.capacity()-s.capacity()/rescueFraction
-}
-
-func (c *RowCache) capacity() int { return len(c.shards) * int(c.shards[0].capacity()) }
-
 // shard is a log of records, in a ring of chunks that hold no pointers for the collector to follow.
 // A slot holds the top of a key's hash and its latest record's position in the log. No two slots of a
 // set have the same top.

@@ -16,9 +16,6 @@ type Flush struct {
 	digest  uint64
 	hurried bool
 	written bool
-
-	upcoming Upcoming
-	readFrom [ownTable]bool // the tables of which it has read rows ahead
 }
 
 // part is one table's share of a flush.
@@ -39,9 +36,6 @@ func (s *Store) Freeze() *Flush {
 	s.Forget()
 	s.flush = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}
 	s.dirty = 0
-	if s.upcoming != nil {
-		s.flush.upcoming = s.upcoming()
-	}
 	for id, t := range s.tables {
 		if t == nil || t.active.empty() {
 			continue
@@ -94,7 +88,7 @@ func (f *Flush) write() error {
 			}
 		}
 	}
-	return f.readAhead()
+	return nil
 }
 
 // Checkpoint creates dir as a synced store that holds exactly the frozen state, and shares files
@@ -120,11 +114,6 @@ func (s *Store) Finish(f *Flush) {
 		t.frozen = new(layer)
 		if p.builder != nil {
 			t.filter = p.builder.ready
-		}
-	}
-	for id, read := range f.readFrom {
-		if read { // Later flushes must keep those rows up to date.
-			s.table(tableStart(id)).cached = true
 		}
 	}
 	s.flush, f.parts = nil, nil

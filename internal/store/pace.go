@@ -54,8 +54,6 @@ type pacer struct {
 	rested time.Time
 }
 
-func (p *pacer) hasTimeToSpare() bool { return p.restPercent.Load() > 0 }
-
 // rest is called between small steps of the work.
 func (p *pacer) rest() {
 	percent := time.Duration(p.restPercent.Load())

@@ -46,8 +46,6 @@ type Store struct {
 	cache  cacheShare
 	flush  *Flush // between Freeze and Finish
 
-	upcoming func() Upcoming // nil, or what ReadAhead was given
-
 	closing sync.WaitGroup // of old iterators
 
 	reads  readTimer

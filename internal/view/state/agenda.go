@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-
-	"keelson.dev/keelson/internal/store"
 )
 
 // An agenda is an index of rows by the time at which they need attention. A deadline gets no log
@@ -125,23 +123,6 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 		due = append(due, bytes.Clone(key))
 	}
 	return due, horizon
-}
-
-// A flush reads ahead for three times as long as it is since the last flush, within these bounds.
-// That must last until the next flush has ended, and flushes are unevenly spaced.
-const minReadAheadMs, maxReadAheadMs = 1000, 45_000
-
-// readDeadlinesAhead has the store fetch the rows whose deadlines are near. What has slept long is on disk
-// alone, and to read it costs the loop several times as much as to wake it.
-func (tx *Tx) readDeadlinesAhead() {
-	last := tx.head.NowMs
-	tx.store.ReadAhead(func() store.Upcoming {
-		now := tx.head.NowMs
-		horizon := now + min(max(3*(now-last), minReadAheadMs), maxReadAheadMs)
-		last = now
-		from, to := Key{byte(Deadlines)}.Uint(uint64(min(tx.head.DeadlinesFromMs, horizon))), Key{byte(Deadlines)}.Uint(uint64(horizon))
-		return store.Upcoming{From: from, To: to, Prefix: len(from)}
-	})
 }
 
 // An agenda's key is its table, a time, and the key of a row.

@@ -60,7 +60,6 @@ func Open(s *store.Store) *Tx {
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
 	tx.Time = Time{Now: tx.head.NowMs, Steady: tx.head.SteadyMs, Format: tx.head.Format}
-	tx.readDeadlinesAhead()
 	return tx
 }
 
