@@ -9,7 +9,6 @@
 // small and hardly grows, it keeps little garbage and no huge pages. See journal/idle-groups.md.
 //
 // Since it knows when a node is busy, it also keeps the runtime's monitor thread calm: see keepVigil.
-// And it asks the kernel to wake the node's threads promptly: see shortenSlices.
 package collector
 
 import (
@@ -50,7 +49,6 @@ func Run(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	shortenSlices()
 	ballast := newBallast()
 	defer runtime.KeepAlive(ballast)
 	ground := newGround()

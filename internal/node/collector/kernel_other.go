@@ -11,5 +11,3 @@ func populate(uintptr, int) {}
 func discard([]byte) {}
 
 func napInKernel(d time.Duration) { time.Sleep(d) }
-
-func shortenSlices() {}
