@@ -51,6 +51,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [The views' storage](view-storage.md) | Rows stay in memory and reach Pebble in batches, for a tenth of the CPU of writing each one through. |
 | [Applying a request once](duplicate-detection.md) | A reply is stored with its effects, in a session that needs no opening or closing. |
 | [Busy keys](busy-keys.md) | Readers of a contended key take turns at the leader. Plain retry collapsed. |
+| [Prefetching](prefetching.md) | A claim brings the keys that workers have learned its runs will read, each with a turn. Runs that meet on keys go to one worker at a time. |
 | [Ready work](ready-work.md) | Jobs and runs wait in one kind of index, with priorities and fair turns among tenants. |
 | [One queue over many partitions](pops-across-partitions.md) | A consumer waits for a count in each partition, and pops only where there are jobs. |
 | [Abandoned pops](abandoned-pops.md) | A pop whose caller has gone is sent once more as abandoned, and the log gives back what it took. |

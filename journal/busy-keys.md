@@ -72,7 +72,7 @@ well enough at peak, but under more pressure the workers undo each other's whole
 With turns a busy key's `reserve` is no slower than a quiet one's, to within 0.6 ms at the p99, until the key's partition is itself
 the busiest by far. We had expected the round of turns to show, and so did not build a faster hand-over. What the swap costs against
 the add is the read, on every key alike: 0.2 to 1 ms at the median at peak, and 1.8 ms in hot. A claim that brought the value could save that, but
-it would have to guess which keys the code will read. It was not built.
+it would have to guess which keys the code will read. That was [built later](prefetching.md), for workers in other zones.
 
 ## What it gave
 

@@ -81,6 +81,7 @@ old and new were then run five times *at the same moment* on the Xeon, which was
 | Pinning each process to one or two cores | 8% less CPU, and a p99 of 32 against 16 |
 
 Not built: a claim that brings the values of keys. A fifth of the bookings want a busy key and must read anyway, so nearly every batch would still make the trip.
+It was [built later](prefetching.md), with the turn.
 
 ## What had crept in
 
