@@ -66,14 +66,15 @@ a host as busy as in the second of those rounds.
 
 On loopback, with one partition at 2,400 bookings a second, three rounds before `71c8219`. The p50 was 5.0, 4.7 and 4.9 against 5.4, 5.3 and 5.3 with nothing prefetched, and the p99 8.8, 8.6 and 8.9 against 9.2, 10.8 and 10.2.
 Workers took 6% less CPU, and nodes the same. Reads for a turn fell from about 19,900 to 1,350, and conflicts from about 20 to at most 1. Without favorites the p50 was 5.6, 4.4 and 4.6, so since then runs that meet within one claim do not count towards them.
+Three rounds after that met a host so busy that the generator lagged by 4 to 13 ms. Their p99s were 65, 63 and 145, against 60, 146 and 206.
 
-**`hot.json` in zones is not healthy on 32 cores**, with all 15 nodes on the one machine. At `7383502`, with 4 workers, the time to reserve had a p99 of 32 to 39 and `reserve` one of 17 to 21. But `second_leg` had 35 to 42, and `announce`, which touches no key,
+**`hot.json` in zones is not healthy on 32 cores**, with all 15 nodes on the one machine. At `7383502`, which still had the first fault that is listed below, and with 4 workers, the time to reserve had a p99 of 32 to 39 and `reserve` one of 17 to 21. But `second_leg` had 35 to 42, and `announce`, which touches no key,
 29 to 33, against a limit of 25. With 32 workers the machine was overloaded. A step in another partition is four round trips and two syncs. A second leg on a busy key is two round trips more, and its wait for the turn: it reads once to learn that the key
 is busy, and asks for its turn only when home has opened its visit. A worker that remembered busy keys could save the first of those. That is not built.
 
 ## What failed
 
-- **A favorite that ran out of claims lost its place** (`4a796dc`). With entries 1 ms apart a worker needs ten claims or more, and had eight. So the favorite changed every few entries, and at 5,000 the p99 was 297, as bad as without. Now it keeps its place, the next
+- **A favorite that ran out of claims lost its place** (`4a796dc`). A worker needs a claim for each entry in a commit and a round trip. That came to about nine in slowed time, with the interval not yet slowed, and it had eight. So the favorite changed every few entries, and at 5,000 the p99 was 297, as bad as without. Now it keeps its place, the next
   in line joins it, and a Go worker parks up to 16.
 - **A favorite whose time was over was chosen again**, since its claim was still at the front. Its claims now go to the back.
 - **A step that was stuck with a turn kept its client's other readers out for ever**, in the first version of the new line. The next turn now ends the wait for it.
