@@ -119,6 +119,7 @@ In about the order of the work.
 | [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
 | [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |
 | [Heavy reads](heavy-reads.md) | A list gets 250 µs of the loop at a time. Why the p99 drifts over an hour is still open. |
+| [Long runs](long-runs.md) | A leader says where a slow entry's time went. Compactions are spread out, and a busy heap is not given back. Reading ahead and short time slices lost. |
 | [Reserving sooner](reserving-sooner.md) | A step's read and swap skip the gathering, and replaced rows' memory is reused: a millisecond at the median, and 2 to 3% of CPU. |
 
 ## Checking

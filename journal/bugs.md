@@ -1094,3 +1094,10 @@ We also tried to count effects in `TestEveryRunEndsWhateverARecoveryLoses`. That
 **A restarted leader served reads from a log that lacked what it had answered for.** It had applied entries that only its followers had synced, and was killed.
 Its disk was rightly proven, and that was taken as leave to serve. The simulator found it as a breach of promise 6. The witness now also names the last entry that was
 applied ahead of the disk ([any-majority.md](any-majority.md)). `TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp`.
+
+## The tail of long runs
+
+**A busy node's loop took page faults in memory that it had held a second before.** The log of slow entries showed it. Go gave part of the heap back after each
+cycle, since what is live falls after a flush. [long-runs.md](long-runs.md) has the cure. `TestABusyHeapIsNotGivenBackBetweenCycles`.
+
+**Every replica ran all of a minute's compactions in the same few seconds.** They are now spread out. `TestCompactionsRestTheLessTheDeeperLevelZeroIs`.

@@ -123,7 +123,7 @@ Pacing was on in every other 10 s: a writer rests for 0.5 ms, or as long as Go's
 | an entry, from proposed to applied | 4.88 | 4.38 | 7.74 | 6.09 |
 | the same, while its own node compacts | 5.99 | 4.49 | 8.57 | 5.80 |
 
-So they are paced (`store/bulk.go`), unless flushes come within a second of each other or level 0 is getting deep. A flush now takes 370 ms in place of 190.
+So they are paced (`store/pace.go`, and [since then more so](long-runs.md)), unless flushes come within a second of each other or level 0 is getting deep. A flush now takes 370 ms in place of 190.
 I had expected them to explain much of the p99 at peak; they are a tenth of an entry's. Replicas already draw their flushes' times apart.
 Log writes were also slow just before files were deleted (p99 4.5 ms, and 3.6 paced), on a disk mounted with `discard`. Pacing deletions was not tried.
 
