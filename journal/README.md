@@ -115,6 +115,7 @@ In about the order of the work.
 | [Fewer rows](fewer-rows.md) | The numerous rows are the cheap ones, so they stay. The row cache keeps runs that sleep for long, and small tables drop their order. |
 | [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
 | [Untuned workers](untuned-workers.md) | Steps come from a pool, and a booking allocates a third less. That saves 7% of the CPU; running runs as coroutines saved nothing. |
+| [A faster TypeScript worker](typescript-speed.md) | Messages get compiled functions, a booking makes fewer promises, and maps stay young: 1.5 times the rate, with Go's round trips. |
 | [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
 | [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
 | [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |

@@ -7,7 +7,7 @@ It was written in four commits, from `34c91fc` to `655177a`, which left no notes
 - **No Connect.** It speaks the batched connection of [protocol.md](../docs/protocol.md), as Go does, and its one dependency is protobuf-es.
 - **A run that leaves a worker is a promise that never settles.** Go ends the goroutine. JavaScript cannot, and an exception could be caught.
 - **Two steps at once panic.** A step's place is its number in its branch, and with `Promise.all` the numbers would follow the order in which steps end.
-- It lacks Go's shortcuts: a turn that several readers share, `open_at`, a call and the end in one command, and crews.
+- It lacks some of Go's shortcuts: `open_at` for a large step, a call and the end in one command, and crews.
 
 ## A newcomer's trial
 
@@ -55,4 +55,4 @@ race has no effect, and is logged. A whole number beyond 2^53 inside a JSON obje
 ## Speed
 
 The guess was that protobuf-es would be most of the cost, and need replacing. At 7,500 steps a second it was 22% of the main thread's busy time, and writes to sockets were 14%.
-The aim of 10,000 was met as it stood, so nothing was tuned. [The runs](../docs/benchmarks.md#the-typescript-sdk).
+The aim of 10,000 was met as it stood, so nothing was tuned then. [It was later](typescript-speed.md).
