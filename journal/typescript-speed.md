@@ -30,7 +30,7 @@ a client that is used between steps, so it stays. A booking made 240 promises, a
 if none is under way, and all who wait for the microtask queue to drain share one promise.
 
 **Maps that kept the dead alive** (`d885974`). With only a few dozen runs in flight, 89 MB moved to the old generation in 5 s at 1,000 bookings a second. V8 rebuilds a `Map` as it fills with deleted
-entries, and an old, discarded table keeps all that it held alive until a full collection. `YoungMap` moves to a new table now and then. That left 29 MB, and the scavenges' time fell from 175 to 92 ms, in one run each on a crowded machine.
+entries, and an old, discarded table keeps all that it held alive until a full collection. `YoungMap` moves to a new table now and then. That left 21 to 29 MB.
 At saturation the collector's share stayed at 12%.
 
 **The ports.** Direct links, zones, prefetched keys, turns that readers share, and `open_at` for a busy key in another partition follow [protocol.md](../docs/protocol.md). Two things differ from Go, since there is only one thread:
