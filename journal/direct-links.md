@@ -22,7 +22,7 @@ is that the goroutine which reads the socket can enter the leader's loop, and we
 The gaps are those of `tidewell bench` on 6 nodes with 2 partitions, on 8 cores.
 
 1. **The main link's gateway has not been watching the leader.** Its link rests while clients go round it, so a client that gives up on a frozen leader would wait
-   as long again there. We saw this coming: a call says which node it suspects, and the gateway drops a quiet link to that one.
+   as long again there. We saw this coming: a call says which node it suspects, and the gateway drops a quiet link to that one. It does so only once in 10 s, or a leader that is merely slow would never get to answer.
 2. **A leader that is cut off from its peers still hears its clients.** Raft can take 1.2 s to step it down, and the first version had a gap of 1,830 ms, against 1,053 before.
    Such a leader now refuses direct calls after 600 ms. That version could also make the very link that had just refused a call its main one.
 3. **A client whose main node was that leader stayed for 1.5 s**, in three cuts of eight. Before, all of its work had stopped, and it left after a second. Now its other

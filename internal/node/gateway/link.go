@@ -20,6 +20,8 @@ const (
 	seekingLooks = patience / 3
 	// suspectAfter is how long a link must have brought nothing before a client's word is enough to drop it.
 	suspectAfter = 250 * time.Millisecond
+	// suspectAgainAfter is how long the same word about the same node then counts for nothing. It outlasts any commit.
+	suspectAgainAfter = 10 * time.Second
 	// nearHeadStart is how much sooner the replicas in the gateway's own zone are asked to take stale reads. It is
 	// longer than a leader holds back its offer to take them.
 	nearHeadStart = 50 * time.Millisecond
@@ -65,9 +67,15 @@ func (r *route) runDirect() {
 //
 // The client has been sending straight to that node, so this link has rested, and nothing has watched it. To wait
 // for its silence now would double the time that the client needs to get over a leader that has frozen.
+//
+// A node that then grants a new link is only slow. Clients go on suspecting it until it answers, which it never
+// would if each of its links were dropped in less time than a commit takes.
 func (r *route) doubt(node uint32) {
-	if r.link != nil && r.linked == node && r.reseek != nil && time.Since(r.heardAt) > suspectAfter {
-		r.link, r.heardAt = nil, time.Now()
+	if r.link == nil || r.linked != node || r.reseek == nil || time.Since(r.heardAt) <= suspectAfter {
+		return
+	}
+	if r.doubted != node || time.Since(r.doubtedAt) > suspectAgainAfter {
+		r.link, r.doubted, r.doubtedAt = nil, node, time.Now()
 		r.reseek()
 	}
 }

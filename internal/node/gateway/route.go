@@ -51,6 +51,9 @@ type route struct {
 	reseek context.CancelFunc
 	// heardAt is when the link was made, or last brought an answer.
 	heardAt time.Time
+	// doubted is the last node whose link was dropped on a client's word, and doubtedAt is when.
+	doubted   uint32
+	doubtedAt time.Time
 
 	// These belong to withdraw.
 	withdrawing sync.Mutex

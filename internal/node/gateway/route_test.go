@@ -346,6 +346,37 @@ func TestAQuietLinkIsDroppedWhenAClientSuspectsItsNode(t *testing.T) {
 	})
 }
 
+// A client goes on suspecting a node until it gets an answer, and each dropped link loses the answers that were on their way.
+func TestASlowLeaderGetsToAnswerAClientThatSuspectsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitTime = 4 * suspectAfter
+		layout := &api.Layout{Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots, Nodes: []uint32{1}}}}
+		g := New(9, layout, func(context.Context, uint32, Target) (Link, error) {
+			near, far := transport.Pipe()
+			go func() {
+				defer far.Close()
+				leader := Accepted(far)
+				for calls, err := leader.Receive(); err == nil; calls, err = leader.Receive() {
+					for _, call := range calls {
+						answer := &api.Answer{Tag: call.Tag}
+						time.AfterFunc(commitTime, func() { Answers{far}.Answer([]*api.Answer{answer}) })
+					}
+				}
+			}()
+			return Remote(near), nil
+		})
+		defer g.Close()
+		answers := make(answerBox, 100)
+		for tag := uint64(1); len(answers) == 0; tag++ {
+			if tag == uint64(cap(answers)) {
+				t.Fatalf("none of %d calls was answered", tag)
+			}
+			g.Forward(answers, []*api.Call{{Tag: tag, Command: []byte("c"), Suspect: 1}})
+			time.Sleep(commitTime / 10)
+		}
+	})
+}
+
 func TestStaleReadsGoToAReplicaInTheGatewaysZone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTrio(t, "a", "b", "a", "c")
