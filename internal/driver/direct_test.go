@@ -32,6 +32,8 @@ type scriptedNodes struct {
 	dials int
 	open  map[*transport.Conn]uint32
 	calls []arrival
+	// lastTag is that of the latest call.
+	lastTag uint64
 }
 
 // arrival is a call, as the node that took it saw it.
@@ -102,6 +104,7 @@ func (n *scriptedNodes) dial(ctx context.Context, addr string) (*transport.Conn,
 
 func (n *scriptedNodes) answer(conn *transport.Conn, node uint32, call *api.Call) {
 	n.calls = append(n.calls, arrival{node, call.Suspect, call.Direct})
+	n.lastTag = call.Tag
 	partition := n.layout.Owner(call.Slot).Id
 	switch leader := n.leaders[partition]; {
 	case n.mute[node]:
@@ -289,6 +292,38 @@ func TestNoCallGoesToANodeThatHasNotHeardOfARecovery(t *testing.T) {
 		n.announce(1, func(layout *api.Layout) { layout.Recovered = layout.Version })
 		n.wantLinks(1)
 		n.wantWay(2, 0, arrival{node: 1, suspect: 2})
+	})
+}
+
+// A link that only waits for its last answers takes no calls, but its node may have been given up like any other.
+func TestNoAnswerIsTakenFromANodeThatHasNotHeardOfARecovery(t *testing.T) {
+	withNodes(t, 3, Options{}, func(n *scriptedNodes) {
+		n.use(2*minUses, 2)
+		time.Sleep(50 * time.Second)
+		n.set(func() { n.mute[2] = true })
+		answered := make(chan struct{})
+		go func() {
+			defer close(answered)
+			_, _ = n.Ask(n.t.Context(), &api.Query{
+				Slot: 1, SlotEnd: 2, WaitMs: longWaitMs, Kind: &api.Query_DescribeQueue{DescribeQueue: &api.DescribeQueue{Queue: "q"}},
+			})
+		}()
+		for n.paths.Load().byNode[2] != nil {
+			time.Sleep(sweepEvery)
+		}
+		n.wantLinks(1, 2)
+		n.announce(1, func(layout *api.Layout) { layout.Recovered = layout.Version })
+		const lostIndex = 77
+		n.set(func() {
+			for conn, node := range n.open {
+				if node == 2 {
+					_ = conn.Send(&api.Answer{Tag: n.lastTag, Partition: 2, Leader: 2, Index: lostIndex})
+				}
+			}
+		})
+		if <-answered; n.Indexes()[2] == lostIndex {
+			n.t.Error("the read was answered by a node that the Driver knew to be behind a recovery")
+		}
 	})
 }
 

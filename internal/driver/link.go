@@ -59,6 +59,8 @@ func (d *Driver) receive(l *link) {
 				_ = a.UnmarshalVT(message) // The layout is kept, so it needs a copy of what it has borrowed.
 				l.version.Store(a.Layout.Version)
 				d.adoptLayout(a.Layout)
+			} else if d.isOutdated(l) { // It may be draining or retired, and so unknown to closeOutdatedLinks.
+				return
 			} else if lane := d.routes.Load().lanes[laneOf(a.Tag)]; lane != nil {
 				lane.endAttempt(a.Tag, answer{
 					heard: true, reply: a.Reply, index: a.Index, partition: a.Partition, leader: a.Leader,
@@ -88,11 +90,13 @@ func (d *Driver) closeOutdatedLinks() {
 		return
 	}
 	for _, l := range append(slices.Collect(maps.Values(paths.byNode)), paths.main) {
-		if l.version.Load() < d.Layout().Recovered {
+		if d.isOutdated(l) {
 			_ = l.conn.Close()
 		}
 	}
 }
+
+func (d *Driver) isOutdated(l *link) bool { return l.version.Load() < d.Layout().Recovered }
 
 // retireLink ends the attempts of a link that is out of use, so that they are made again on another. If the link still
 // works, commands with a deadline first get time for their refusals to arrive, which keeps their outcomes
