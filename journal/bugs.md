@@ -1101,3 +1101,18 @@ applied ahead of the disk ([any-majority.md](any-majority.md)). `TestALeaderThat
 cycle, since what is live falls after a flush. [long-runs.md](long-runs.md) has the cure. `TestABusyHeapIsNotGivenBackBetweenCycles`.
 
 **Every replica ran all of a minute's compactions in the same few seconds.** They are now spread out. `TestCompactionsRestTheLessTheDeeperLevelZeroIs`.
+
+## A review of early answers, forks and direct links
+
+All four were found by reading, and each test failed before its fix.
+
+- **A slow leader could answer nothing through a gateway.** A client that has left a direct link names that node as a suspect until it gets an answer, and the gateway dropped its link to
+  a suspect after 250 ms of quiet. If commits took longer than that and writes kept coming, every new link was dropped before its first answer, for all clients of that gateway. A node's link is now dropped
+  on a client's word only once in 10 s. `TestASlowLeaderGetsToAnswerAClientThatSuspectsIt`.
+- **A founder could vote twice in its child's first term.** The proof for old disks counts on a candidate having synced its term before anybody votes for it, but a founder's first vote is sent unasked.
+  If its disk was then rewound, and no other founder had reached that term, it voted there again. Two leaders also needed the first vote to arrive after all that.
+  `TestAMemberThatIsFoundedAgainDoesNotVoteInTheChildsFirstTerm`.
+- **A survivor of a recovery could go on refusing reads.** It had been killed ahead of its disk, and as a new member it still waited for that entry or one of a later term. The entry was lost,
+  and the new group's terms can be lower. `TestASurvivorThatWasAheadOfItsDiskServesInTheNewGroup`.
+- **The Go SDK took answers from a node that a recovery may have given up**, although it had heard of that recovery. Links that were only waiting for their last answers were not closed with the others.
+  `TestNoAnswerIsTakenFromANodeThatHasNotHeardOfARecovery`.

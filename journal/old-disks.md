@@ -59,7 +59,8 @@ takes over. The argument holds for any full round, so C keeps calling the roll, 
 report, it was at term t or more by then. If not, it won before τ, and an intact voter had synced t. Either way C
 adopts t or more, and does not vote in t again. A candidate syncs its term before it asks for votes, so a crash
 cannot make it run for the same term twice. For the same reason C answers no heartbeat of a leader that it once
-helped to depose, so reads stay linearizable.
+helped to depose, so reads stay linearizable. The one vote that is sent unasked is a founder's first, after a [fork](splits.md). Its candidate may
+still report an earlier term, so a founder in doubt always adopts the child's first term at the least.
 
 **Progress.** With all nodes up, the best log is everyone's floor, and its holder can be elected.
 

@@ -108,7 +108,7 @@ where it used to stop until its last flush had ended.
 Then all the syncs are made side by side, and the folder is renamed. The replica takes over the open files (`Newborn`). It still says nothing to anybody before all of that is durable.
 
 **The first vote is cast with the folder.** A founder's log begins in the next term, with a vote for the parent's leader, and it sends that vote unasked. A member that may have been founded before gets no such vote,
-since its first life may have given it to another. If the candidate does not come, the others stand in turn, after waiting as long as their own folders took.
+since its first life may have given it to another. For the same reason it counts its vote in that term as spent when it leaves its doubt, even if no report shows the term. If the candidate does not come, the others stand in turn, after waiting as long as their own folders took.
 
 **Raft's clock stops while an election waits for disks.** With syncs of 400 ms the old child needed seven elections, since two syncs outlast most time-outs. That was true of every election, not only of a child's.
 

@@ -117,7 +117,8 @@ func (r *Replica) mayResume() bool {
 // resume goes back into Raft, in the highest term that was reported and with its vote there spent.
 func (r *Replica) resume() {
 	d, hard := r.doubt, r.log.HardState()
-	d.resumed, d.term, d.floor = true, hard.GetTerm(), r.bestLog()
+	// A founder votes unasked in its group's first term. The candidate may not have reached that term, so no report need show it.
+	d.resumed, d.term, d.floor = true, max(hard.GetTerm(), r.forks.firstTerm), r.bestLog()
 	for _, report := range d.reports {
 		d.term = max(d.term, report.Term)
 		r.servesFrom = max(r.servesFrom, report.Commit)

@@ -41,6 +41,8 @@ type forks struct {
 	born position
 	// newborn is true while the state is the one that a parent made.
 	newborn bool
+	// firstTerm is the group's first, if this member was opened blank or newborn.
+	firstTerm uint64
 }
 
 // ProposeFork is Propose for an entry after which the state is copied for a new group.
@@ -109,12 +111,15 @@ func (r *Replica) loadForks(state *replicapb.State) {
 	f.made, f.born, f.newborn = state.Forks, positionOf(state.Born), false
 	f.newAbove = max(f.newAbove, r.applied.index)
 	r.servesFrom = max(r.servesFrom, f.born.index)
+	if f.born.index > 0 {
+		f.firstTerm = f.born.term + 1
+	}
 	if len(f.made) == 0 {
 		return
 	}
 	switch last := f.made[len(f.made)-1]; {
 	case last.Child == r.cfg.Group:
-		f.made, f.newborn, state.Members = nil, true, last.Founders
+		f.made, f.newborn, f.firstTerm, state.Members = nil, true, last.At.Term+1, last.Founders
 	case last.At.Index == r.applied.index:
 		r.beginFork(last)
 	}

@@ -364,3 +364,39 @@ func TestAChildElectsAnotherThanItsFirstCandidate(t *testing.T) {
 	f.start(leader)
 	f.settle()
 }
+
+// A founder sends its first vote unasked, so that may still be on its way to a candidate whose report shows an earlier term.
+func TestAMemberThatIsFoundedAgainDoesNotVoteInTheChildsFirstTerm(t *testing.T) {
+	for _, blank := range []bool{false, true} {
+		f := newFamily(t, 3)
+		candidate := f.awaitLeader(f.ids...)
+		old, other := f.others(candidate)[0], f.others(candidate)[1]
+		firstTerm, backup := f.status(candidate).Term+1, f.Node(old).CopyDisk()
+		f.procs[candidate].holdFork, f.procs[other].holdFork = true, true
+		f.proposeFork()
+		f.Run(time.Second) // Only old has founded its member, with a vote for the candidate.
+		f.powerCut(f.ids...)
+		f.Node(old).SwapDisk(backup)
+		f.start(f.ids...)
+		if blank {
+			f.watch(func(_, to uint32, m *replicapb.Message) bool { return to == old && m.Raft != nil })
+			f.Run(15 * time.Second)
+			f.write(1000)
+			f.Net.Drop = nil
+		}
+		f.settle()
+		f.Run(time.Second)
+
+		f.watch(func(from, to uint32, m *replicapb.Message) bool {
+			return m.Raft != nil && (from == candidate || to == candidate)
+		})
+		f.becomeChild(f.ids...)
+		if isBlank := f.status(old).Applied < f.forkIndex; isBlank != blank {
+			t.Fatalf("the member was founded again as %+v", f.status(old))
+		}
+		if leader := f.awaitLeader(old, other); f.procs[leader].term == firstTerm {
+			t.Fatalf("node %d has won term %d with the vote of node %d, which node %d may count too", leader, firstTerm, old, candidate)
+		}
+		f.kill(f.ids...)
+	}
+}

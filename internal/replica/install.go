@@ -78,7 +78,7 @@ func (r *Replica) finishInstall(h home, stateDir string) {
 			r.leftover = append(r.leftover, r.home.name())
 		}
 		r.log, in.opened.log = in.opened.log, r.log
-		r.home, r.doubt, oldDir = h, nil, "" // a new member has promised nothing
+		r.home, r.doubt, r.ahead, oldDir = h, nil, position{}, "" // a new member has promised nothing
 	}
 	if err := r.loadState(); err != nil {
 		r.Fail(err)

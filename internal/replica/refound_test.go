@@ -129,6 +129,31 @@ func TestTheOtherSurvivorOfFiveJoinsTheHeir(t *testing.T) {
 	g.move(4, 5, 6)
 }
 
+// The entry that it waits for is lost, and is of a later term than the new group has reached.
+func TestASurvivorThatWasAheadOfItsDiskServesInTheNewGroup(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.write(1)
+	g.settle()
+	heir := g.others(g.awaitLeader(g.ids...))[0]
+	g.kill(heir)
+	g.ids = g.others(heir)
+	for range 4 {
+		leader := g.awaitLeader(g.ids...)
+		g.kill(leader)
+		g.awaitLeader(g.ids...)
+		g.start(leader)
+	}
+	ahead := g.awaitLeader(g.ids...)
+	g.Run(time.Second)
+	g.Node(ahead).StallDisk(stalledFor)
+	g.write(1)
+	g.kill(g.ids...)
+	g.Node(ahead).StallDisk(0)
+	g.start(heir, ahead)
+	g.recover(heir, ahead)
+	g.settle()
+}
+
 func TestAnyMemberOfAJointTableCanBeTheHeir(t *testing.T) {
 	for _, story := range jointStories {
 		for _, heir := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(story.old, story.new)))) {
