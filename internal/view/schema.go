@@ -17,7 +17,7 @@ import (
 func Schemas() state.Schemas {
 	all := state.Schemas{
 		state.Meta:            {Name: "meta", Parts: "n"},
-		state.Deadlines:       {Name: "deadlines", Parts: "uk"},
+		state.Deadlines:       {Name: "deadlines", Parts: "uuk"},
 		state.LeaseEnds:       {Name: "lease-ends", Parts: "uk"},
 		state.Chores:          {Name: "chores", Parts: "uk"},
 		state.Sessions:        {Name: "sessions", Parts: "ns", Value: new(viewpb.Session)},

@@ -83,7 +83,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		wake(tx, j.Queue)
 		return
 	case stateDelayed, stateLeased:
-		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), 0, j.DueMs)
+		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.DueMs)
 	case stateDead:
 		tx.Insert(deadKey(tx, j.Queue, j.number).In(j.slot), nil)
 	}
@@ -102,7 +102,7 @@ func (j *job) leave(tx *state.Tx) {
 		j.State, j.Ticket, j.RouteTicket = stateNone, nil, nil
 		return
 	case stateDelayed, stateLeased:
-		tx.Reschedule(state.Deadlines, j.key(tx, Jobs), j.DueMs, 0)
+		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.DueMs, 0)
 		j.DueMs = 0
 	case stateDead:
 		tx.Delete(deadKey(tx, j.Queue, j.number).In(j.slot))
@@ -110,6 +110,9 @@ func (j *job) leave(tx *state.Tx) {
 	j.count(tx, -1)
 	j.State = stateNone
 }
+
+// flow keeps the delays and leases of one queue from waiting behind those of another.
+func (j *job) flow(tx *state.Tx) state.Flow { return state.FlowOf(Jobs, tx.Namespace, j.Queue) }
 
 func (j *job) count(tx *state.Tx, delta int64) {
 	key := countsKey(tx, j.Queue)

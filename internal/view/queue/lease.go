@@ -47,7 +47,7 @@ func Extend(tx *state.Tx, extend *api.Extend) *api.Error {
 // If they worked it out for each query, it would waver by a millisecond, since the two clocks are rounded apart.
 func (j *job) scheduleLeaseEnd(tx *state.Tx, key state.Key) {
 	due := tx.FromSteady(j.LeaseEndMs)
-	tx.Reschedule(state.Deadlines, key, j.DueMs, due)
+	tx.RescheduleIn(j.flow(tx), key, j.DueMs, due)
 	j.DueMs = due
 }
 

@@ -13,6 +13,7 @@ import (
 // There are three. Deadlines holds what somebody waits for: timers, delays and jobs' leases. LeaseEnds
 // holds workers' leases, which must not wait behind a wave of those. Chores holds clean-up, which may
 // be late, and must never stand in front of a timer. Its times are on the aging clock, and the others' in log time.
+// Chores and LeaseEnds are handled in the order of their times. Deadlines are divided into flows that take turns: see flow.go.
 
 // Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
 // Handling another row may have moved or removed it since, so the handler compares at with the
@@ -24,8 +25,13 @@ type Due func(tx *Tx, row Key, at int64) (rows int)
 const StepRows = 128
 
 // Reschedule moves a row on an agenda. A time of 0 means that it is not on it.
+// A deadline is put in the one flow of its row's table and namespace.
 func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 	if from == to {
+		return
+	}
+	if agenda == Deadlines {
+		tx.RescheduleIn(FlowOf(row.Table(), row.Namespace(), ""), row, from, to)
 		return
 	}
 	if from != 0 {
@@ -63,31 +69,46 @@ func (tx *Tx) agendaNow(agenda Table) int64 {
 
 // NextDue is a log time before which nothing on the agenda is due.
 func (tx *Tx) NextDue(agenda Table) int64 {
+	if agenda == Deadlines {
+		return tx.nextDeadline()
+	}
 	return *tx.agendaStart(agenda) + (tx.Now - tx.agendaNow(agenda))
 }
 
 // RunDue handles due rows, oldest first, until they have touched budget rows. It is one phase of the entry.
 func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
-	start := tx.agendaStart(agenda)
 	tx.BeginPhase()
+	if agenda == Deadlines {
+		tx.runFlows(budget, handle)
+		return
+	}
+	start := tx.agendaStart(agenda)
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
-	for budget > 0 && *start <= tx.agendaNow(agenda) {
-		due, next := tx.collectDue(agenda, budget)
-		*start = next
-		for _, key := range due {
-			at, row := dueTime(key), dueRow(key)
-			if budget <= 0 || tx.PhaseSpent() {
-				*start = min(*start, at)
-				return
-			}
-			tx.Enter(row.Namespace())
-			tx.Delete(key)
-			budget--
-			if !tx.foreign(row) {
-				budget -= max(handle(tx, row, at)-1, 0)
-			}
+	for budget > 0 && !tx.PhaseSpent() && *start <= tx.agendaNow(agenda) {
+		var due []Key
+		due, *start = tx.collectDue(agenda, budget)
+		rows, _ := tx.handleDue(due, start, budget, handle)
+		budget -= rows
+	}
+}
+
+// handleDue takes keys off their agenda and handles their rows, while the budget lasts. It returns how many
+// rows were touched and the keys that it has left, and moves start back to the first of those.
+func (tx *Tx) handleDue(due []Key, start *int64, budget int, handle Due) (rows int, left []Key) {
+	for i, key := range due {
+		at, row := dueTime(key), dueRow(key)
+		if rows >= budget || tx.PhaseSpent() {
+			*start = min(*start, at)
+			return rows, due[i:]
+		}
+		tx.Enter(row.Namespace())
+		tx.Delete(key)
+		rows++
+		if !tx.foreign(row) {
+			rows += max(handle(tx, row, at)-1, 0)
 		}
 	}
+	return rows, nil
 }
 
 // The search for the next due row has a horizon, or it would walk over all the deleted rows of the
@@ -125,6 +146,13 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	return due, horizon
 }
 
-// An agenda's key is its table, a time, and the key of a row.
+// An agenda's key is its table, a time, the flow if it is a deadline, and the key of a row.
 func dueTime(key Key) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
-func dueRow(key Key) Key    { return key[1+8:] }
+func dueFlow(key Key) Flow  { return Flow(binary.BigEndian.Uint64(key[1+8:])) }
+
+func dueRow(key Key) Key {
+	if key.Table() == Deadlines {
+		return key[1+8+8:]
+	}
+	return key[1+8:]
+}

@@ -66,7 +66,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -397,7 +397,9 @@ type Head struct {
 	// That of the last entry.
 	Format uint32 `protobuf:"varint,9,opt,name=format,proto3" json:"format,omitempty"`
 	// How many items of entries have been refused on an operator's order.
-	Refused       uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refused uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The flows of deadlines that are handled apart from the rest, in the order of their next turns.
+	LateFlows     []*LateFlow `protobuf:"bytes,41,rep,name=late_flows,json=lateFlows,proto3" json:"late_flows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,76 @@ func (x *Head) GetRefused() uint32 {
 	return 0
 }
 
+func (x *Head) GetLateFlows() []*LateFlow {
+	if x != nil {
+		return x.LateFlows
+	}
+	return nil
+}
+
+// LateFlow is a flow of deadlines that has fallen behind, or that has used some of its retry budget.
+type LateFlow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Flow  uint64                 `protobuf:"fixed64,1,opt,name=flow,proto3" json:"flow,omitempty"`
+	// None of its rows is due before this.
+	FromMs int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// The log time at which its retry budget will be whole again.
+	RefilledAtMs  int64 `protobuf:"varint,3,opt,name=refilled_at_ms,json=refilledAtMs,proto3" json:"refilled_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateFlow) Reset() {
+	*x = LateFlow{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateFlow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateFlow) ProtoMessage() {}
+
+func (x *LateFlow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
+func (*LateFlow) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LateFlow) GetFlow() uint64 {
+	if x != nil {
+		return x.Flow
+	}
+	return 0
+}
+
+func (x *LateFlow) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *LateFlow) GetRefilledAtMs() int64 {
+	if x != nil {
+		return x.RefilledAtMs
+	}
+	return 0
+}
+
 // Doubt goes with a delay that began while clocks disagreed. Either of its times proves that the
 // delay has run its length.
 type Doubt struct {
@@ -577,7 +649,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +661,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +674,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -631,7 +703,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +715,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +728,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -698,7 +770,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +782,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +795,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -758,7 +830,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +842,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +855,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -853,7 +925,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +937,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +950,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -961,7 +1033,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xda\x04\n" +
+	"restoredMs\"\x91\x05\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -987,7 +1059,13 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
 	"\bleapt_to\x18\x15 \x03(\x04R\aleaptTo\x12\x16\n" +
 	"\x06format\x18\t \x01(\rR\x06format\x12\x18\n" +
-	"\arefused\x18( \x01(\rR\arefused\";\n" +
+	"\arefused\x18( \x01(\rR\arefused\x125\n" +
+	"\n" +
+	"late_flows\x18) \x03(\v2\x16.keelson.view.LateFlowR\tlateFlows\"]\n" +
+	"\bLateFlow\x12\x12\n" +
+	"\x04flow\x18\x01 \x01(\x06R\x04flow\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12$\n" +
+	"\x0erefilled_at_ms\x18\x03 \x01(\x03R\frefilledAtMs\";\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
 	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
@@ -1039,32 +1117,34 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
 	(*Split)(nil),             // 2: keelson.view.Split
 	(*Config)(nil),            // 3: keelson.view.Config
 	(*Head)(nil),              // 4: keelson.view.Head
-	(*Doubt)(nil),             // 5: keelson.view.Doubt
-	(*Session)(nil),           // 6: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 7: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 8: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 9: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 10: keelson.v1.Settings
+	(*LateFlow)(nil),          // 5: keelson.view.LateFlow
+	(*Doubt)(nil),             // 6: keelson.view.Doubt
+	(*Session)(nil),           // 7: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 8: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 9: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 10: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 11: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
 	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
 	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	10, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	11, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	0,  // 4: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	8,  // 5: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	5,  // 4: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	0,  // 5: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	9,  // 6: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -1078,7 +1158,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

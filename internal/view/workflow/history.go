@@ -29,6 +29,9 @@ func (r *run) record(event *api.Event) {
 	}
 	r.Steps++
 	r.tx.Tally.Steps++
+	if event.Kind == api.StepKind_STEP_KIND_CALL && event.Failure == nil {
+		r.noteSuccess(event.Name)
+	}
 	if r.Trace != nil && r.Lease == 0 {
 		r.Unseen++
 	}

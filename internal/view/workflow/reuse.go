@@ -195,7 +195,7 @@ func (r *run) retire() {
 	r.settlePermits()
 	r.requeue("")
 	r.reindex(indexState{})
-	tx.Reschedule(r.was.agenda, r.dueRow(r.was), r.ScheduledMs, 0)
+	r.moveOnAgenda(r.was, 0)
 	if r.was.lease != 0 {
 		tx.Wake(stepTopic(tx.Namespace, r.id))
 	}

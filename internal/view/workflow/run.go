@@ -37,7 +37,8 @@ type run struct {
 type indexState struct {
 	stored, started, troubled bool
 	agenda                    state.Table
-	byListing                 bool // its row in the list stands on the agenda in place of its own
+	byListing                 bool     // its row in the list stands on the agenda in place of its own
+	flow                      flowName // among the deadlines
 	lease, news               uint64
 	columns                   state.Columns
 	lane                      string
@@ -140,7 +141,7 @@ func (r *run) release(wanted bool) {
 
 func (r *run) indexState() indexState {
 	s := indexState{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
-	s.lane = r.lane()
+	s.lane, s.flow = r.lane(), r.flowName()
 	failing := s.columns&(1<<failingColumn) != 0
 	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
 	// A run with a step out must be in HeldRuns or here, so that a recheck finds it.
@@ -240,12 +241,21 @@ func (r *run) nextDue() int64 {
 }
 
 func (r *run) reschedule(now indexState, at int64) {
-	if r.was.stored && (r.was.agenda != now.agenda || r.was.byListing != now.byListing) {
-		r.tx.Reschedule(r.was.agenda, r.dueRow(r.was), r.ScheduledMs, 0)
-		r.ScheduledMs = 0
+	if r.was.stored && (r.was.agenda != now.agenda || r.was.byListing != now.byListing || r.was.flow != now.flow) {
+		r.moveOnAgenda(r.was, 0)
 	}
-	r.tx.Reschedule(now.agenda, r.dueRow(now), r.ScheduledMs, at)
-	r.ScheduledMs = at
+	r.moveOnAgenda(now, at)
+}
+
+func (r *run) moveOnAgenda(s indexState, to int64) {
+	switch {
+	case r.ScheduledMs == to:
+	case s.agenda == state.Deadlines:
+		r.tx.RescheduleIn(s.flow.in(r.tx), r.key, r.ScheduledMs, to)
+	default:
+		r.tx.Reschedule(s.agenda, r.dueRow(s), r.ScheduledMs, to)
+	}
+	r.ScheduledMs = to
 }
 
 func (r *run) dueRow(s indexState) state.Key {
