@@ -24,6 +24,7 @@ type StepOptions struct {
 	MaxAttempts int
 	// The delay between attempts doubles from FirstDelay up to MaxDelay, less up to half at random.
 	// The defaults are 100 ms and a minute. During a long one the run is in no worker's memory.
+	// The delay is a lower bound: while many calls of one name fail, their retries also wait for a shared budget.
 	FirstDelay, MaxDelay time.Duration
 }
 

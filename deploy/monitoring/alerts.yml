@@ -201,6 +201,14 @@ groups:
           summary: "{{ $value }} runs of {{ $labels.namespace }}/{{ $labels.workflow }} keep failing"
           runbook: docs/monitoring.md#keelsonrunsstuck
 
+      - alert: KeelsonCallsFailing
+        expr: max by (job, namespace, workflow, step) (keelson_retries_overdue_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Step {{ $labels.step }} of {{ $labels.namespace }}/{{ $labels.workflow }} fails so often that its retries are {{ $value | humanizeDuration }} late"
+          runbook: docs/monitoring.md#keelsoncallsfailing
+
       - alert: KeelsonRunsPaused
         expr: sum by (job, namespace, workflow) (keelson_runs{status="paused"}) > 0
         for: 15m

@@ -263,6 +263,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_retries_overdue_seconds{step="bad"}', values: 0+50x30}
+      - {series: 'keelson_retries_overdue_seconds{step="good"}', values: 2x30}
+    promql_expr_test:
+      - expr: count by (alertname, step) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonCallsFailing",step="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_runs{workflow="bad",status="paused"}', values: 1x30}
       - {series: 'keelson_runs{workflow="good",status="paused"}', values: 0x30}
     promql_expr_test:

@@ -15,7 +15,16 @@ import (
 type Census struct {
 	Workflows []WorkflowCensus
 	Queues    []QueueCensus
+	Retries   []RetryCensus
 	next      state.Key
+}
+
+// RetryCensus is a workflow's step whose retries are due, and wait for their budget or their turn.
+type RetryCensus struct {
+	state.Subject
+	Step string
+	// Overdue is for how long the oldest has been due.
+	Overdue time.Duration
 }
 
 // WorkflowCensus is a partition's share of a workflow.
@@ -35,6 +44,13 @@ type QueueCensus struct {
 // TakeCensus adds at most one row to a census, and tells whether there may be more.
 func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
 	tx, now := m.tx, max(at.Now, m.tx.Now)
+	if c.next == nil {
+		tx.WaitingRetries(func(row state.Key, dueAt int64) {
+			name, step := workflow.RetriedStep(tx, row)
+			subject := state.Subject{Table: workflow.Runs, Namespace: tx.Namespace, Name: name}
+			c.Retries = append(c.Retries, RetryCensus{subject, step, time.Duration(now-dueAt) * time.Millisecond})
+		})
+	}
 	subject, counts, next := tx.NextCounted(c.next)
 	tx.Enter(subject.Namespace)
 	switch subject.Table {

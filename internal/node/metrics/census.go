@@ -32,6 +32,26 @@ func (s series) census(replicas []hosting.Vitals) {
 	for subject, shares := range grouped(queues, func(q view.QueueCensus) state.Subject { return q.Subject }) {
 		s.with("namespace", subject.Namespace).with("queue", subject.Name).queue(shares)
 	}
+	s.retries(replicas)
+}
+
+// retries always has the series without names, which takes the steps beyond maxNames.
+func (s series) retries(replicas []hosting.Vitals) {
+	type step struct{ namespace, workflow, name string }
+	overdue := map[step]time.Duration{{}: 0}
+	for i := range replicas {
+		for _, r := range replicas[i].Census.Retries {
+			key := step{r.Namespace, r.Name, r.Step}
+			if _, known := overdue[key]; !known && len(overdue) > maxNames {
+				key = step{}
+			}
+			overdue[key] = max(overdue[key], r.Overdue)
+		}
+	}
+	for key, late := range overdue {
+		s.with("namespace", key.namespace).with("workflow", key.workflow).with("step", key.name).
+			gauge("retries_overdue_seconds", late.Seconds(), "How long past its back-off the oldest retry of an outside call has waited.")
+	}
 }
 
 func (s series) workflow(shares []view.WorkflowCensus) {

@@ -113,6 +113,20 @@ func (tx *Tx) retriesAllowed(late *viewpb.LateFlow) int {
 	return int(max(retryBurst*retryCostMs-max(late.RefilledAtMs-tx.Now, 0), 0) / retryCostMs)
 }
 
+// WaitingRetries calls visit with the oldest due row of each flow that has a retry budget. It is a query.
+func (tx *Tx) WaitingRetries(visit func(row Key, at int64)) {
+	for _, late := range tx.head.LateFlows {
+		if !Flow(late.Flow).hasRetryBudget() {
+			continue
+		}
+		if due, _ := tx.collectLate(late, 1); len(due) > 0 && !tx.foreign(dueRow(due[0])) {
+			row := dueRow(due[0])
+			tx.Enter(row.Namespace())
+			visit(row, dueTime(due[0]))
+		}
+	}
+}
+
 // nextDeadline leaves out the late flows that have no row due. The main scan stops at their next rows, as at any others.
 func (tx *Tx) nextDeadline() int64 {
 	next := tx.head.DeadlinesFromMs

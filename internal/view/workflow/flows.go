@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"strings"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
 )
@@ -62,4 +64,11 @@ func (r *run) noteSuccess(step string) {
 	for _, persistent := range [...]bool{false, true} {
 		r.tx.NoteSuccess(flowName{workflow: r.Workflow, step: step, call: true, persistent: persistent}.in(r.tx))
 	}
+}
+
+// RetriedStep names the workflow and the step of a row that state.Tx.WaitingRetries has given.
+func RetriedStep(tx *state.Tx, row state.Key) (workflow, step string) {
+	parts := row.Parts()
+	name := load(tx, parts.Name()).was.flow
+	return strings.Clone(name.workflow), strings.Clone(name.step)
 }

@@ -20,6 +20,7 @@
 //   - step.go takes a step from a worker. place.go says whether it is the next, history.go records it,
 //     and tape.go stores that.
 //   - wait.go, signal.go and child.go end waits. mailbox.go keeps the signals that no wait has taken yet.
+//     flows.go keeps one workflow's timers, or one step's retries, from delaying others.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
 //   - describe.go, list.go, cohort.go and census.go answer operators.
 //

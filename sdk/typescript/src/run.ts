@@ -31,7 +31,10 @@ export interface StepOptions {
    * counted, since most deaths have nothing to do with the step. If the last attempt kills a worker that ran nothing else, the run is paused.
    */
   maxAttempts?: number;
-  /** The delay between attempts doubles from this, less up to half at random. The default is 100 ms. */
+  /**
+   * The delay between attempts doubles from this, less up to half at random. The default is 100 ms.
+   * It is a lower bound: while many calls of one name fail, their retries also wait for a shared budget.
+   */
   firstDelayMs?: number;
   /** It doubles up to this. The default is a minute. During a long one the run is in no worker's memory. */
   maxDelayMs?: number;
