@@ -25,7 +25,8 @@ Small, 100,000 timers beside 2,100 bookings a second. The first three rows have 
 Rationed claims were built first, and not committed. Firing alone made entries long for 2 s, so it would have needed a
 ration too; each run was loaded twice; and expired leases were not covered. Rationing the agenda needs no third line, is
 one number in the entry, and covers leases, delays and retries. Its price is that later deadlines wait behind a wave
-for as long as it drains, even those of other workflows. Workers' leases have since got an agenda of their own.
+for as long as it drains, even those of other workflows. Workers' leases have since got an agenda of their own, and the rest
+[take turns](flows.md).
 
 The ration is not a constant, since a timer's cost depends on its workflow and the machine. `partition.deadlineRation` moves
 it so that entries take twice their usual time, or 4 ms. Relative to the usual, it leaves a wave about half of the

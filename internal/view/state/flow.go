@@ -51,6 +51,8 @@ const (
 	retryBurst     = 1000
 	retryCostMs    = 10
 	successEarnsMs = 13
+	// Retries get at least an entry's budget divided by retriesShare, on top of it if need be.
+	retriesShare = 4
 )
 
 // RescheduleIn is Reschedule for a deadline in a flow of the caller's choice.
@@ -138,22 +140,12 @@ func (tx *Tx) nextDeadline() int64 {
 	return next
 }
 
-// runFlows divides an entry's budget equally between the main scan and each late flow, and then divides again what they have left.
+// runFlows handles an entry's deadlines. Retries are only promised not to be early, so they get what the others have
+// left of the budget. But they always get some, or a long wave of timers would keep them out.
 func (tx *Tx) runFlows(budget int, handle Due) {
 	head := &tx.head
-	share := func(among int) int { return max((budget+among-1)/among, 1) }
-	for {
-		before := budget
-		budget -= tx.runMainScan(share(1+len(head.LateFlows)), handle)
-		for i, late := range head.LateFlows {
-			if budget > 0 {
-				budget -= tx.runLateFlow(late, share(len(head.LateFlows)-i), handle)
-			}
-		}
-		if budget <= 0 || budget == before {
-			break
-		}
-	}
+	left := tx.takeTurns(false, budget, handle)
+	tx.takeTurns(true, max(left, (budget+retriesShare-1)/retriesShare), handle)
 	head.LateFlows = slices.DeleteFunc(head.LateFlows, func(late *viewpb.LateFlow) bool {
 		return late.FromMs > tx.Now && late.RefilledAtMs <= tx.Now
 	})
@@ -163,6 +155,33 @@ func (tx *Tx) runFlows(budget int, handle Due) {
 		copy(flows, flows[1:])
 		flows[len(flows)-1] = first
 	}
+}
+
+// takeTurns divides a budget equally among the flows that have a retry budget, or among the main scan and
+// the other late flows. It divides again what some have not used, and returns what none could use.
+func (tx *Tx) takeTurns(retries bool, budget int, handle Due) (left int) {
+	takesPart := func(late *viewpb.LateFlow) bool { return Flow(late.Flow).hasRetryBudget() == retries }
+	waiting := func(from int) (n int) {
+		for _, late := range tx.head.LateFlows[from:] {
+			if takesPart(late) {
+				n++
+			}
+		}
+		return n
+	}
+	for before := 0; budget > 0 && budget != before; {
+		before = budget
+		share := func(among int) int { return (budget + among - 1) / among }
+		if !retries {
+			budget -= tx.runMainScan(share(1+waiting(0)), handle)
+		}
+		for i, late := range tx.head.LateFlows {
+			if budget > 0 && takesPart(late) {
+				budget -= tx.runLateFlow(late, share(waiting(i)), handle)
+			}
+		}
+	}
+	return budget
 }
 
 // runMainScan handles the due rows of the flows that are not late, and returns how many rows they touched.

@@ -110,6 +110,23 @@ func TestARetryBudgetIsRefilledByTimeAndBySuccess(t *testing.T) {
 	handles("an hour later", 3_600_000, 1000)
 }
 
+func TestRetriesGetWhatOtherDeadlinesLeaveAndAlwaysSome(t *testing.T) {
+	f := newFlows(t)
+	timers, retries := flowNamed("timers"), flowNamed("charge").WithRetryBudget()
+	for range 500 {
+		f.add(retries, 1)
+	}
+	f.entry(1, 8)
+	for _, test := range []struct{ timers, retries int }{{0, 8}, {3, 5}, {8, 2}} {
+		for range test.timers {
+			f.add(timers, 1)
+		}
+		if got := f.entry(1, 8); got[timers] != test.timers || got[retries] != test.retries {
+			t.Errorf("an entry handled %d of %d timers, and %d retries", got[timers], test.timers, got[retries])
+		}
+	}
+}
+
 // Entries are made only when NextDue asks for one, so a row that it overlooks is never handled.
 func TestEveryDeadlineIsHandledOnceWhateverTheFlows(t *testing.T) {
 	for seed := range uint64(30) {

@@ -1,0 +1,29 @@
+# Flows of deadlines, and retry budgets
+
+All deadlines shared one agenda, in the order of their times. With the payment gateway stopped, timers waited 6 s behind
+retries that could not succeed. A job lease that ended a second into a wave of timers was 11 s late.
+
+## One index, with a scan for each backlog
+
+A deadline's key now has its *flow* after its time: a hash of its workflow, of its workflow and step, or of its queue. One main scan handles all
+flows that keep up. When it runs out of budget, the flow in its way is noted in the partition's head as late, and gets a scan of its own.
+Scans jump over the rows of other flows, with one or two seeks for each millisecond that has any.
+
+The booking has no new row, and its timer's key is eight bytes longer. A split needs nothing new, since both halves begin with the same head.
+
+Three other designs were considered, and not built:
+
+- **An agenda for each flow**, with an index of the agendas. Each timer would read its flow's row, each entry would rewrite some, and
+  a flow would need a count of its rows to know when it can go.
+- **A fixed number of agendas**, chosen by hash. Two workflows would sometimes share one, for good.
+- **Moving overdue rows to a table of their own.** Other deadlines would wait until the whole wave had been moved.
+
+## The retry budget
+
+A late flow of retries has a token bucket, which is one time in the head. The rule is in the views, so both SDKs get it with no change.
+The numbers are in [the limits](../docs/limits.md#deadlines-and-retries). They were reasoned, and not tuned:
+
+- A success earns more than a retry costs. With less, the rate could not multiply, and a backlog would drain slowly unless new calls kept coming.
+- Calls that have failed three times have a flow of their own. Otherwise inputs that always fail would stand before every first retry.
+- Retries get what timers leave of an entry's ration. With equal shares, timers were 25 to 76 ms late while the retries caught up,
+  and over a second when the machine became short of CPU.
