@@ -78,7 +78,7 @@ func TestCommandsMessagesAndRowsAreDecoded(t *testing.T) {
 	rows := output(t, inspect.States, filepath.Join(dir, "backup"), inspect.Options{})
 	requireLines(t, rows,
 		`^state \S+partition-1: as of entry \d+, digest`, `^keys "saved" "\{a\}/kept" slot 2519 version:\d+ .*value:"second"`,
-		`^records "saved" "\{d\}/log" 2 slot \d+ .*data:"three"`, `^deadlines \d+ jobs "saved" \d+ slot 2519$`, `^meta "config" .*partition:1`,
+		`^records "saved" "\{d\}/log" 2 slot \d+ .*data:"three"`, `^deadlines \d+ \d+ jobs "saved" \d+ slot 2519$`, `^meta "config" .*partition:1`,
 		`^event "saved" "\{a\}/run" .*STEP_KIND_CHILD`)
 	if unknown := regexp.MustCompile(`(?m)^unknown .*`).FindString(rows); unknown != "" {
 		t.Errorf("a table has no schema: %s", unknown)
