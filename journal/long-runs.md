@@ -104,3 +104,8 @@ In a run in which the host stole 41% of the time, the median second's p99 was 12
 
 **Suspects that did not show.** Scans of the agenda were 0.3 s of the leader's 19.7, so cancelled timers do not pile up under them. No entry met a write stall. Digests, freezing a layer and the log's segments were not timed apart,
 but no slow entry before second 180 lost over 10 ms to the loop's own work.
+
+## What is still open
+
+One whole run of `peak.json` at this share was made at 2d6393c, and passed its audit. The median p99 of ten seconds stayed between 9 and 13 ms until second 180. From then on the host stole 13 to 53% of the time,
+and the measured phase had a p99 of 128 ms and a p99.9 of 189, with `scheduler` as the largest cause. So **it has not been shown that the doubling after second 200 is gone.**
