@@ -27,3 +27,9 @@ The numbers are in [the limits](../docs/limits.md#deadlines-and-retries). They w
 - Calls that have failed three times have a flow of their own. Otherwise inputs that always fail would stand before every first retry.
 - Retries get what timers leave of an entry's ration. With equal shares, timers were 25 to 76 ms late while the retries caught up,
   and over a second when the machine became short of CPU.
+
+## Claims
+
+The ration follows the leader's entries, and does not see workers that are short of room. A wave then fills the line of woken runs, in front of
+any run that gets a signal. So a run that a late flow wakes stands in a line of its own, from which a claim takes only what room is left.
+One claim in four gives it an equal share, so that it cannot be kept out. The leader's queue makes no such difference, since a step does not say what woke its run.

@@ -100,6 +100,9 @@ func (tx *Tx) setAside(flow Flow, from int64) bool {
 // HasLateFlows is false if all retry budgets are whole, so that NoteSuccess would do nothing.
 func (tx *Tx) HasLateFlows() bool { return len(tx.head.LateFlows) > 0 }
 
+// IsLate tells whether a flow has a backlog, or is one of retries.
+func (tx *Tx) IsLate(flow Flow) bool { return tx.lateFlow(flow) != nil }
+
 // NoteSuccess adds to a flow's retry budget for a call that has succeeded.
 func (tx *Tx) NoteSuccess(flow Flow) {
 	if late := tx.lateFlow(flow); late != nil {

@@ -13,11 +13,12 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-// Each workflow has two lines of ready runs, so that a backlog of woken runs is never in front of a new one.
-// blocked.go is about the third line.
+// Each workflow has three lines of ready runs. So woken runs are never in front of a new one, and those that a wave
+// of timers or retries has woken are not in front of one that has just got a signal. blocked.go is about the fourth line.
 const (
 	freshLane   = "fresh"
 	wokenLane   = "woken"
+	backlogLane = "backlog"
 	blockedLane = "blocked"
 )
 
@@ -32,6 +33,8 @@ func (r *run) lane() string {
 		return blockedLane
 	case !r.claimable():
 		return ""
+	case r.FromBacklog:
+		return backlogLane
 	case r.Begun:
 		return wokenLane
 	}
@@ -77,7 +80,7 @@ type supply struct {
 // supplies lists those that have work for any lease.
 func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
 	for _, source := range c.Sources {
-		for _, lane := range [...]string{freshLane, wokenLane} {
+		for _, lane := range [...]string{freshLane, wokenLane, backlogLane} {
 			if size := line(source.Workflow, lane).Len(tx); size > 0 {
 				all = append(all, supply{source, lane, size})
 			}
@@ -120,7 +123,8 @@ func (c *claim) spent() bool { return c.tx.Work()-c.began > state.PhaseWork }
 
 // Claim gives a worker runs to hold. Its result has only the holds, and CompleteClaim adds the rest.
 //
-// Supplies share the limit equally, and what a small one leaves goes to the others.
+// Supplies share the limit equally, and what a small one leaves goes to the others. But a backlog gets only what all
+// of those leave, except in one of backlogTurn claims, so that it moves however much new work there is.
 func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	if !leaseLives(tx, req.Lease) {
 		return nil, errLeaseEnded(req.Lease)
@@ -131,8 +135,31 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	all := append(supplies(tx, req), blocked...)
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
-	first, _ := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
+	first, rest := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
 	all = slices.Concat(all[first:], all[:first])
+	var backlogs []supply
+	if turn, _ := bits.Mul64(rest, backlogTurn); turn != 0 {
+		all = slices.DeleteFunc(all, func(s supply) bool {
+			if s.lane == backlogLane {
+				backlogs = append(backlogs, s)
+			}
+			return s.lane == backlogLane
+		})
+	}
+	c.share(all, room)
+	c.share(backlogs, room)
+	if len(c.result.Runs) > 0 {
+		endDoze(tx, req.Lease)
+	} else if c.skipped > 0 { // It is parked, and must look again.
+		tx.Wake(state.WorkTopic(tx.Namespace))
+	}
+	return &c.result, nil
+}
+
+const backlogTurn = 4
+
+// share fills the claim up to room runs, in equal parts from some supplies.
+func (c *claim) share(all []supply, room int) {
 	for ; len(all) > 0 && len(c.result.Runs) < room && c.skipped < state.StepRows && !c.spent(); all = all[1:] {
 		s, left := all[0], room-len(c.result.Runs)
 		share := min(s.size, (left+len(all)-1)/len(all))
@@ -142,12 +169,6 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 			all = append(all, s)
 		}
 	}
-	if len(c.result.Runs) > 0 {
-		endDoze(tx, req.Lease)
-	} else if c.skipped > 0 { // It is parked, and must look again.
-		tx.Wake(state.WorkTopic(tx.Namespace))
-	}
-	return &c.result, nil
 }
 
 // take takes up to n from a supply, and returns how many.
@@ -223,7 +244,7 @@ func (c *claim) give(r *run, source *api.Claim_Source) {
 		activation.Seen, r.Unseen = r.Steps-r.Unseen, 0
 	}
 	r.Lease, r.Epoch = c.lease, c.tx.Next()
-	r.Wanted, r.Begun = false, true
+	r.Wanted, r.Begun, r.FromBacklog = false, true, false
 	r.adoptVersion(source.Version)
 	r.forgetAnswers()
 	r.save()

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -81,4 +82,32 @@ func TestInputsThatAlwaysFailDoNotHoldUpAFirstRetry(t *testing.T) {
 	unlucky.step("0", yielding(retry("charge", 1)))
 	c.pass(2)
 	want(t, "the run that woke", w.take().id(), unlucky.id())
+}
+
+func TestRunsThatABacklogWokeComeAfterOthersButAreNotKeptOut(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, minute)
+	for i := range 300 {
+		w.begin(fmt.Sprint("wave", i)).step("0", yielding(sleep(second)))
+	}
+	for i := range 100 {
+		w.begin(fmt.Sprint("signaled", i)).step("0", yielding(signalOr("go", minute)))
+	}
+	c.advance(2 * second)
+	c.entries(40)
+	for i := range 100 {
+		c.signal(in(home, fmt.Sprint("signaled", i)), "go", "")
+		c.do(&api.Start{RunId: in(home, fmt.Sprint("new", i)), Workflow: flow})
+	}
+	ofWave := 0
+	for range 200 {
+		if strings.Contains(w.claim(1)[0].id(), "wave") {
+			ofWave++
+		}
+	}
+	// The first entry woke 8 before the wave was known to be one. With equal shares it would have a third.
+	if ofWave <= 8 || ofWave > 40 {
+		t.Errorf("%d of 200 claims took a run of the wave", ofWave)
+	}
+	want(t, "runs left for a claim with room", len(w.claim(api.MaxPage)), 300)
 }

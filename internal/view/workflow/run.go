@@ -273,7 +273,11 @@ func (r *run) due(at int64) (rows int) {
 		return r.remove()
 	}
 	r.ScheduledMs = 0
+	waited := !r.claimable()
 	r.fireTimers()
+	if waited && r.claimable() {
+		r.FromBacklog = r.tx.HasLateFlows() && r.tx.IsLate(r.was.flow.in(r.tx))
+	}
 	r.save()
 	return 1
 }

@@ -52,6 +52,8 @@ type Run struct {
 	ScheduledMs int64 `protobuf:"varint,14,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	// It has been claimed before.
 	Begun bool `protobuf:"varint,15,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Since its last claim, it has been woken as part of a backlog of timers or retries.
+	FromBacklog bool `protobuf:"varint,90,opt,name=from_backlog,json=fromBacklog,proto3" json:"from_backlog,omitempty"`
 	// Hashes of the keys of the signals that runs with this id have read.
 	SignalKeys *Tape `protobuf:"bytes,16,opt,name=signal_keys,json=signalKeys,proto3" json:"signal_keys,omitempty"`
 	// Its unread signals: those that came alone, and those that came with a start. Each is unset while it is empty.
@@ -261,6 +263,13 @@ func (x *Run) GetScheduledMs() int64 {
 func (x *Run) GetBegun() bool {
 	if x != nil {
 		return x.Begun
+	}
+	return false
+}
+
+func (x *Run) GetFromBacklog() bool {
+	if x != nil {
+		return x.FromBacklog
 	}
 	return false
 }
@@ -1681,7 +1690,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xcd\x10\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xf0\x10\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1699,7 +1708,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\arevoked\x18! \x01(\bR\arevoked\x12\x16\n" +
 	"\x06ticket\x18\r \x01(\fR\x06ticket\x12!\n" +
 	"\fscheduled_ms\x18\x0e \x01(\x03R\vscheduledMs\x12\x14\n" +
-	"\x05begun\x18\x0f \x01(\bR\x05begun\x12<\n" +
+	"\x05begun\x18\x0f \x01(\bR\x05begun\x12!\n" +
+	"\ffrom_backlog\x18Z \x01(\bR\vfromBacklog\x12<\n" +
 	"\vsignal_keys\x18\x10 \x01(\v2\x1b.keelson.view.workflow.TapeR\n" +
 	"signalKeys\x128\n" +
 	"\asignals\x18\x11 \x01(\v2\x1e.keelson.view.workflow.MailboxR\asignals\x12L\n" +
