@@ -4,6 +4,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"reflect"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -21,9 +22,19 @@ var jsonOptions = jsonv2.JoinOptions(
 	jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(readNumber)),
 )
 
-func marshalJSON(value any) ([]byte, error) { return jsonv2.Marshal(value, jsonOptions) }
+func marshalJSON(value any) ([]byte, error) {
+	if err := writable.check(reflect.TypeOf(value)); err != nil {
+		return nil, err
+	}
+	return jsonv2.Marshal(value, jsonOptions)
+}
 
-func unmarshalJSON(data []byte, into any) error { return jsonv2.Unmarshal(data, into, jsonOptions) }
+func unmarshalJSON(data []byte, into any) error {
+	if err := readable.check(reflect.TypeOf(into)); err != nil {
+		return err
+	}
+	return jsonv2.Unmarshal(data, into, jsonOptions)
+}
 
 // The package has a Number of its own, and would take that of encoding/json for a string.
 

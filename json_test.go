@@ -136,3 +136,48 @@ func TestTheFieldsOfAnErrorAreNotChangedEither(t *testing.T) {
 	defer func() { _ = recover() }() // In a workflow, the panic blocks the run.
 	t.Errorf("they were recorded as %s", causeOf(misspelled{"caf\xe9"}).Details)
 }
+
+// Each of these would lose an entry, or hide a null or a rounded number from the checks that go by encoding/json's rules.
+func TestATypeThatEncodingJSONTreatsDifferentlyIsRefused(t *testing.T) {
+	type price struct{ Amount float64 }
+	refusedBothWays[struct {
+		Price price `json:",embed"`
+	}](t, `{"Amount":null}`)
+	refusedBothWays[[]struct {
+		Count int
+		Rest  map[string]int `json:",embed"`
+	}](t, `[{"other":null}]`)
+	refusedBothWays[*struct {
+		Count int `json:"count,case:strict"`
+	}](t, `{"Count":1}`)
+	refusedBothWays[struct {
+		ID any `json:"№"`
+	}](t, `{"№":9007199254740993}`)
+	refusedBothWays[struct {
+		Amount int `json:"what's due"` //nolint:staticcheck // the tag is wrong on purpose
+	}](t, `{"what's due":1}`)
+	refusedBothWays[map[float32]int](t, `{"16777216":1,"16777217":2}`)
+	refusedBothWays[map[string]map[any]int](t, `{"a":{"1":1}}`)
+	refusedBothWays[map[*string]int](t, `{"a":1}`)
+	if data, err := encode(map[string]any{"a": map[any]int{1: 1, "1": 2}}); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a map in an interface was stored as %s, with the error %v", data, err)
+	}
+
+	type usual struct {
+		Size    int             `json:"größe in m/s,omitempty,string"`
+		Case    int             `json:"case"`
+		Ignored map[float64]int `json:"-"`
+		Next    *usual
+	}
+	storedAsByEncodingJSON(t, usual{Size: 1, Case: 2})
+}
+
+func refusedBothWays[T any](t *testing.T, data string) {
+	t.Helper()
+	if stored, err := encode(*new(T)); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a %T was stored as %s, with the error %v", *new(T), stored, err)
+	}
+	if got, err := decodePlain[T]([]byte(data)); err == nil {
+		t.Errorf("%s was read as %+v", data, got)
+	}
+}

@@ -81,6 +81,9 @@ func lostField(v reflect.Value) string {
 		if v.IsNil() {
 			return ""
 		}
+		if err := writable.check(v.Elem().Type()); err != nil {
+			return fmt.Sprintf("the true form of the %v in it: %v", v.Elem().Type(), err)
+		}
 		return cmp.Or(lostField(v.Elem()), skippedJSON(v.Elem().Type()), emptiedError(v.Elem().Type()))
 	case reflect.Struct:
 		for field, value := range v.Fields() {
