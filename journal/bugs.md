@@ -1116,3 +1116,10 @@ All four were found by reading, and each test failed before its fix.
   and the new group's terms can be lower. `TestASurvivorThatWasAheadOfItsDiskServesInTheNewGroup`.
 - **The Go SDK took answers from a node that a recovery may have given up**, although it had heard of that recovery. Links that were only waiting for their last answers were not closed with the others.
   `TestNoAnswerIsTakenFromANodeThatHasNotHeardOfARecovery`.
+
+## From a review of the tests and the codec
+
+- **A pop without a deadline never got its job if a commit took over two seconds**, in either SDK, for a queue in several partitions. It left a partition after two seconds so as to turn to the others, which gave the job back, and then began again.
+  A partition is now allowed twice what its last pop took, up to 16 s. `TestAPatientPopGetsItsJobThoughEveryAnswerIsSlow`.
+- **Types that only the second version of Go's JSON understands gave wrong answers.** Under the tag option `embed`, or a tag name such as `€`, a null was read as 0 or a large number was rounded, since our checks go by `encoding/json`'s rules.
+  A `map[any]int` with the keys 1 and "1" was stored with one name twice, and two names were read as one key of a `map[float32]int`. Such types are now refused. `TestATypeThatEncodingJSONTreatsDifferentlyIsRefused`.

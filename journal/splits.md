@@ -125,7 +125,20 @@ The first row shows no gain, and we have not measured a split at the peak again.
 the request then needs its own commit. So requests would still fail once every sync takes about 750 ms, by arithmetic.
 
 The fault test passed twice with 200 ms and twice with 400 ms added to every sync from its first split until its last fault, and once with 100 ms from start to end. With 200 ms from start to end it failed at its close, where a queue
-must drain within 90 s and still had 11 jobs. The old code fails there too, with 10. We infer that this is because its consumers give a pop only 100 to 600 ms, which is often less than such a commit takes.
+must drain within 90 s and still had 11 jobs. The old code fails there too, with 10. Those jobs are slow, and not stuck. We ran it again with 200 ms from start to end, and let it print the queue's counts. The queue drained every time, and the test passed:
+
+| consumers' deadline for a pop | where | seconds to drain |
+|---|---|---|
+| 100 to 600 ms, as in the test | a machine of its own | 17, 23, 26 |
+| 10 s, once the writers have stopped | the same | 7, 9, 12 |
+| 100 to 600 ms | a crowded machine | 66 |
+| the same for a minute, and then 10 s for all consumers, or for one more | the same | 74, 77 |
+
+So we did not see the failure itself again, and our guess that short deadlines explain it was only half right. Most of the last jobs are not ready at all: they wait behind another with the same order key, and so go one at a time.
+On the crowded machine the last ten took 14 s even with patient consumers. Impatient ones make each turn longer, since a pop that ends before its answer gives the job back. From the 30th to the 60th second,
+about 4,000 pops brought 8 to 23 jobs.
+
+Reading the code for this did turn up a pop that never got its job, but only where a commit takes over two seconds ([bugs](bugs.md#from-a-review-of-the-tests-and-the-codec)).
 
 | option, none of which was built | why not |
 |---|---|

@@ -36,6 +36,8 @@ type queuePart struct {
 	counting  bool
 	unclaimed uint64
 	popping   int
+	// took is how long the last pop from it lasted, unless its caller cut that short.
+	took time.Duration
 }
 
 // pop takes jobs from any part that has some, or returns none after wait.
@@ -100,8 +102,14 @@ func (f *jobFinder) count(d *Driver, p *queuePart) {
 	nudge(f.changed)
 }
 
+// popFrom allows a part twice the time that its last pop took. With a fixed limit, a slow partition's jobs would be
+// taken and given back for ever, however long their callers were willing to wait.
 func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *api.Pop) ([]*api.Job, error) {
-	trying, cancel := context.WithTimeout(ctx, partPatience)
+	f.mu.Lock()
+	patience := min(max(2*p.took, partPatience), maxPartPatience)
+	f.mu.Unlock()
+	asked := time.Now()
+	trying, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	jobs, err := d.popLive(trying, f.namespace, p.span.slot, pop, 0)
 	if trying.Err() != nil && ctx.Err() == nil {
@@ -109,6 +117,9 @@ func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *a
 	}
 	f.mu.Lock()
 	p.popping--
+	if ctx.Err() == nil {
+		p.took = time.Since(asked)
+	}
 	if len(jobs) == 0 {
 		p.unclaimed = 0
 	}

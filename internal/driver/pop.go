@@ -18,8 +18,10 @@ const (
 	parkedPopWait = 5 * time.Second
 	// At least minAnswerTime is left between the end of a parked pop and its caller's deadline. See answerTime.
 	minAnswerTime = 100 * time.Millisecond
-	// partPatience is how long a pop over many partitions spends on one that does not answer.
-	partPatience = 2 * time.Second
+	// partPatience is how long a pop over many partitions spends on one that does not answer. For one
+	// that has been slow, it grows up to maxPartPatience.
+	partPatience    = 2 * time.Second
+	maxPartPatience = 16 * time.Second
 	// releaseTimeout bounds the effort to give back a job that nobody wants. Its lease covers the rest.
 	releaseTimeout = 5 * time.Second
 	// releasePatience is how long a caller who has given up is kept waiting for that. It is usually enough

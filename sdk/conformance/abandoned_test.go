@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -113,5 +114,24 @@ func TestAnAbandonedPopCostsNoAttempt(t *testing.T) {
 		direct.begin(`count`).value()
 		direct.begin(onlyAttempt).value()
 		wantFirstAttempt(direct)
+	})
+}
+
+// A pop over several partitions gives up on one that is slow, so that it can turn to the others. If it did so after the
+// same time in every try, it would take the job and give it back for ever.
+func TestAPatientPopGetsItsJobThoughEveryAnswerIsSlow(t *testing.T) {
+	t.Parallel()
+	const slowness = 2200 * time.Millisecond // more than the two seconds that a pop gives a partition at first
+	eachSDK(t, func(t *testing.T, sdk string) {
+		nodes := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+		p := startProxy(t, nodes.Addrs()[0], func(cmd *api.Command) (lose bool) {
+			if isPop(cmd) && !cmd.Abandoned {
+				time.Sleep(slowness)
+			}
+			return false
+		})
+		c := client{startSubject(t, sdk), t, with(newPlace(nodes), "addr", p.addr)}
+		c.begin(onlyAttempt).value()
+		c.begin(`pop {"ms": 60000}`).want(`{"payload": "a", "attempt": 1}`)
 	})
 }

@@ -10,8 +10,9 @@ import { cut, isMoved, spanOf, type Span } from "./spans.js";
 
 /** Bounds how long an abandoned pop, which can take no job, goes on taking up room at the leader. */
 const PARKED_POP_MS = 5000;
-/** How long a pop over many partitions spends on one that does not answer. */
+/** How long a pop over many partitions spends on one that does not answer. For one that has been slow, it grows up to the second. */
 const PART_PATIENCE_MS = 2000;
+const MAX_PART_PATIENCE_MS = 16_000;
 /** How long a finder is kept for new callers after the last one came. */
 const IDLE_FINDER_MS = 60_000;
 
@@ -56,15 +57,19 @@ export class Popper {
   async #popAnywhere(request: PopRequest, signal?: AbortSignal): Promise<Popped | undefined> {
     const finder = this.#finder(request.queue);
     const part = await finder.claim(request.limit, signal);
+    // With a fixed limit, a slow partition's jobs would be taken and given back for ever, however long their callers were willing to wait.
+    const patienceMs = Math.min(Math.max(2 * part.tookMs, PART_PATIENCE_MS), MAX_PART_PATIENCE_MS);
+    const asked = performance.now();
     let popped: Popped | undefined;
     try {
-      popped = await within(PART_PATIENCE_MS, signal, (limit) =>
+      popped = await within(patienceMs, signal, (limit) =>
         this.#popLive(request, part.span.slot, 0, limit).catch((error: unknown) => {
           if (!limit.aborted || signal?.aborted) throw error;
           return undefined;
         }),
       );
     } finally {
+      if (!signal?.aborted) part.tookMs = performance.now() - asked;
       finder.popped(part, !!popped?.jobs.length, !!signal?.aborted);
     }
     return popped;
@@ -125,6 +130,8 @@ interface Part {
   counting: boolean;
   unclaimed: number;
   popping: number;
+  /** How long the last pop from it lasted, unless its caller cut that short. */
+  tookMs: number;
 }
 
 interface Caller {
@@ -174,7 +181,8 @@ class JobFinder {
     if (this.#callers.size === 0) return;
     if (this.#layout !== this.driver.connection.layout) {
       this.#layout = this.driver.connection.layout;
-      this.#parts = cut(this.driver, spanOf(this.driver.namespace)).map((span) => ({ span, counting: false, unclaimed: 0, popping: 0 }));
+      const spans = cut(this.driver, spanOf(this.driver.namespace));
+      this.#parts = spans.map((span) => ({ span, counting: false, unclaimed: 0, popping: 0, tookMs: 0 }));
     }
     for (const caller of this.#favorNewest ? [...this.#callers].reverse() : this.#callers) {
       const at = this.#parts.findIndex((part) => part.unclaimed > 0);
