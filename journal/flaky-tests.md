@@ -142,6 +142,7 @@ paused, `verify` unquotes only what has to be quoted, and a test of costly clien
   It has since gone back to real disks. A trace showed that each of its runs takes two syncs, one for the start with its claim and one for the end, which is the least that there can be. So it was the test that was wrong:
   550 runs and more, one after the other, cannot fit into 40 s. It now looks at the 64 partitions side by side, with the same limit and assertions, and passes with 200 ms added to each sync.
   It still fails if workers do not offer themselves to short-handed partitions, or never leave one.
+  The other two are back on real disks as well. Each passed 30 runs with 30 ms added to every sync, and 30 with 100 ms.
 - **TypeScript's "gives up an attempt at its time-out"** once saw three attempts where two are allowed, and took 7 s. We infer a lost lease, whose attempt is not recorded. It still demands exactly two, of the first of three runs in which no lease is lost.
 
 ## And one more
@@ -170,7 +171,8 @@ The first two keep their real leases, since how soon a worker renews is their su
 in the worker's process writes all the time. Only if the lease is lost and one of those writes took over half a second does the test begin again, five times at most. With the renewals of either SDK broken, they fail at once.
 
 The other two are about where renewals go, so their proxy turns each lease into one of an hour. The third then cannot rely on a lease running out. It demands instead that both leases hold runs of both halves, and that
-each half is still granting renewals of each after six seconds. It no longer shows that they come often enough, which the first two do.
+each half grants a renewal of each at least every three seconds, by a clock that moves only while both halves commit. At first it asked only that renewals go on. A review found that looser than the old test,
+since it passed a worker that renews a lease which is ahead of a split only every four seconds.
 
 If a shell exits while a process that it has started is stopped, that process may get SIGHUP. It cost us three runs, so inject stalls from the foreground.
 
@@ -183,4 +185,12 @@ If a shell exits while a process that it has started is stopped, that process ma
 | `TestANamespaceNeitherSeesNorChangesAnother` | 13 | The product. A list of leased jobs worked out each lease's end from two clocks that are rounded apart, so it wavered by a millisecond. | The list shows the job's time on the agenda, and an extension moves that. `TestTheListedEndOfALeaseMovesOnlyWhenItIsExtended` fails without it. |
 | `TestAClusterGrowsFromOneNodeToNine…` | 2 | The benchmark's new comparison of replicas kept asking one node, which had been removed. | It asks the node that its client is connected to at the moment. |
 | `TestObserverHearsEachStepOnceAsNews` | 1 | The test read the worker's events as soon as it had the run's result, and the last was still on its way. | It waits for that event. |
-| TypeScript's "is told of a failed swap in a commit…" | 1 | The step ran twice in a test that took 13 s. We infer that a stall ended the lease: the test threw the worker's warnings away. | It reads the warnings, and starts another run, twice at most, only if the lease was lost. |
+| TypeScript's "is told of a failed swap in a commit…" | 1 | The step ran twice in a test that took 13 s. A stall does that, by ending the lease. With the worker or the nodes stopped for 4 s at a time, 26 of 506 runs made a second attempt, each after a warning of a lost lease. With stops of 0.8 s, none of 1,702 did. | It reads the warnings, and starts another run, twice at most, only if the lease was lost. Even then it allows only one more attempt for each lease. |
+
+## A review of the changed tests
+
+We planted bugs to see whether each test that was changed during the work on speed still catches what it did. Three had become looser, and are mended: the test of a lease that is ahead of a split (above),
+two tests of undelivered signals, which no longer had a run end right after a wait, and the check in `verify`, which took `in_doubt` for an answer even where nobody had terminated the run.
+
+`TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats` failed once at a load average of over 100, with a member still in its group after it had stopped. A member tries to leave for only a second, as its documentation says.
+The test passed 150 runs without stalls, and failed in the same way when we stopped its process for 1.1 s again and again: the leave had timed out. It is not mended.

@@ -287,7 +287,7 @@ func TestARefusalFromOutsideTheLogCannotSpeakForAnUnansweredCopy(t *testing.T) {
 // would time out by itself, but then the next would go to the same node.
 func TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: nodetest.InMemory})
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
 	var cutOff string
 	var swallowed int
 	p := &tap{onAnswer: func(r *request, _ *api.Answer) bool {
@@ -311,7 +311,7 @@ func TestItLeavesANodeThatAnswersNothingWithoutTryingItAgain(t *testing.T) {
 // refused. That attempt would time out by itself, but then the next would go to the same node.
 func TestItLeavesANodeThatAnswersNothingButOverload(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Configure: nodetest.InMemory})
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3})
 	var cutOff string
 	var swallowed int
 	p := &tap{

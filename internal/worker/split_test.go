@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -116,8 +115,8 @@ func aheadOfASplit(cluster *nodetest.Cluster) *api.Layout {
 // The worker has heard of the split from a node that has since failed, and means the lease for the new
 // half. But it takes runs of both, and must be renewed in both.
 //
-// No lease can run out here, so the test demands the renewals themselves. Each half must go on granting them to each
-// lease, and none may doze or be given up.
+// No lease can run out here, so the test demands the renewals themselves. Each half must grant them to each lease
+// often enough to keep a real one, by a clock that stands still while the machine does. None may doze or be given up.
 func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := nodetest.Start(t, nodetest.Options{}), t.Context()
@@ -127,27 +126,51 @@ func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 	}
 	const halfSlots = api.Slots / 2
 	var mu sync.Mutex
-	renewals := map[share]int{} // It has each share that holds a run.
+	var now time.Duration
+	renewedAt := map[share]time.Duration{} // It has each share that holds a run.
 	d := intercept(t, cluster, aheadOfASplit(cluster), lengthenLease, func(cmd *api.Command, reply *api.Reply) {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, result := range reply.Results {
 			for _, run := range result.GetClaim().GetRuns() {
-				if half := api.NameSlot(cmd.Namespace, run.Hold.RunId) / halfSlots * halfSlots; run.Workflow == "hold" {
-					renewals[share{cmd.Effects[0].GetClaim().Lease, half}] = 0
+				s := share{cmd.Effects[0].GetClaim().Lease, api.NameSlot(cmd.Namespace, run.Hold.RunId) / halfSlots * halfSlots}
+				if _, known := renewedAt[s]; !known && run.Workflow == "hold" {
+					renewedAt[s] = now
 				}
 			}
 			granted, asked := result.GetRenew(), cmd.Effects[0].GetRenew()
-			s := share{granted.GetLease(), granted.GetSlot()}
-			if _, holds := renewals[s]; holds && granted.SlotEnd == s.half+halfSlots && asked.DozeMs == 0 && !asked.GiveUp {
-				renewals[s]++
+			for s := range renewedAt {
+				if s.lease == granted.GetLease() && granted.Slot <= s.half && s.half < granted.SlotEnd && asked.DozeMs == 0 && !asked.GiveUp {
+					renewedAt[s] = now
+				}
 			}
 		}
 	})
-	shares := func() map[share]int {
+	shares := func() int {
 		mu.Lock()
 		defer mu.Unlock()
-		return maps.Clone(renewals)
+		return len(renewedAt)
+	}
+	// tick waits until both halves have committed something. It moves the clock by the time that took, less any stall.
+	const longestTick, leaseTime = 250 * time.Millisecond, 3 * time.Second
+	tick := func() {
+		began := time.Now()
+		time.Sleep(longestTick / 4)
+		for _, half := range []uint32{0, halfSlots} {
+			key := "k"
+			for api.NameSlot(api.DefaultNamespace, key)/halfSlots != half/halfSlots {
+				key += "+"
+			}
+			check(t, errorOf(d.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: key}}}}})))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		now += min(time.Since(began), longestTick)
+		for s, at := range renewedAt {
+			if now-at > leaseTime {
+				t.Fatalf("%+v has gone without a renewal for longer than a lease lasts", s)
+			}
+		}
 	}
 	begun := work(t, d)
 	start := func(start *api.Start) {
@@ -160,16 +183,18 @@ func TestALeaseThatIsOpenedAheadOfASplitKeepsTheRunsOfBothHalves(t *testing.T) {
 		start(&api.Start{RunId: fmt.Sprint(runs), Workflow: "hold"})
 		runs++
 		cluster.Await("the run to begin", func() bool { return begun.Load() >= runs })
-		return runs >= 32 && len(shares()) == 4
+		return runs >= 32 && shares() == 4
 	})
+	for now <= leaseTime {
+		tick()
+	}
 	cluster.Split(1)
-	const twoLeasesMs = 6000
-	start(&api.Start{RunId: "later", Workflow: "end", DelayMs: twoLeasesMs})
+	for now <= 3*leaseTime {
+		tick()
+	}
+	start(&api.Start{RunId: "later", Workflow: "end"})
 	_, err := d.AwaitRun(ctx, api.DefaultNamespace, "later", "")
 	check(t, err)
-	for s, before := range shares() {
-		cluster.Await(fmt.Sprintf("further renewals of %+v", s), func() bool { return shares()[s] >= before+2 || begun.Load() > runs })
-	}
 	want(t, "runs that were begun", begun.Load(), runs)
 }
 

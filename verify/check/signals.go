@@ -66,11 +66,17 @@ func mayBeAccepted(send *record.Op) bool { return wasAccepted(send) || send.Outc
 
 // The key of a copy that is undelivered is free again, so several copies may be accepted, but only one is read or in doubt.
 func signalsAreReadOnceOrListed(h *history, f *finding) {
+	terminated := first(where(possible(h.of(record.Cart, record.Control, record.Launch)), func(op *record.Op) bool {
+		return op.Kind == record.Control && op.Value == "terminate" || op.IfRunning == record.PolicyReplace
+	}), name)
 	for signal, s := range fates(h) {
 		found := s.read + len(s.undelivered)
 		inDoubt := len(slices.DeleteFunc(slices.Clone(s.undelivered), func(reason string) bool { return reason != "in_doubt" }))
 		f.require(s.read+inDoubt <= 1 && len(where(s.sends, wasAccepted)) <= found && found <= len(where(s.sends, mayBeAccepted)),
 			"%v was read %d times and listed as %q after %v", signal, s.read, s.undelivered, s.sends)
+		if inDoubt > 0 && terminated[signal.run] == nil {
+			f.breach("%v is listed as in doubt, though nobody terminated or replaced a run of that id", signal)
+		}
 		if record.IsListed(signal.name) && slices.Contains(s.undelivered, "undecodable") {
 			f.breach("%v was set aside, though it decodes", signal)
 		}

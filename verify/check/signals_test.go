@@ -83,13 +83,21 @@ var signalForgeries = []forgery{
 	}},
 	{"a signal in doubt is called too late", repeatedSignalsAreToldTheTruth, func(s *story) {
 		s.send(accepted)
+		s.then(record.Op{Kind: record.Control, Name: record.Cart, Value: "terminate"})
 		s.send(either(s, duplicate, tooLate)).Client = record.Auditor
+		s.cart()
+		s.listed("in_doubt")
+	}},
+	{"a signal is in doubt though its run ended in order", signalsAreReadOnceOrListed, func(s *story) {
+		s.send(accepted)
+		s.then(record.Op{Kind: record.Control, Name: record.Cart, Value: either(s, "terminate", "cancel")})
 		s.cart()
 		s.listed("in_doubt")
 	}},
 	{"the next run reads a signal that is in doubt", signalsAreReadOnceOrListed, func(s *story) {
 		s.send(accepted)
 		s.send(accepted)
+		s.then(record.Op{Kind: record.Control, Name: record.Cart, Value: "terminate"})
 		s.cart(readLamp)
 		s.listed(either(s, "unread", "in_doubt"))
 	}},

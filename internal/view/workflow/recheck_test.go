@@ -201,6 +201,29 @@ func TestAVisitWhoseEndWasLostDoesNotCloseTheNextAttempt(t *testing.T) {
 	c.wantStatus(h.id(), running)
 }
 
+// Here the next attempt is already on its way at the recovery. The site skips it, since it might have answered it before.
+func TestAVisitWhoseEndWasLostLetsAnAttemptInFlightApplyAtMostOnce(t *testing.T) {
+	c, _, h := story(t)
+	key := in(site, "n")
+	h.step("0", openAt(site))
+	c.settle()
+	recoverSite := c.survivor(site)
+	c.pass(2 * second)
+	c.settle()
+	h.step("0", commit("swap", add(key)))
+	recoverSite()
+	c.carry(site, home) // The visit has run out a second time.
+	h.step("0", commit("swap", add(key)))
+	c.settle()
+	want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+	want(t, "effect of a refused step", c.value(key), "")
+	h.step("0", commit("swap", add(key)))
+	c.settle()
+	want(t, "effect", c.value(key), "1")
+	c.wantHistory(h.id(), "0:swap")
+	c.wantStatus(h.id(), running)
+}
+
 // That the site still has the visit proves that the step has had no effects there.
 func TestARunIsNotPausedOverAVisitWhenHomeAndSiteAreBothRecovered(t *testing.T) {
 	for _, ending := range []string{"before the recheck", "by the probe"} {

@@ -83,6 +83,14 @@ var endings = map[string]func(*held){
 	},
 }
 
+// actBeforeATerminate records a step after a wait, without which a terminate would leave that wait's signal in doubt.
+// The other endings must count the signal as read even so.
+func actBeforeATerminate(h *held, ending string) {
+	if ending == "terminated" {
+		h.step("1", call("act", ""))
+	}
+}
+
 func TestAnUnreadSignalBecomesADeadLetterAndItsRepeatIsTooLate(t *testing.T) {
 	for name, end := range endings {
 		t.Run(name, func(t *testing.T) {
@@ -90,7 +98,7 @@ func TestAnUnreadSignalBecomesADeadLetterAndItsRepeatIsTooLate(t *testing.T) {
 			c.send(keyed(h.id(), "read"))
 			c.send(keyed(h.id(), "unread"))
 			want(t, "signal", h.read("0"), "read")
-			h.step("1", call("act", ""))
+			actBeforeATerminate(h, name)
 			end(h)
 			c.wantUndelivered("unread:signal=unread")
 			letter := c.undelivered()[0].Undelivered
@@ -235,7 +243,7 @@ func TestASignalWithAStartReachesARunHoweverThatEnds(t *testing.T) {
 			want(t, "the first", c.send(withStart(id, "a")), "started")
 			first := w.take()
 			want(t, "read", first.read("0"), "a")
-			first.step("1", call("act", ""))
+			actBeforeATerminate(first, name)
 			c.send(keyed(id, "alone"))
 			want(t, "those near the end", c.send(withStart(id, "b"))+" "+c.send(withStart(id, "c")), "accepted accepted")
 			end(first)

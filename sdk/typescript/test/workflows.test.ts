@@ -86,7 +86,9 @@ describe("a workflow", { concurrency: true }, () => {
     for (const id of ["first", "second", "third"]) {
       attempts = said.length = 0;
       assert.equal(await taken.execute(client, id, undefined), "conflict");
-      if (!said.some((line) => line.includes("its runs will be claimed anew"))) break;
+      const lost = said.filter((line) => line.includes("its runs will be claimed anew")).length;
+      if (lost === 0) break;
+      assert.ok(attempts >= 1 && attempts <= 1 + lost, `${attempts} attempts, with ${lost} leases lost`);
       assert.notEqual(id, "third", "the worker loses its lease in every run");
     }
     assert.equal(attempts, 1);
