@@ -183,7 +183,7 @@ If a shell exits while a process that it has started is stopped, that process ma
 | test | runs | cause | change |
 |---|---|---|---|
 | `TestANamespaceNeitherSeesNorChangesAnother` | 13 | The product. A list of leased jobs worked out each lease's end from two clocks that are rounded apart, so it wavered by a millisecond. | The list shows the job's time on the agenda, and an extension moves that. `TestTheListedEndOfALeaseMovesOnlyWhenItIsExtended` fails without it. |
-| `TestAClusterGrowsFromOneNodeToNine…` | 2 | The benchmark's new comparison of replicas kept asking one node, which had been removed. | It asks the node that its client is connected to at the moment. |
+| `TestAClusterGrowsFromOneNodeToNineAndShrinksToThreeUnderBookings` | 2 | The benchmark's new comparison of replicas kept asking one node, which had been removed. | It asks the node that its client is connected to at the moment. |
 | `TestObserverHearsEachStepOnceAsNews` | 1 | The test read the worker's events as soon as it had the run's result, and the last was still on its way. | It waits for that event. |
 | TypeScript's "is told of a failed swap in a commit…" | 1 | The step ran twice in a test that took 13 s. A stall does that, by ending the lease. With the worker or the nodes stopped for 4 s at a time, 26 of 506 runs made a second attempt, each after a warning of a lost lease. With stops of 0.8 s, none of 1,702 did. | It reads the warnings, and starts another run, twice at most, only if the lease was lost. Even then it allows only one more attempt for each lease. |
 
