@@ -322,7 +322,7 @@ type Node struct {
 	// The replicas of a partition are kept in different zones, as far as there are enough. May be empty.
 	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Duty Duty   `protobuf:"varint,4,opt,name=duty,proto3,enum=keelson.v1.Duty" json:"duty,omitempty"`
-	// It has been silent for Settings.replace_after_ms, and has not answered since.
+	// It has been silent, or its disk has failed, for Settings.replace_after_ms, and it has not recovered since.
 	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -705,6 +705,14 @@ type ReplicaStatus struct {
 	FirstIndex   uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	CommitIndex  uint64 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,7,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// How long ago the last scrub began that read all of its files and found no damage. Unset if there has been none since it was opened.
+	ScrubAgeMs *int64 `protobuf:"varint,70,opt,name=scrub_age_ms,json=scrubAgeMs,proto3,oneof" json:"scrub_age_ms,omitempty"`
+	// What a scrub has found. The replica goes on serving until it is safe to rebuild it.
+	Damage string `protobuf:"bytes,71,opt,name=damage,proto3" json:"damage,omitempty"`
+	// It is about to be rebuilt for that damage, so no other replica of its group may be.
+	Rebuilding bool `protobuf:"varint,72,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
+	// The nodes that it must hear from, after a reboot, to know that its disk is not an old copy. Empty if the disk is known to be old.
+	Awaited []uint32 `protobuf:"varint,73,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
 	// A hash of every write to its state up to applied_index. Replicas of a partition have the same digest at the same index.
 	Digest uint64 `protobuf:"fixed64,90,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Why it takes no part in its group, if it does not.
@@ -820,6 +828,34 @@ func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetScrubAgeMs() int64 {
+	if x != nil && x.ScrubAgeMs != nil {
+		return *x.ScrubAgeMs
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+func (x *ReplicaStatus) GetRebuilding() bool {
+	if x != nil {
+		return x.Rebuilding
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetAwaited() []uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetDigest() uint64 {
@@ -1145,8 +1181,10 @@ type NodeStatus struct {
 	// Why the node could not be asked.
 	Error string `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// It has been told to stop, and is handing over what it leads.
-	Stopping       bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
-	LayoutVersion  uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	Stopping      bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	LayoutVersion uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// Why it cannot write to its disk, unless that is merely full.
+	DiskFailure    string `protobuf:"bytes,70,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
 	Build          *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	LayoutTimeline uint64 `protobuf:"fixed64,80,opt,name=layout_timeline,json=layoutTimeline,proto3" json:"layout_timeline,omitempty"`
 	// If the cluster has two histories, what this node knows of that.
@@ -1225,6 +1263,13 @@ func (x *NodeStatus) GetLayoutVersion() uint64 {
 		return x.LayoutVersion
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetDiskFailure() string {
+	if x != nil {
+		return x.DiskFailure
+	}
+	return ""
 }
 
 func (x *NodeStatus) GetBuild() *Build {
@@ -1310,10 +1355,12 @@ func (x *Build) GetNewestFormat() uint32 {
 }
 
 type ClusterStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Layout        *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Operations    []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set while groups wait for silent nodes, as after a power cut.
+	Standstill    *Standstill   `protobuf:"bytes,70,opt,name=standstill,proto3" json:"standstill,omitempty"`
+	Layout        *Layout       `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
+	Nodes         []*NodeStatus `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Operations    []*Operation  `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1393,13 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
 	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ClusterStatus) GetStandstill() *Standstill {
+	if x != nil {
+		return x.Standstill
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetLayout() *Layout {
@@ -2042,6 +2096,220 @@ func (x *Vouch) GetPartition() uint32 {
 	return 0
 }
 
+// VouchAll lets every group of a Standstill go on.
+type VouchAll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The silent nodes to go on without. It is refused if a group waits for any other.
+	Without       []uint32 `protobuf:"varint,1,rep,packed,name=without,proto3" json:"without,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchAll) Reset() {
+	*x = VouchAll{}
+	mi := &file_api_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchAll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchAll) ProtoMessage() {}
+
+func (x *VouchAll) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchAll.ProtoReflect.Descriptor instead.
+func (*VouchAll) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *VouchAll) GetWithout() []uint32 {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+// Standstill lists the groups that have no leader only because rebooted replicas wait to hear from silent nodes.
+type Standstill struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Silent        []uint32               `protobuf:"varint,1,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	Groups        []*WaitingGroup        `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standstill) Reset() {
+	*x = Standstill{}
+	mi := &file_api_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standstill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standstill) ProtoMessage() {}
+
+func (x *Standstill) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standstill.ProtoReflect.Descriptor instead.
+func (*Standstill) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Standstill) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *Standstill) GetGroups() []*WaitingGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type WaitingGroup struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The nodes whose replicas wait. With those that need not, they are a majority.
+	Waiting       []uint32 `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	Silent        []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingGroup) Reset() {
+	*x = WaitingGroup{}
+	mi := &file_api_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingGroup) ProtoMessage() {}
+
+func (x *WaitingGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingGroup.ProtoReflect.Descriptor instead.
+func (*WaitingGroup) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *WaitingGroup) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *WaitingGroup) GetWaiting() []uint32 {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *WaitingGroup) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+// Scrub has a replica read all of its files, unless it has begun to do so lately.
+type Scrub struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// A scrub that began at most this long ago will do.
+	MaxAgeMs      int64 `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scrub) Reset() {
+	*x = Scrub{}
+	mi := &file_api_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scrub) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scrub) ProtoMessage() {}
+
+func (x *Scrub) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scrub.ProtoReflect.Descriptor instead.
+func (*Scrub) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Scrub) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Scrub) GetMaxAgeMs() int64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2050,7 +2318,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2330,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2343,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -2153,7 +2421,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
 	"splitBytes\x12!\n" +
 	"\fleader_zones\x18\n" +
-	" \x03(\tR\vleaderZones\"\xac\x06\n" +
+	" \x03(\tR\vleaderZones\"\xb6\a\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2162,7 +2430,14 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12%\n" +
+	"\fscrub_age_ms\x18F \x01(\x03H\x00R\n" +
+	"scrubAgeMs\x88\x01\x01\x12\x16\n" +
+	"\x06damage\x18G \x01(\tR\x06damage\x12\x1e\n" +
+	"\n" +
+	"rebuilding\x18H \x01(\bR\n" +
+	"rebuilding\x12\x18\n" +
+	"\aawaited\x18I \x03(\rR\aawaited\x12\x16\n" +
 	"\x06digest\x18Z \x01(\x06R\x06digest\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1a\n" +
 	"\bcommands\x18\t \x01(\x04R\bcommands\x12\x16\n" +
@@ -2184,7 +2459,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18( \x01(\v2\x16.keelson.v1.QuarantineR\n" +
 	"quarantine\x12<\n" +
-	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverApplied\"\x94\x01\n" +
+	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverAppliedB\x0f\n" +
+	"\r_scrub_age_ms\"\x94\x01\n" +
 	"\x04Work\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
@@ -2196,7 +2472,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd3\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xf6\x02\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -2205,7 +2481,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.ReplicaStatusR\breplicas\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
-	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x12'\n" +
+	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x12!\n" +
+	"\fdisk_failure\x18F \x01(\tR\vdiskFailure\x12'\n" +
 	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\x12'\n" +
 	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +
 	"\n" +
@@ -2214,8 +2491,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12#\n" +
-	"\rnewest_format\x18\x03 \x01(\rR\fnewestFormat\"\xa0\x01\n" +
-	"\rClusterStatus\x12*\n" +
+	"\rnewest_format\x18\x03 \x01(\rR\fnewestFormat\"\xd8\x01\n" +
+	"\rClusterStatus\x126\n" +
+	"\n" +
+	"standstill\x18F \x01(\v2\x16.keelson.v1.StandstillR\n" +
+	"standstill\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.keelson.v1.NodeStatusR\x05nodes\x125\n" +
 	"\n" +
@@ -2281,20 +2561,36 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05Vouch\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01B\f\n" +
 	"\n" +
-	"_partition\"\a\n" +
+	"_partition\"$\n" +
+	"\bVouchAll\x12\x18\n" +
+	"\awithout\x18\x01 \x03(\rR\awithout\"V\n" +
+	"\n" +
+	"Standstill\x12\x16\n" +
+	"\x06silent\x18\x01 \x03(\rR\x06silent\x120\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.keelson.v1.WaitingGroupR\x06groups\"^\n" +
+	"\fWaitingGroup\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
+	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x16\n" +
+	"\x06silent\x18\x03 \x03(\rR\x06silent\"C\n" +
+	"\x05Scrub\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\"\a\n" +
 	"\x05Empty*6\n" +
 	"\x04Duty\x12\r\n" +
 	"\tDUTY_HOST\x10\x00\x12\x0e\n" +
 	"\n" +
 	"DUTY_DRAIN\x10\x01\x12\x0f\n" +
-	"\vDUTY_REMOVE\x10\x022\xaa\x06\n" +
+	"\vDUTY_REMOVE\x10\x022\x93\a\n" +
 	"\aCluster\x12,\n" +
 	"\x04Init\x12\x10.keelson.v1.Init\x1a\x12.keelson.v1.Layout\x126\n" +
 	"\x06Status\x12\x11.keelson.v1.Empty\x1a\x19.keelson.v1.ClusterStatus\x128\n" +
 	"\vLocalStatus\x12\x11.keelson.v1.Empty\x1a\x16.keelson.v1.NodeStatus\x122\n" +
 	"\tGetLayout\x12\x11.keelson.v1.Empty\x1a\x12.keelson.v1.Layout\x128\n" +
 	"\tConfigure\x12\x15.keelson.v1.Configure\x1a\x14.keelson.v1.Settings\x12-\n" +
-	"\x05Vouch\x12\x11.keelson.v1.Vouch\x1a\x11.keelson.v1.Empty\x123\n" +
+	"\x05Vouch\x12\x11.keelson.v1.Vouch\x1a\x11.keelson.v1.Empty\x128\n" +
+	"\bVouchAll\x12\x14.keelson.v1.VouchAll\x1a\x16.keelson.v1.Standstill\x12-\n" +
+	"\x05Scrub\x12\x11.keelson.v1.Scrub\x1a\x11.keelson.v1.Empty\x123\n" +
 	"\bHandOver\x12\x14.keelson.v1.HandOver\x1a\x11.keelson.v1.Empty\x122\n" +
 	"\aSetDuty\x12\x13.keelson.v1.SetDuty\x1a\x12.keelson.v1.Layout\x12:\n" +
 	"\vSetReplicas\x12\x17.keelson.v1.SetReplicas\x1a\x12.keelson.v1.Layout\x12.\n" +
@@ -2318,7 +2614,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
@@ -2344,75 +2640,85 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Upgrade)(nil),       // 21: keelson.v1.Upgrade
 	(*HandOver)(nil),      // 22: keelson.v1.HandOver
 	(*Vouch)(nil),         // 23: keelson.v1.Vouch
-	(*Empty)(nil),         // 24: keelson.v1.Empty
-	(*Token)(nil),         // 25: keelson.v1.Token
-	(*EntryItem)(nil),     // 26: keelson.v1.EntryItem
-	(*Holding)(nil),       // 27: keelson.v1.Holding
-	(*Quarantine)(nil),    // 28: keelson.v1.Quarantine
-	(*AppliedBounds)(nil), // 29: keelson.v1.AppliedBounds
-	(*Recover)(nil),       // 30: keelson.v1.Recover
-	(*Refuse)(nil),        // 31: keelson.v1.Refuse
-	(*Reopen)(nil),        // 32: keelson.v1.Reopen
-	(*Recovery)(nil),      // 33: keelson.v1.Recovery
+	(*VouchAll)(nil),      // 24: keelson.v1.VouchAll
+	(*Standstill)(nil),    // 25: keelson.v1.Standstill
+	(*WaitingGroup)(nil),  // 26: keelson.v1.WaitingGroup
+	(*Scrub)(nil),         // 27: keelson.v1.Scrub
+	(*Empty)(nil),         // 28: keelson.v1.Empty
+	(*Token)(nil),         // 29: keelson.v1.Token
+	(*EntryItem)(nil),     // 30: keelson.v1.EntryItem
+	(*Holding)(nil),       // 31: keelson.v1.Holding
+	(*Quarantine)(nil),    // 32: keelson.v1.Quarantine
+	(*AppliedBounds)(nil), // 33: keelson.v1.AppliedBounds
+	(*Recover)(nil),       // 34: keelson.v1.Recover
+	(*Refuse)(nil),        // 35: keelson.v1.Refuse
+	(*Reopen)(nil),        // 36: keelson.v1.Reopen
+	(*Recovery)(nil),      // 37: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	25, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	29, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
 	0,  // 5: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	26, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	30, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
 	7,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	27, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	28, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	29, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	31, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	32, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	33, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
 	9,  // 11: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
 	8,  // 12: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
 	3,  // 13: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
 	6,  // 14: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
 	11, // 15: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
-	1,  // 16: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	10, // 17: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	13, // 18: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	13, // 19: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	17, // 20: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
-	0,  // 21: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	15, // 22: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	24, // 23: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	24, // 24: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	24, // 25: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	16, // 26: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	23, // 27: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	22, // 28: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	18, // 29: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	19, // 30: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	20, // 31: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	24, // 32: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	21, // 33: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	30, // 34: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	31, // 35: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	32, // 36: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 37: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	12, // 38: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	10, // 39: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 40: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	5,  // 41: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	24, // 42: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	24, // 43: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 44: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 45: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 46: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	14, // 47: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 48: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	33, // 49: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	28, // 50: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 51: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	25, // 16: keelson.v1.ClusterStatus.standstill:type_name -> keelson.v1.Standstill
+	1,  // 17: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	10, // 18: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	13, // 19: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	13, // 20: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	17, // 21: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
+	0,  // 22: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	26, // 23: keelson.v1.Standstill.groups:type_name -> keelson.v1.WaitingGroup
+	15, // 24: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	28, // 25: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	28, // 26: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	28, // 27: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	16, // 28: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	23, // 29: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	24, // 30: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
+	27, // 31: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
+	22, // 32: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	18, // 33: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	19, // 34: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	20, // 35: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	28, // 36: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	21, // 37: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	34, // 38: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	35, // 39: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	36, // 40: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 41: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	12, // 42: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	10, // 43: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 44: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 45: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	28, // 46: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	25, // 47: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
+	28, // 48: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
+	28, // 49: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 50: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 51: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 52: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	14, // 53: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 54: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	37, // 55: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	32, // 56: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 57: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	41, // [41:58] is the sub-list for method output_type
+	24, // [24:41] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2423,6 +2729,7 @@ func file_api_cluster_proto_init() {
 	file_api_access_proto_init()
 	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
+	file_api_cluster_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
@@ -2431,7 +2738,7 @@ func file_api_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [Snapshots](snapshots.md) | A follower pulls a checkpoint's files beside Raft, and installs them by the code of a restart. |
 | [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. Retention counts on a third, made from both. |
 | [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
+| [Scrubbing](scrubbing.md) | Each replica reads its files daily. One that finds damage serves on until its leader is known to be whole. |
 | [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
 | [An entry that kills](quarantine.md) | A replica that has died twice on one entry stays closed. The layout then tells all replicas to refuse the one command, if none has ever applied it. |
 | [Idle groups](idle-groups.md) | An idle group takes one tick a second. Stopping it altogether saved no more. |

@@ -45,6 +45,10 @@ const (
 	ClusterConfigureProcedure = "/keelson.v1.Cluster/Configure"
 	// ClusterVouchProcedure is the fully-qualified name of the Cluster's Vouch RPC.
 	ClusterVouchProcedure = "/keelson.v1.Cluster/Vouch"
+	// ClusterVouchAllProcedure is the fully-qualified name of the Cluster's VouchAll RPC.
+	ClusterVouchAllProcedure = "/keelson.v1.Cluster/VouchAll"
+	// ClusterScrubProcedure is the fully-qualified name of the Cluster's Scrub RPC.
+	ClusterScrubProcedure = "/keelson.v1.Cluster/Scrub"
 	// ClusterHandOverProcedure is the fully-qualified name of the Cluster's HandOver RPC.
 	ClusterHandOverProcedure = "/keelson.v1.Cluster/HandOver"
 	// ClusterSetDutyProcedure is the fully-qualified name of the Cluster's SetDuty RPC.
@@ -77,6 +81,10 @@ type ClusterClient interface {
 	Configure(context.Context, *api.Configure) (*api.Settings, error)
 	// Vouch is about the node that is called.
 	Vouch(context.Context, *api.Vouch) (*api.Empty, error)
+	// VouchAll returns the groups that it has vouched for. It needs no directory.
+	VouchAll(context.Context, *api.VouchAll) (*api.Standstill, error)
+	// Scrub is about the node that is called, and returns at once.
+	Scrub(context.Context, *api.Scrub) (*api.Empty, error)
 	// HandOver is about the node that is called.
 	HandOver(context.Context, *api.HandOver) (*api.Empty, error)
 	// These three return as soon as the wish is in the layout. The cluster then works on it by itself.
@@ -138,6 +146,18 @@ func NewClusterClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+ClusterVouchProcedure,
 			connect.WithSchema(clusterMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
+		vouchAll: connect.NewClient[api.VouchAll, api.Standstill](
+			httpClient,
+			baseURL+ClusterVouchAllProcedure,
+			connect.WithSchema(clusterMethods.ByName("VouchAll")),
+			connect.WithClientOptions(opts...),
+		),
+		scrub: connect.NewClient[api.Scrub, api.Empty](
+			httpClient,
+			baseURL+ClusterScrubProcedure,
+			connect.WithSchema(clusterMethods.ByName("Scrub")),
 			connect.WithClientOptions(opts...),
 		),
 		handOver: connect.NewClient[api.HandOver, api.Empty](
@@ -205,6 +225,8 @@ type clusterClient struct {
 	getLayout      *connect.Client[api.Empty, api.Layout]
 	configure      *connect.Client[api.Configure, api.Settings]
 	vouch          *connect.Client[api.Vouch, api.Empty]
+	vouchAll       *connect.Client[api.VouchAll, api.Standstill]
+	scrub          *connect.Client[api.Scrub, api.Empty]
 	handOver       *connect.Client[api.HandOver, api.Empty]
 	setDuty        *connect.Client[api.SetDuty, api.Layout]
 	setReplicas    *connect.Client[api.SetReplicas, api.Layout]
@@ -264,6 +286,24 @@ func (c *clusterClient) Configure(ctx context.Context, req *api.Configure) (*api
 // Vouch calls keelson.v1.Cluster.Vouch.
 func (c *clusterClient) Vouch(ctx context.Context, req *api.Vouch) (*api.Empty, error) {
 	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// VouchAll calls keelson.v1.Cluster.VouchAll.
+func (c *clusterClient) VouchAll(ctx context.Context, req *api.VouchAll) (*api.Standstill, error) {
+	response, err := c.vouchAll.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Scrub calls keelson.v1.Cluster.Scrub.
+func (c *clusterClient) Scrub(ctx context.Context, req *api.Scrub) (*api.Empty, error) {
+	response, err := c.scrub.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -363,6 +403,10 @@ type ClusterHandler interface {
 	Configure(context.Context, *api.Configure) (*api.Settings, error)
 	// Vouch is about the node that is called.
 	Vouch(context.Context, *api.Vouch) (*api.Empty, error)
+	// VouchAll returns the groups that it has vouched for. It needs no directory.
+	VouchAll(context.Context, *api.VouchAll) (*api.Standstill, error)
+	// Scrub is about the node that is called, and returns at once.
+	Scrub(context.Context, *api.Scrub) (*api.Empty, error)
 	// HandOver is about the node that is called.
 	HandOver(context.Context, *api.HandOver) (*api.Empty, error)
 	// These three return as soon as the wish is in the layout. The cluster then works on it by itself.
@@ -420,6 +464,18 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 		ClusterVouchProcedure,
 		svc.Vouch,
 		connect.WithSchema(clusterMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterVouchAllHandler := connect.NewUnaryHandlerSimple(
+		ClusterVouchAllProcedure,
+		svc.VouchAll,
+		connect.WithSchema(clusterMethods.ByName("VouchAll")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterScrubHandler := connect.NewUnaryHandlerSimple(
+		ClusterScrubProcedure,
+		svc.Scrub,
+		connect.WithSchema(clusterMethods.ByName("Scrub")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterHandOverHandler := connect.NewUnaryHandlerSimple(
@@ -490,6 +546,10 @@ func NewClusterHandler(svc ClusterHandler, opts ...connect.HandlerOption) (strin
 			clusterConfigureHandler.ServeHTTP(w, r)
 		case ClusterVouchProcedure:
 			clusterVouchHandler.ServeHTTP(w, r)
+		case ClusterVouchAllProcedure:
+			clusterVouchAllHandler.ServeHTTP(w, r)
+		case ClusterScrubProcedure:
+			clusterScrubHandler.ServeHTTP(w, r)
 		case ClusterHandOverProcedure:
 			clusterHandOverHandler.ServeHTTP(w, r)
 		case ClusterSetDutyProcedure:
@@ -539,6 +599,14 @@ func (UnimplementedClusterHandler) Configure(context.Context, *api.Configure) (*
 
 func (UnimplementedClusterHandler) Vouch(context.Context, *api.Vouch) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Vouch is not implemented"))
+}
+
+func (UnimplementedClusterHandler) VouchAll(context.Context, *api.VouchAll) (*api.Standstill, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.VouchAll is not implemented"))
+}
+
+func (UnimplementedClusterHandler) Scrub(context.Context, *api.Scrub) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Cluster.Scrub is not implemented"))
 }
 
 func (UnimplementedClusterHandler) HandOver(context.Context, *api.HandOver) (*api.Empty, error) {

@@ -51,6 +51,14 @@ groups:
           summary: "Partition {{ $labels.partition }} has no leader"
           runbook: docs/monitoring.md#keelsonnoleader
 
+      - alert: KeelsonAwaitingNode
+        expr: count_values by (job) ("node", keelson_replica_awaited_node > 0 and on (job, partition) max by (job, partition) (keelson_replica_leads) == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas cannot go on after a reboot without hearing from node {{ $labels.node }}: start it, or see `keelson cluster vouch --all`"
+          runbook: docs/monitoring.md#keelsonawaitingnode
+
       - alert: KeelsonLeaderFlapping
         expr: max by (job, partition) (changes(keelson_replica_term[15m])) > 5
         labels: {severity: warning}
@@ -79,6 +87,29 @@ groups:
         annotations:
           summary: "The replica of partition {{ $labels.partition }} on {{ $labels.instance }} has stopped by itself"
           runbook: docs/monitoring.md#keelsonreplicafailed
+
+      - alert: KeelsonReplicaDamaged
+        expr: keelson_replica_damaged == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The replica of partition {{ $labels.partition }} on {{ $labels.instance }} is damaged, and cannot be rebuilt yet"
+          runbook: docs/monitoring.md#keelsonreplicadamaged
+
+      - alert: KeelsonScrubOld
+        expr: keelson_scrub_age_seconds > 3 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The replica of partition {{ $labels.partition }} on {{ $labels.instance }} has not passed a scrub for {{ $value | humanizeDuration }}"
+          runbook: docs/monitoring.md#keelsonscrubold
+
+      - alert: KeelsonDiskFailed
+        expr: keelson_disk_failed == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has failed"
+          runbook: docs/monitoring.md#keelsondiskfailed
 
       - alert: KeelsonReplicasDisagree
         expr: max by (job, partition) (keelson_replica_mismatch + increase(keelson_replica_mismatches_total[1h])) > 0

@@ -101,6 +101,44 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_replica_awaited_node{partition="bad"}', values: 3x30}
+      - {series: 'keelson_replica_leads{partition="bad"}', values: 0x30}
+      - {series: 'keelson_replica_awaited_node{partition="good"}', values: 4x30}
+      - {series: 'keelson_replica_leads{partition="good"}', values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing",node!=""})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonAwaitingNode",node="3"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelson_replica_damaged{instance="bad"}', values: 1x30}
+      - {series: 'keelson_replica_damaged{instance="good"}', values: 0x15 1x14}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonReplicaDamaged",instance="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelson_scrub_age_seconds{instance="bad"}', values: 260000x30}
+      - {series: 'keelson_scrub_age_seconds{instance="good"}', values: 90000x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonScrubOld",instance="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelson_disk_failed{instance="bad"}', values: 1x30}
+      - {series: 'keelson_disk_failed{instance="good"}', values: 0x19 1 0x9}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonDiskFailed",instance="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_replica_failures_total{instance="bad"}', values: 0x15 1x14}
       - {series: 'keelson_replica_failures_total{instance="good"}', values: 1x30}
     promql_expr_test:

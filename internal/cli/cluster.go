@@ -56,13 +56,18 @@ func summary(layout *api.Layout) string {
 
 func (g *globals) clusterVouch() *cobra.Command {
 	var partition uint32
-	var force bool
+	var force, all bool
+	var without []uint
 	var cmd *cobra.Command
-	cmd = g.bareVerb("vouch", cobra.NoArgs, "Let a node's replicas go on without the peers that they wait for",
-		"  keelson cluster vouch --addr db2:7420 --force\n  keelson cluster vouch --addr db2:7420 --partition 3 --force",
+	cmd = g.bareVerb("vouch", cobra.NoArgs, "Let rebooted replicas go on without the peers that they wait for",
+		"  keelson cluster vouch --all\n  keelson cluster vouch --all --without 3,6 --force\n"+
+			"  keelson cluster vouch --addr db2:7420 --force\n  keelson cluster vouch --addr db2:7420 --partition 3 --force",
 		func(s *session, _ []string) error {
+			if all {
+				return s.vouchAll(without, force)
+			}
 			if !force || len(driver.ParseAddrs(s.addr)) != 1 {
-				return errors.New("vouching for an old disk loses data: name one node with --addr, and confirm with --force")
+				return errors.New("vouching for an old disk loses data: name one node with --addr, and confirm with --force; or see what --all would do")
 			}
 			var vouch api.Vouch
 			if cmd.Flags().Changed("partition") {
@@ -77,8 +82,15 @@ func (g *globals) clusterVouch() *cobra.Command {
 	cmd.Long = `After a reboot, a replica waits to hear from its peers, because its disk might be an old copy.
 Vouching tells the node at --addr that it is not. If that is wrong, acknowledged writes may be lost.
 
+With --all it is for every group that waits only for silent nodes, as after a power cut. Without --force that
+changes nothing, and says what is at risk. With it, name the silent nodes in --without.
+
 On a node that has stopped its replicas because the cluster has two histories, it starts them again.`
 	cmd.Flags().Uint32Var(&partition, "partition", 0, "only this partition; 0 is the directory")
 	cmd.Flags().BoolVar(&force, "force", false, "confirm")
+	cmd.Flags().BoolVar(&all, "all", false, "every group of the cluster that waits only for silent nodes")
+	cmd.Flags().UintSliceVar(&without, "without", nil, "with --all: the ids of those nodes")
+	cmd.MarkFlagsMutuallyExclusive("all", "partition")
+	cmd.MarkFlagsMutuallyExclusive("without", "partition")
 	return cmd
 }

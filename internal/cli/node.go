@@ -10,12 +10,14 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/collector"
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/logs"
 	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/view"
@@ -67,12 +69,16 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")
 	flags.StringVar(&cfg.WitnessDir, "witness-dir", filepath.Join(witness.Dir, fmt.Sprint("keelson-", os.Getuid())),
 		"a tmpfs folder, by which a restarted node can show that its disk is not an old copy")
+	flags.DurationVar(&cfg.ScrubEvery, "scrub-every", hosting.DefaultScrubEvery, "how often each replica reads all of its files, to find damage")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd
 }
 
 func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust func(*node.Config) error) (err error) {
+	if cfg.ScrubEvery < time.Second {
+		return fmt.Errorf("--scrub-every is %v, and must be at least 1s", cfg.ScrubEvery)
+	}
 	view.OnBug = func(cause any, stack []byte) {
 		cfg.Logger.Error("a request met a bug in a view, and was refused", "error", cause, "stack", string(stack))
 	}

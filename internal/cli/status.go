@@ -34,6 +34,9 @@ func (s *session) printStatus(status *api.ClusterStatus, all bool) error {
 	if err := s.print(status, "%s, format %d", summary(status.Layout), status.Layout.Format); err != nil || s.json {
 		return err
 	}
+	if status.Standstill != nil {
+		fmt.Fprintln(s.out, describeStandstill(status.Standstill))
+	}
 	if at := status.Layout.BackedUpMs; at != 0 {
 		fmt.Fprintln(s.out, "last backup:", stamp(at))
 	}
@@ -118,7 +121,7 @@ func nodeListing(status *api.ClusterStatus) listing {
 			}
 		}
 		state := nodeState(n, replicas[n.Node.Id])
-		problem := cmp.Or(n.Error, n.Divergence)
+		problem := cmp.Or(n.Error, n.DiskFailure, n.Divergence)
 		l.add(state != "up" || problem != "", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), problem)
 	}
 	return l

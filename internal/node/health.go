@@ -123,6 +123,7 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 		replicas := m.Replicas.All()
 		reading.ID, reading.Replicas = m.ID, make([]hosting.Vitals, len(replicas))
 		reading.Diverged = m.Divergence() != ""
+		reading.DiskFailed = m.DiskFailure() != ""
 		for i, hosted := range replicas {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })
 		}

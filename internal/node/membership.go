@@ -50,8 +50,10 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 		return err
 	}
 	m, err := member.New(n.ctx, member.Config{
-		Machine: replicas.Machine{Folder: n.folder, WitnessDir: n.cfg.WitnessDir, Now: n.cfg.Now, Tune: n.cfg.Tune, Logger: n.logger},
-		Addr:    n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
+		Machine: replicas.Machine{
+			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, Now: n.cfg.Now, Tune: n.cfg.Tune, ScrubEvery: n.cfg.ScrubEvery, Logger: n.logger,
+		},
+		Addr: n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
 		Learned: func(layout *api.Layout) {
 			if err := n.checkPlace(identity.Node, layout); err != nil {
 				n.cancel(err)

@@ -63,6 +63,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// ClientBytes bounds what all clients' connections hold together. 0 means the default.
 	ClientBytes int64
+	// ScrubEvery is how often each replica reads all of its files to find damage. 0 means the default.
+	ScrubEvery time.Duration
 
 	// These stand between the node and its machine, so that tests can put faults there.
 	FS   vfs.FS

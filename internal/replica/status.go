@@ -38,8 +38,9 @@ type Status struct {
 	Commit, Applied, Flushed uint64
 	Digest                   uint64 // of the state at Applied
 
-	Waiting  string // what keeps it from full service, if anything
-	Mismatch string // set while its state is known to differ from a peer's
+	Waiting  string   // what keeps it from full service, if anything
+	Awaited  []NodeID // those whose reports it lacks, if nothing else speaks against its disk
+	Mismatch string   // set while its state is known to differ from a peer's
 
 	LogBytes          int64
 	SnapshotFilesLeft int // of the one that it is fetching
@@ -98,6 +99,9 @@ func (r *Replica) Status() Status {
 	}
 	if r.err == nil {
 		s.Digest = r.store.Digest()
+	}
+	if d := r.doubt; r.err == nil && d != nil && !d.lost && (!d.resumed || d.vouched) {
+		s.Awaited = r.unheard()
 	}
 	if r.incoming != nil {
 		s.SnapshotFilesLeft = r.incoming.left()

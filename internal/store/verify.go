@@ -24,7 +24,7 @@ func Verify(fs vfs.FS, dir string) (err error) {
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, tableSuffix) {
-			if err := s.disk.verifyTable(fs.PathJoin(dir, name)); err != nil {
+			if err := s.disk.verifyTable(s.disk.fs, fs.PathJoin(dir, name)); err != nil {
 				return fmt.Errorf("verify %s: %w", name, err)
 			}
 		}
@@ -32,8 +32,8 @@ func Verify(fs vfs.FS, dir string) (err error) {
 	return s.disk.verifyValues()
 }
 
-func (d *disk) verifyTable(path string) error {
-	f, err := d.fs.Open(path)
+func (d *disk) verifyTable(fs vfs.FS, path string) error {
+	f, err := fs.Open(path)
 	if err != nil {
 		return err
 	}

@@ -44,21 +44,18 @@ func rewind(h *hand, op *record.Op) error {
 	return h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, true) }, &n.process)
 }
 
-// corrupt lets a node serve with a damaged file, and catch up by itself. Then it gets an empty disk, since
-// damage that it has yet to notice would make the next fault's disk the second one lost.
+// corrupt changes a few bytes in one of the files of a node's replicas. The node gets no help: it must find
+// the damage and mend it, or else the next fault's disk would be the second one lost.
 func corrupt(h *hand, op *record.Op) error {
 	n := h.nodes[h.victim(op)]
 	if !h.catchUp() {
 		return errUnwell
 	}
-	err := h.bounce(syscall.SIGKILL, func() (err error) {
+	defer h.mend(n)
+	return h.bounce(syscall.SIGKILL, func() (err error) {
 		op.Value, err = h.flipBits(n)
 		return err
 	}, &n.process)
-	h.linger(2*time.Second, 5*time.Second)
-	h.rebuild(n)
-	defer h.rebuild(n)
-	return errors.Join(err, h.bounce(syscall.SIGKILL, func() error { return h.spoil(n, false) }, &n.process))
 }
 
 // flipBits damages some file of a stopped node's replicas, and names it.

@@ -30,6 +30,11 @@ func (c *Cluster) rebuild(n *node) bool {
 	return c.expect("a spoiled disk is rebuilt, whatever moves or splits meanwhile", func() error { return c.AwaitReplicas(n.addr) })
 }
 
+// mend is rebuild for a node that has just started with damage. Each of its replicas must also have passed a scrub.
+func (c *Cluster) mend(n *node) bool {
+	return c.expect("damage is found and mended without help", func() error { return c.await(replicaWait{addr: n.addr, scrubbed: true}) })
+}
+
 func (c *Cluster) expect(what string, wait func() error) bool {
 	return c.Log.Expect(what, func() error {
 		err := wait()
@@ -43,8 +48,9 @@ func (c *Cluster) expect(what string, wait func() error) bool {
 
 // AwaitReplicas returns once each replica that the layout now has at addr, or anywhere if addr is empty,
 // has caught up or has been moved away. It fails if that takes longer than settleTime.
-func (c *Cluster) AwaitReplicas(addr string) error {
-	w := replicaWait{addr: addr}
+func (c *Cluster) AwaitReplicas(addr string) error { return c.await(replicaWait{addr: addr}) }
+
+func (c *Cluster) await(w replicaWait) error {
 	for deadline := time.Now().Add(settleTime); ; time.Sleep(100 * time.Millisecond) {
 		status, err := c.status()
 		if err == nil {
@@ -70,6 +76,8 @@ type replicaID struct{ partition, node uint32 }
 // replicaWait is what AwaitReplicas remembers from one look at the cluster to the next.
 type replicaWait struct {
 	addr string
+	// scrubbed also waits for each to pass a scrub.
+	scrubbed bool
 	// done has each replica that is waited for, and says whether it has been seen to catch up.
 	done   map[replicaID]bool
 	before *api.ClusterStatus
@@ -88,7 +96,8 @@ func (w *replicaWait) look(now *api.ClusterStatus) (amiss error) {
 		}
 		r, earlier := replicaIn(now, id), leaderIn(w.before, id.partition)
 		led := earlier != nil && leaderIn(now, id.partition) != nil
-		if w.done[id] = led && r.TakesPart() && r.Problem == "" && r.AppliedIndex >= earlier.CommitIndex; !w.done[id] {
+		well := r.TakesPart() && r.Problem == "" && (!w.scrubbed || r.ScrubAgeMs != nil)
+		if w.done[id] = led && well && r.AppliedIndex >= earlier.CommitIndex; !w.done[id] {
 			amiss = errors.Join(amiss, fmt.Errorf("the replica of partition %d on node %d has not caught up", id.partition, id.node))
 		}
 	}

@@ -13,30 +13,35 @@ const (
 	MovesPerCluster = 32
 )
 
-// markLost gives up on nodes that stay silent. If half of the cluster is, the fault is more likely
+// markLost gives up on nodes that stay silent, or whose disks stay failed. If that is half of the cluster, the fault is more likely
 // to be in our own hearing, or to be one that new replicas cannot mend: then nobody's time runs.
 func (r *round) markLost() {
 	expected, heard := 0, 0
 	for _, n := range r.nodes {
-		if n.answers() {
+		if n.works() {
 			heard++
 		}
-		if n.answers() || n.wanted() {
+		if n.works() || n.wanted() {
 			expected++
 		}
 	}
 	mostAnswer := 2*heard > expected
 	for _, n := range r.layout.Nodes {
 		switch n := r.nodes[n.Id]; {
-		case n.Lost && n.answers():
+		case n.Lost && n.works():
 			n.Lost = false
 			r.change("node %d answers again", n.Id)
-		case !n.Lost && n.silent() && mostAnswer && r.lasted(finding{what: "silent", node: n.Id}, r.layout.Settings.ReplaceAfterMs):
+		case !n.Lost && n.failure() != "" && mostAnswer && r.lasted(finding{what: "silent", node: n.Id}, r.layout.Settings.ReplaceAfterMs):
 			n.Lost = true
-			r.change("node %d is lost: %s", n.Id, n.status.Error)
+			r.change("node %d is lost: %s", n.Id, n.failure())
 		}
 	}
 }
+
+// failure is why a node that has been asked is of no use for replicas, if it is not.
+func (n *node) failure() string { return cmp.Or(n.status.GetError(), n.status.GetDiskFailure()) }
+
+func (n *node) works() bool { return n.status != nil && n.failure() == "" }
 
 // finishMoves records the arrival of the groups that have reported it.
 func (r *round) finishMoves() {
@@ -78,7 +83,7 @@ func (g *group) broken() *node {
 		return nil
 	}
 	for _, n := range g.members {
-		if !n.wanted() && (n.silent() || n.answers() && !g.well(n) && g.OtherHalf == 0) {
+		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n) && g.OtherHalf == 0) {
 			return n
 		}
 	}

@@ -79,6 +79,8 @@ func (s *survey) shortage() string {
 		case !n.wanted():
 		case n.silent():
 			remedy = fmt.Sprintf("node %d (silent), or %s", n.Id, spareNode)
+		case n.failure() != "":
+			remedy = fmt.Sprintf("the disk of node %d, or %s", n.Id, spareNode)
 		default:
 			usable++
 		}

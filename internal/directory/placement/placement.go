@@ -10,6 +10,7 @@
 //	leaders.go     which replica leads: preferred zones, and even shares for nodes and zones
 //	splits.go      the stages of a split
 //	wishes.go      an operator's edits; recovery.go, the one after a lost majority
+//	rebuild.go     when a damaged replica may be given up; standstill.go, the groups that wait for silent nodes
 //	operations.go  what is under way, in words
 //	spread.go      the places in a new cluster
 package placement

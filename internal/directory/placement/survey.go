@@ -63,7 +63,7 @@ func newSurvey(layout *api.Layout, statuses Statuses) *survey {
 		s.groups = append(s.groups, s.newGroup(p))
 	}
 	for _, n := range layout.Nodes {
-		if n := s.nodes[n.Id]; n.wanted() && n.answers() && !n.status.Stopping {
+		if n := s.nodes[n.Id]; n.wanted() && n.works() && !n.status.Stopping {
 			s.open, s.zones = append(s.open, n), append(s.zones, n.Zone)
 		}
 	}

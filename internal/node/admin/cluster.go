@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
@@ -31,6 +32,7 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 	layout := m.Layout()
 	statuses := m.AskAll(ctx, layout)
 	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
+	status.Standstill = placement.Standstill(layout, statuses)
 	for _, node := range layout.Nodes {
 		status.Nodes = append(status.Nodes, statuses[node.Id])
 	}
@@ -114,4 +116,13 @@ func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Emp
 		return nil, err
 	}
 	return &api.Empty{}, hosted.HandOverTo(ctx, h.ToNode)
+}
+
+func (s clusterService) Scrub(_ context.Context, wish *api.Scrub) (*api.Empty, error) {
+	hosted, err := s.replica(wish.Partition)
+	if err != nil {
+		return nil, err
+	}
+	hosted.Scrub(time.Duration(wish.MaxAgeMs) * time.Millisecond)
+	return &api.Empty{}, nil
 }

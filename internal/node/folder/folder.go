@@ -3,12 +3,14 @@
 //	lock           held by the one process that uses the folder
 //	identity       the node's id and its copy of the layout (identity.go)
 //	cluster-ID     empty, and says whose replicas these are
+//	probe          written to find out whether the disk works
 //	partition-N    a replica, whose contents are package replica's business
 //	deleted-N      a replica that is being deleted
 //	restoring-ID   the copies of a backup that is being restored (staging.go)
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +25,7 @@ import (
 
 const (
 	lockFile      = "lock"
+	probeFile     = "probe"
 	identityFile  = "identity"
 	clusterPrefix = "cluster-"
 	replicaPrefix = "partition-"
@@ -137,4 +140,16 @@ func syncUpward(disk vfs.FS, dir string) (err error) {
 		}
 	}
 	return nil
+}
+
+// Probe writes a small file, syncs it and removes it.
+func (f Folder) Probe() error {
+	file, err := f.FS.Create(f.path(probeFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write([]byte(probeFile)); err == nil {
+		err = file.Sync()
+	}
+	return cmp.Or(err, file.Close(), f.FS.Remove(f.path(probeFile)))
 }

@@ -2,7 +2,8 @@
 // connections to its peers and to the gateways that use it.
 //
 // Hosted is what the node holds, and outlasts its replica's failures. A loop (loop.go) is one life of the replica,
-// with its connections to peers (peers.go) and from gateways (links.go). status.go reads it for operators.
+// with its connections to peers (peers.go) and from gateways (links.go). status.go reads it for operators,
+// and scrub.go searches its files for damage.
 package hosting
 
 import (
@@ -18,6 +19,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/scrub"
 	"keelson.dev/keelson/internal/transport"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -47,6 +49,11 @@ type Config struct {
 	Waiting *WaitingBudget
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.
 	Deliver func(context.Context, *replica.Offspring) error
+	// ScrubEvery is the time between scrubs, or 0 for the default. ScrubPace is shared by all of the node's replicas.
+	ScrubEvery time.Duration
+	ScrubPace  *scrub.Pace
+	// MayRebuild tells whether the group can do without this replica, in which a scrub found damage at that time.
+	MayRebuild func(ctx context.Context, damaged *Hosted, found time.Time) bool
 	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.
 	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
 }
@@ -74,6 +81,7 @@ type Hosted struct {
 func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
 	cfg.Progress = cmp.Or(cfg.Progress, new(witness.Progress))
+	cfg.ScrubPace = cmp.Or(cfg.ScrubPace, new(scrub.Pace))
 	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{
 		cfg: cfg, logger: cfg.Replica.Logger.With("partition", cfg.Replica.Group),

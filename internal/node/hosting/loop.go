@@ -45,6 +45,7 @@ type loop struct {
 	waitingBytes    int   // what this replica has of Config.Waiting
 
 	stopwatch stopwatch
+	scrubs    scrubs
 
 	// heldSyncs counts the commands that wait in holdForPositions.
 	heldSyncs atomic.Int32
@@ -69,6 +70,7 @@ func newLoop(ctx context.Context, h *Hosted) *loop {
 		nudged: make(chan struct{}, 1), alarm: time.NewTimer(0), layoutInUse: h.layout.Load(),
 		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[gateway.ReplicaEnd]gateway.Target{},
 	}
+	l.scrubs.wanted = make(chan struct{}, 1)
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
 }
@@ -81,6 +83,7 @@ func (l *loop) run() (err error) {
 		l.turning.Unlock()
 		l.change(func() { l.loop = l })
 		l.working.Go(l.watchTurns)
+		l.working.Go(l.keepScrubbing)
 		err = l.keepTurning()
 	}
 	l.cancel()

@@ -2,6 +2,7 @@ package hosting
 
 import (
 	"context"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/latency"
@@ -26,6 +27,9 @@ type Vitals struct {
 	replica.Status
 	partition.Work
 	StateBytes uint64
+	// ScrubAge counts from the start of the last scrub that passed, or else from the opening. Damaged says that one has failed since.
+	ScrubAge time.Duration
+	Damaged  bool
 	// Only a leader has a backlog and a census. CensusCut says that the census is not whole.
 	Backlog   *partition.Backlog
 	Census    view.Census
@@ -67,6 +71,8 @@ func (l *loop) status() *api.ReplicaStatus {
 	if s.Mismatch != "" {
 		status.Problem = s.Mismatch
 	}
+	status.Awaited = s.Awaited
+	l.scrubs.report(status)
 	return status
 }
 
@@ -90,6 +96,7 @@ func (h *Hosted) Vitals(ctx context.Context) Vitals {
 	err := h.call(ctx, func(l *loop) {
 		p := l.partition
 		v.Status, v.Work, v.StateBytes, v.Backlog = p.Status(), p.Work(), p.Load().Bytes, p.Backlog()
+		v.ScrubAge, v.Damaged = l.scrubs.measure(l.began)
 	})
 	if err != nil {
 		return unread

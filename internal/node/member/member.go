@@ -6,6 +6,8 @@
 //	lone.go        holding back lone voters until the layout is known to be current
 //	links.go       connections to and from other nodes' replicas
 //	status.go      asking nodes how they are, for operators and for the controller
+//	rebuild.go     asking a group whether it can do without a damaged replica
+//	disk.go        finding out whether the disk has failed
 //	admission.go   letting new nodes in
 //	succession.go  making a group anew, after an operator's recovery
 package member
@@ -68,6 +70,7 @@ type Member struct {
 
 	diverged divergedNodes
 	lone     loneVoters
+	disk     diskProbe
 
 	layout atomic.Pointer[api.Layout]
 	halted atomic.Pointer[string]
@@ -89,6 +92,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		diverged: divergedNodes{nodes: map[string]divergedNode{}},
 		lone:     loneVoters{directoryWaits: make(chan struct{}, 1), anyWaits: make(chan struct{}, 1)},
 	}
+	m.disk.wanted = make(chan struct{}, 1)
 	m.layout.Store(identity.Layout)
 	m.halted.Store(&identity.Halted)
 	m.lone.current.Store(cfg.Founded)
@@ -98,7 +102,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
-		HoldLoneVoter: m.holdLoneVoter,
+		HoldLoneVoter: m.holdLoneVoter, MayRebuild: m.mayRebuild,
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
@@ -122,7 +126,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.confirmLayout,
+		m.callUnheard, m.confirmLayout, m.probeDisk,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

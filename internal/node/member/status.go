@@ -25,6 +25,8 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	for _, hosted := range m.Replicas.All() {
 		status.Replicas = append(status.Replicas, hosted.Status(ctx))
 	}
+	m.suspectDisk(layout, status)
+	status.DiskFailure = m.DiskFailure()
 	return status
 }
 

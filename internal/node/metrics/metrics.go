@@ -37,6 +37,7 @@ type Node struct {
 	Clients           lobby.Usage
 	Refusals          *gateway.Refusals
 	Disk              *vfs.DiskUsage
+	DiskFailed        bool
 	CertificateExpiry time.Time
 }
 

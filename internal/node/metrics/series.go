@@ -22,6 +22,7 @@ func (s series) node(n *Node) {
 			s.with("code", code.Name()).counter("refusals_total", n.Refusals.Of(code), "Errors that this node's clients were answered with.")
 		}
 	}
+	s.flag("disk_failed", n.DiskFailed, "Whether a small write to the data folder fails or hangs, for another reason than lack of room.")
 	if n.Disk != nil {
 		s.gauge("disk_free_bytes", float64(n.Disk.AvailBytes), "Room left on the data folder's file system.")
 		s.gauge("disk_size_bytes", float64(n.Disk.TotalBytes), "The size of that file system.")
@@ -54,6 +55,9 @@ func (s series) replica(v *hosting.Vitals) {
 	s.counter("replica_mismatches_total", v.Mismatches, "Comparisons in which it did.")
 	s.counter("snapshots_installed_total", v.Snapshots, "Snapshots that it has fetched and installed.")
 	s.gauge("snapshot_files_left", float64(v.SnapshotFilesLeft), "Files to go of the one that it is fetching.")
+	s.gauge("scrub_age_seconds", v.ScrubAge.Seconds(), "Since the start of the last scrub that found all of its files whole, or else since it was opened.")
+	s.flag("replica_damaged", v.Damaged, "Whether a scrub has found damage, for which it is yet to be rebuilt.")
+	s.gauge("replica_awaited_node", float64(firstOf(v.Awaited)), "A node that it must hear from before it can take part after a reboot, or 0.")
 	s.gauge("state_bytes", float64(v.StateBytes), "The size of its state on disk.")
 	s.gauge("log_bytes", float64(v.LogBytes), "The size of the log that it keeps.")
 	s.histogram("fsync_seconds", &v.Syncs, "How long a write and sync of its log takes.")
@@ -100,3 +104,10 @@ func (s series) backlog(b *partition.Backlog) {
 }
 
 func behind(ahead, at uint64) float64 { return float64(ahead - min(at, ahead)) }
+
+func firstOf(nodes []uint32) uint32 {
+	if len(nodes) == 0 {
+		return 0
+	}
+	return nodes[0]
+}

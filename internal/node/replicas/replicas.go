@@ -23,6 +23,7 @@ import (
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/scrub"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/transport"
 	"keelson.dev/keelson/internal/witness"
@@ -41,6 +42,7 @@ type Machine struct {
 	WitnessDir string
 	Now        func() time.Time
 	Tune       func(*replica.Config)
+	ScrubEvery time.Duration
 	Logger     *slog.Logger
 }
 
@@ -68,6 +70,8 @@ type Config struct {
 	DialPeer func(ctx context.Context, node, partition uint32) (*transport.Conn, error)
 	// Started hears of each replica that has been started, and must not block.
 	Started func(partition uint32, hosted *hosting.Hosted)
+	// MayRebuild is that of hosting.Config, for any partition.
+	MayRebuild func(ctx context.Context, partition uint32, damaged *hosting.Hosted, found time.Time) bool
 	// HoldLoneVoter is that of replica.Config, for any partition.
 	HoldLoneVoter func(partition uint32, known *replica.Placement) string
 }
@@ -85,6 +89,7 @@ type Set struct {
 	blockCache *pebble.Cache
 	rowCache   *store.RowCache
 	waiting    hosting.WaitingBudget
+	scrubPace  scrub.Pace
 
 	// turn is full during a turn.
 	turn      chan struct{}
@@ -175,7 +180,10 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	}
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: &s.waiting, Deliver: s.deliver,
-		Ask: s.cfg.Ask,
+		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace,
+		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
+			return s.cfg.MayRebuild(ctx, partition, damaged, found)
+		},
 		DialPeer: func(ctx context.Context, node uint32) (*transport.Conn, error) {
 			return s.cfg.DialPeer(ctx, node, partition)
 		},

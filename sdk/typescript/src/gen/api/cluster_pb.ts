@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/cluster.proto.
  */
 export const file_api_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIpECCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMSFAoMbGVhZGVyX3pvbmVzGAogAygJIrQECg1SZXBsaWNhU3RhdHVzEhEKCXBhcnRpdGlvbhgBIAEoDRIMCgRyb2xlGAIgASgJEhEKCW1lbWJlcl9pZBgDIAEoBBIMCgR0ZXJtGAQgASgEEhMKC2ZpcnN0X2luZGV4GAUgASgEEhQKDGNvbW1pdF9pbmRleBgGIAEoBBIVCg1hcHBsaWVkX2luZGV4GAcgASgEEg4KBmRpZ2VzdBhaIAEoBhIPCgdwcm9ibGVtGAggASgJEhAKCGNvbW1hbmRzGAkgASgEEg4KBnBsYWNlZBgKIAEoBBIMCgRzbG90GAsgASgNEhAKCHNsb3RfZW5kGAwgASgNEhAKCHN3ZWVwaW5nGA0gASgIEhYKDmNvbW1hbmRzX3Blcl9zGA4gASgEEg0KBWJ5dGVzGA8gASgEEg4KBmJlaGluZBgQIAMoDRITCgttaWRkbGVfc2xvdBgRIAEoDRIcChRzbWFsbGVyX2hhbGZfcGVyY2VudBgSIAEoDRIdCgNsZWQYEyABKAsyEC5rZWVsc29uLnYxLldvcmsSDgoGbGVhZGVyGBQgASgNEiQKB2hvbGRpbmcYHiABKAsyEy5rZWVsc29uLnYxLkhvbGRpbmcSDgoGZm9ybWF0GB8gASgNEioKCnF1YXJhbnRpbmUYKCABKAsyFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSLwoMZXZlcl9hcHBsaWVkGCkgASgLMhkua2VlbHNvbi52MS5BcHBsaWVkQm91bmRzInQKBFdvcmsSEAoIY29tbWFuZHMYASABKAQSDQoFc3RlcHMYAiABKAQSJAoHY29tbWl0cxgDIAEoCzITLmtlZWxzb24udjEuTGF0ZW5jeRIlCgRzbG93GAQgAygLMhcua2VlbHNvbi52MS5TbG93RW50cmllcyI/CgtTbG93RW50cmllcxINCgVjYXVzZRgBIAEoCRIPCgdlbnRyaWVzGAIgASgEEhAKCHRvdGFsX3VzGAMgASgEIiwKB0xhdGVuY3kSEQoJYm91bmRzX3VzGAEgAygEEg4KBmNvdW50cxgCIAMoBCL1AQoKTm9kZVN0YXR1cxIeCgRub2RlGAEgASgLMhAua2VlbHNvbi52MS5Ob2RlEhIKCmNsdXN0ZXJfaWQYAiABKAkSKwoIcmVwbGljYXMYAyADKAsyGS5rZWVsc29uLnYxLlJlcGxpY2FTdGF0dXMSDQoFZXJyb3IYBCABKAkSEAoIc3RvcHBpbmcYBSABKAgSFgoObGF5b3V0X3ZlcnNpb24YBiABKAQSIAoFYnVpbGQYHiABKAsyES5rZWVsc29uLnYxLkJ1aWxkEhcKD2xheW91dF90aW1lbGluZRhQIAEoBhISCgpkaXZlcmdlbmNlGFEgASgJIj8KBUJ1aWxkEg8KB3ZlcnNpb24YASABKAkSDgoGY29tbWl0GAIgASgJEhUKDW5ld2VzdF9mb3JtYXQYAyABKA0ihQEKDUNsdXN0ZXJTdGF0dXMSIgoGbGF5b3V0GAEgASgLMhIua2VlbHNvbi52MS5MYXlvdXQSJQoFbm9kZXMYAiADKAsyFi5rZWVsc29uLnYxLk5vZGVTdGF0dXMSKQoKb3BlcmF0aW9ucxgDIAMoCzIVLmtlZWxzb24udjEuT3BlcmF0aW9uIk0KCU9wZXJhdGlvbhIMCgRraW5kGAEgASgJEg8KB3N1YmplY3QYAiABKA0SEAoIcHJvZ3Jlc3MYAyABKAkSDwoHd2FpdGluZxgEIAEoCSJPCgpPcGVyYXRpb25zEhYKDmxheW91dF92ZXJzaW9uGAEgASgEEikKCm9wZXJhdGlvbnMYAiADKAsyFS5rZWVsc29uLnYxLk9wZXJhdGlvbiJRCgRJbml0Eg0KBWFkZHJzGAEgAygJEhIKCnBhcnRpdGlvbnMYAiABKA0SEAoIcmVwbGljYXMYAyABKA0SFAoMbGVhZGVyX3pvbmVzGAQgAygJIpYECglDb25maWd1cmUSHAoPd2F0Y2hfd2luZG93X21zGAEgASgDSACIAQESJQoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDSAGIAQESHQoQcnVuX3JldGVudGlvbl9tcxgDIAEoA0gCiAEBEiAKE3N0cmVhbV9yZXRlbnRpb25fbXMYBCABKANIA4gBARIdChByZXBsYWNlX2FmdGVyX21zGAUgASgDSASIAQESHQoQYmFsYW5jZV9hZnRlcl9tcxgGIAEoA0gFiAEBEhsKDnNwbGl0X2FmdGVyX21zGAcgASgDSAaIAQESIQoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKANIB4gBARIYCgtzcGxpdF9ieXRlcxgJIAEoA0gIiAEBEicKDGxlYWRlcl96b25lcxgKIAEoCzIRLmtlZWxzb24udjEuWm9uZXNCEgoQX3dhdGNoX3dpbmRvd19tc0IbChlfaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zQhMKEV9ydW5fcmV0ZW50aW9uX21zQhYKFF9zdHJlYW1fcmV0ZW50aW9uX21zQhMKEV9yZXBsYWNlX2FmdGVyX21zQhMKEV9iYWxhbmNlX2FmdGVyX21zQhEKD19zcGxpdF9hZnRlcl9tc0IXChVfc3BsaXRfY29tbWFuZHNfcGVyX3NCDgoMX3NwbGl0X2J5dGVzIhYKBVpvbmVzEg0KBW5hbWVzGAEgAygJIkYKB1NldER1dHkSDAoEbm9kZRgBIAEoDRIeCgRkdXR5GAIgASgOMhAua2VlbHNvbi52MS5EdXR5Eg0KBWZvcmNlGAMgASgIIh8KC1NldFJlcGxpY2FzEhAKCHJlcGxpY2FzGAEgASgNIjsKBVNwbGl0EhEKCXBhcnRpdGlvbhgBIAEoDRIKCgJhdBgCIAEoDRITCgtpZl9zbG90X2VuZBgDIAEoDSIZCgdVcGdyYWRlEg4KBmZvcm1hdBgBIAEoDSIuCghIYW5kT3ZlchIRCglwYXJ0aXRpb24YASABKA0SDwoHdG9fbm9kZRgCIAEoDSItCgVWb3VjaBIWCglwYXJ0aXRpb24YASABKA1IAIgBAUIMCgpfcGFydGl0aW9uIgcKBUVtcHR5KjYKBER1dHkSDQoJRFVUWV9IT1NUEAASDgoKRFVUWV9EUkFJThABEg8KC0RVVFlfUkVNT1ZFEAIyqgYKB0NsdXN0ZXISLAoESW5pdBIQLmtlZWxzb24udjEuSW5pdBoSLmtlZWxzb24udjEuTGF5b3V0EjYKBlN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaGS5rZWVsc29uLnYxLkNsdXN0ZXJTdGF0dXMSOAoLTG9jYWxTdGF0dXMSES5rZWVsc29uLnYxLkVtcHR5GhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEjIKCUdldExheW91dBIRLmtlZWxzb24udjEuRW1wdHkaEi5rZWVsc29uLnYxLkxheW91dBI4CglDb25maWd1cmUSFS5rZWVsc29uLnYxLkNvbmZpZ3VyZRoULmtlZWxzb24udjEuU2V0dGluZ3MSLQoFVm91Y2gSES5rZWVsc29uLnYxLlZvdWNoGhEua2VlbHNvbi52MS5FbXB0eRIzCghIYW5kT3ZlchIULmtlZWxzb24udjEuSGFuZE92ZXIaES5rZWVsc29uLnYxLkVtcHR5EjIKB1NldER1dHkSEy5rZWVsc29uLnYxLlNldER1dHkaEi5rZWVsc29uLnYxLkxheW91dBI6CgtTZXRSZXBsaWNhcxIXLmtlZWxzb24udjEuU2V0UmVwbGljYXMaEi5rZWVsc29uLnYxLkxheW91dBIuCgVTcGxpdBIRLmtlZWxzb24udjEuU3BsaXQaEi5rZWVsc29uLnYxLkxheW91dBI7Cg5MaXN0T3BlcmF0aW9ucxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk9wZXJhdGlvbnMSMgoHVXBncmFkZRITLmtlZWxzb24udjEuVXBncmFkZRoSLmtlZWxzb24udjEuTGF5b3V0EjQKB1JlY292ZXISEy5rZWVsc29uLnYxLlJlY292ZXIaFC5rZWVsc29uLnYxLlJlY292ZXJ5EjQKBlJlZnVzZRISLmtlZWxzb24udjEuUmVmdXNlGhYua2VlbHNvbi52MS5RdWFyYW50aW5lEjAKBlJlb3BlbhISLmtlZWxzb24udjEuUmVvcGVuGhIua2VlbHNvbi52MS5MYXlvdXRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_access, file_api_quarantine, file_api_recovery]);
+  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIpECCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMSFAoMbGVhZGVyX3pvbmVzGAogAygJIpUFCg1SZXBsaWNhU3RhdHVzEhEKCXBhcnRpdGlvbhgBIAEoDRIMCgRyb2xlGAIgASgJEhEKCW1lbWJlcl9pZBgDIAEoBBIMCgR0ZXJtGAQgASgEEhMKC2ZpcnN0X2luZGV4GAUgASgEEhQKDGNvbW1pdF9pbmRleBgGIAEoBBIVCg1hcHBsaWVkX2luZGV4GAcgASgEEhkKDHNjcnViX2FnZV9tcxhGIAEoA0gAiAEBEg4KBmRhbWFnZRhHIAEoCRISCgpyZWJ1aWxkaW5nGEggASgIEg8KB2F3YWl0ZWQYSSADKA0SDgoGZGlnZXN0GFogASgGEg8KB3Byb2JsZW0YCCABKAkSEAoIY29tbWFuZHMYCSABKAQSDgoGcGxhY2VkGAogASgEEgwKBHNsb3QYCyABKA0SEAoIc2xvdF9lbmQYDCABKA0SEAoIc3dlZXBpbmcYDSABKAgSFgoOY29tbWFuZHNfcGVyX3MYDiABKAQSDQoFYnl0ZXMYDyABKAQSDgoGYmVoaW5kGBAgAygNEhMKC21pZGRsZV9zbG90GBEgASgNEhwKFHNtYWxsZXJfaGFsZl9wZXJjZW50GBIgASgNEh0KA2xlZBgTIAEoCzIQLmtlZWxzb24udjEuV29yaxIOCgZsZWFkZXIYFCABKA0SJAoHaG9sZGluZxgeIAEoCzITLmtlZWxzb24udjEuSG9sZGluZxIOCgZmb3JtYXQYHyABKA0SKgoKcXVhcmFudGluZRgoIAEoCzIWLmtlZWxzb24udjEuUXVhcmFudGluZRIvCgxldmVyX2FwcGxpZWQYKSABKAsyGS5rZWVsc29uLnYxLkFwcGxpZWRCb3VuZHNCDwoNX3NjcnViX2FnZV9tcyJ0CgRXb3JrEhAKCGNvbW1hbmRzGAEgASgEEg0KBXN0ZXBzGAIgASgEEiQKB2NvbW1pdHMYAyABKAsyEy5rZWVsc29uLnYxLkxhdGVuY3kSJQoEc2xvdxgEIAMoCzIXLmtlZWxzb24udjEuU2xvd0VudHJpZXMiPwoLU2xvd0VudHJpZXMSDQoFY2F1c2UYASABKAkSDwoHZW50cmllcxgCIAEoBBIQCgh0b3RhbF91cxgDIAEoBCIsCgdMYXRlbmN5EhEKCWJvdW5kc191cxgBIAMoBBIOCgZjb3VudHMYAiADKAQiiwIKCk5vZGVTdGF0dXMSHgoEbm9kZRgBIAEoCzIQLmtlZWxzb24udjEuTm9kZRISCgpjbHVzdGVyX2lkGAIgASgJEisKCHJlcGxpY2FzGAMgAygLMhkua2VlbHNvbi52MS5SZXBsaWNhU3RhdHVzEg0KBWVycm9yGAQgASgJEhAKCHN0b3BwaW5nGAUgASgIEhYKDmxheW91dF92ZXJzaW9uGAYgASgEEhQKDGRpc2tfZmFpbHVyZRhGIAEoCRIgCgVidWlsZBgeIAEoCzIRLmtlZWxzb24udjEuQnVpbGQSFwoPbGF5b3V0X3RpbWVsaW5lGFAgASgGEhIKCmRpdmVyZ2VuY2UYUSABKAkiPwoFQnVpbGQSDwoHdmVyc2lvbhgBIAEoCRIOCgZjb21taXQYAiABKAkSFQoNbmV3ZXN0X2Zvcm1hdBgDIAEoDSKxAQoNQ2x1c3RlclN0YXR1cxIqCgpzdGFuZHN0aWxsGEYgASgLMhYua2VlbHNvbi52MS5TdGFuZHN0aWxsEiIKBmxheW91dBgBIAEoCzISLmtlZWxzb24udjEuTGF5b3V0EiUKBW5vZGVzGAIgAygLMhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEikKCm9wZXJhdGlvbnMYAyADKAsyFS5rZWVsc29uLnYxLk9wZXJhdGlvbiJNCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIPCgdzdWJqZWN0GAIgASgNEhAKCHByb2dyZXNzGAMgASgJEg8KB3dhaXRpbmcYBCABKAkiTwoKT3BlcmF0aW9ucxIWCg5sYXlvdXRfdmVyc2lvbhgBIAEoBBIpCgpvcGVyYXRpb25zGAIgAygLMhUua2VlbHNvbi52MS5PcGVyYXRpb24iUQoESW5pdBINCgVhZGRycxgBIAMoCRISCgpwYXJ0aXRpb25zGAIgASgNEhAKCHJlcGxpY2FzGAMgASgNEhQKDGxlYWRlcl96b25lcxgEIAMoCSKWBAoJQ29uZmlndXJlEhwKD3dhdGNoX3dpbmRvd19tcxgBIAEoA0gAiAEBEiUKGGlkZW1wb3RlbmN5X3JldGVudGlvbl9tcxgCIAEoA0gBiAEBEh0KEHJ1bl9yZXRlbnRpb25fbXMYAyABKANIAogBARIgChNzdHJlYW1fcmV0ZW50aW9uX21zGAQgASgDSAOIAQESHQoQcmVwbGFjZV9hZnRlcl9tcxgFIAEoA0gEiAEBEh0KEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKANIBYgBARIbCg5zcGxpdF9hZnRlcl9tcxgHIAEoA0gGiAEBEiEKFHNwbGl0X2NvbW1hbmRzX3Blcl9zGAggASgDSAeIAQESGAoLc3BsaXRfYnl0ZXMYCSABKANICIgBARInCgxsZWFkZXJfem9uZXMYCiABKAsyES5rZWVsc29uLnYxLlpvbmVzQhIKEF93YXRjaF93aW5kb3dfbXNCGwoZX2lkZW1wb3RlbmN5X3JldGVudGlvbl9tc0ITChFfcnVuX3JldGVudGlvbl9tc0IWChRfc3RyZWFtX3JldGVudGlvbl9tc0ITChFfcmVwbGFjZV9hZnRlcl9tc0ITChFfYmFsYW5jZV9hZnRlcl9tc0IRCg9fc3BsaXRfYWZ0ZXJfbXNCFwoVX3NwbGl0X2NvbW1hbmRzX3Blcl9zQg4KDF9zcGxpdF9ieXRlcyIWCgVab25lcxINCgVuYW1lcxgBIAMoCSJGCgdTZXREdXR5EgwKBG5vZGUYASABKA0SHgoEZHV0eRgCIAEoDjIQLmtlZWxzb24udjEuRHV0eRINCgVmb3JjZRgDIAEoCCIfCgtTZXRSZXBsaWNhcxIQCghyZXBsaWNhcxgBIAEoDSI7CgVTcGxpdBIRCglwYXJ0aXRpb24YASABKA0SCgoCYXQYAiABKA0SEwoLaWZfc2xvdF9lbmQYAyABKA0iGQoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0iLgoISGFuZE92ZXISEQoJcGFydGl0aW9uGAEgASgNEg8KB3RvX25vZGUYAiABKA0iLQoFVm91Y2gSFgoJcGFydGl0aW9uGAEgASgNSACIAQFCDAoKX3BhcnRpdGlvbiIbCghWb3VjaEFsbBIPCgd3aXRob3V0GAEgAygNIkYKClN0YW5kc3RpbGwSDgoGc2lsZW50GAEgAygNEigKBmdyb3VwcxgCIAMoCzIYLmtlZWxzb24udjEuV2FpdGluZ0dyb3VwIkIKDFdhaXRpbmdHcm91cBIRCglwYXJ0aXRpb24YASABKA0SDwoHd2FpdGluZxgCIAMoDRIOCgZzaWxlbnQYAyADKA0iLgoFU2NydWISEQoJcGFydGl0aW9uGAEgASgNEhIKCm1heF9hZ2VfbXMYAiABKAMiBwoFRW1wdHkqNgoERHV0eRINCglEVVRZX0hPU1QQABIOCgpEVVRZX0RSQUlOEAESDwoLRFVUWV9SRU1PVkUQAjKTBwoHQ2x1c3RlchIsCgRJbml0EhAua2VlbHNvbi52MS5Jbml0GhIua2VlbHNvbi52MS5MYXlvdXQSNgoGU3RhdHVzEhEua2VlbHNvbi52MS5FbXB0eRoZLmtlZWxzb24udjEuQ2x1c3RlclN0YXR1cxI4CgtMb2NhbFN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk5vZGVTdGF0dXMSMgoJR2V0TGF5b3V0EhEua2VlbHNvbi52MS5FbXB0eRoSLmtlZWxzb24udjEuTGF5b3V0EjgKCUNvbmZpZ3VyZRIVLmtlZWxzb24udjEuQ29uZmlndXJlGhQua2VlbHNvbi52MS5TZXR0aW5ncxItCgVWb3VjaBIRLmtlZWxzb24udjEuVm91Y2gaES5rZWVsc29uLnYxLkVtcHR5EjgKCFZvdWNoQWxsEhQua2VlbHNvbi52MS5Wb3VjaEFsbBoWLmtlZWxzb24udjEuU3RhbmRzdGlsbBItCgVTY3J1YhIRLmtlZWxzb24udjEuU2NydWIaES5rZWVsc29uLnYxLkVtcHR5EjMKCEhhbmRPdmVyEhQua2VlbHNvbi52MS5IYW5kT3ZlchoRLmtlZWxzb24udjEuRW1wdHkSMgoHU2V0RHV0eRITLmtlZWxzb24udjEuU2V0RHV0eRoSLmtlZWxzb24udjEuTGF5b3V0EjoKC1NldFJlcGxpY2FzEhcua2VlbHNvbi52MS5TZXRSZXBsaWNhcxoSLmtlZWxzb24udjEuTGF5b3V0Ei4KBVNwbGl0EhEua2VlbHNvbi52MS5TcGxpdBoSLmtlZWxzb24udjEuTGF5b3V0EjsKDkxpc3RPcGVyYXRpb25zEhEua2VlbHNvbi52MS5FbXB0eRoWLmtlZWxzb24udjEuT3BlcmF0aW9ucxIyCgdVcGdyYWRlEhMua2VlbHNvbi52MS5VcGdyYWRlGhIua2VlbHNvbi52MS5MYXlvdXQSNAoHUmVjb3ZlchITLmtlZWxzb24udjEuUmVjb3ZlchoULmtlZWxzb24udjEuUmVjb3ZlcnkSNAoGUmVmdXNlEhIua2VlbHNvbi52MS5SZWZ1c2UaFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSMAoGUmVvcGVuEhIua2VlbHNvbi52MS5SZW9wZW4aEi5rZWVsc29uLnYxLkxheW91dEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_access, file_api_quarantine, file_api_recovery]);
 
 /**
  * Layout is the directory's one record: the nodes, who owns which slots, and the settings.
@@ -198,7 +198,7 @@ export type Node = Message<"keelson.v1.Node"> & {
   duty: Duty;
 
   /**
-   * It has been silent for Settings.replace_after_ms, and has not answered since.
+   * It has been silent, or its disk has failed, for Settings.replace_after_ms, and it has not recovered since.
    *
    * @generated from field: bool lost = 5;
    */
@@ -450,6 +450,34 @@ export type ReplicaStatus = Message<"keelson.v1.ReplicaStatus"> & {
    * @generated from field: uint64 applied_index = 7;
    */
   appliedIndex: bigint;
+
+  /**
+   * How long ago the last scrub began that read all of its files and found no damage. Unset if there has been none since it was opened.
+   *
+   * @generated from field: optional int64 scrub_age_ms = 70;
+   */
+  scrubAgeMs?: bigint | undefined;
+
+  /**
+   * What a scrub has found. The replica goes on serving until it is safe to rebuild it.
+   *
+   * @generated from field: string damage = 71;
+   */
+  damage: string;
+
+  /**
+   * It is about to be rebuilt for that damage, so no other replica of its group may be.
+   *
+   * @generated from field: bool rebuilding = 72;
+   */
+  rebuilding: boolean;
+
+  /**
+   * The nodes that it must hear from, after a reboot, to know that its disk is not an old copy. Empty if the disk is known to be old.
+   *
+   * @generated from field: repeated uint32 awaited = 73;
+   */
+  awaited: number[];
 
   /**
    * A hash of every write to its state up to applied_index. Replicas of a partition have the same digest at the same index.
@@ -718,6 +746,13 @@ export type NodeStatus = Message<"keelson.v1.NodeStatus"> & {
   layoutVersion: bigint;
 
   /**
+   * Why it cannot write to its disk, unless that is merely full.
+   *
+   * @generated from field: string disk_failure = 70;
+   */
+  diskFailure: string;
+
+  /**
    * @generated from field: keelson.v1.Build build = 30;
    */
   build?: Build | undefined;
@@ -775,6 +810,13 @@ export const BuildSchema: GenMessage<Build> = /*@__PURE__*/
  * @generated from message keelson.v1.ClusterStatus
  */
 export type ClusterStatus = Message<"keelson.v1.ClusterStatus"> & {
+  /**
+   * Set while groups wait for silent nodes, as after a power cut.
+   *
+   * @generated from field: keelson.v1.Standstill standstill = 70;
+   */
+  standstill?: Standstill | undefined;
+
   /**
    * @generated from field: keelson.v1.Layout layout = 1;
    */
@@ -1132,6 +1174,106 @@ export const VouchSchema: GenMessage<Vouch> = /*@__PURE__*/
   messageDesc(file_api_cluster, 22);
 
 /**
+ * VouchAll lets every group of a Standstill go on.
+ *
+ * @generated from message keelson.v1.VouchAll
+ */
+export type VouchAll = Message<"keelson.v1.VouchAll"> & {
+  /**
+   * The silent nodes to go on without. It is refused if a group waits for any other.
+   *
+   * @generated from field: repeated uint32 without = 1;
+   */
+  without: number[];
+};
+
+/**
+ * Describes the message keelson.v1.VouchAll.
+ * Use `create(VouchAllSchema)` to create a new message.
+ */
+export const VouchAllSchema: GenMessage<VouchAll> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 23);
+
+/**
+ * Standstill lists the groups that have no leader only because rebooted replicas wait to hear from silent nodes.
+ *
+ * @generated from message keelson.v1.Standstill
+ */
+export type Standstill = Message<"keelson.v1.Standstill"> & {
+  /**
+   * @generated from field: repeated uint32 silent = 1;
+   */
+  silent: number[];
+
+  /**
+   * @generated from field: repeated keelson.v1.WaitingGroup groups = 2;
+   */
+  groups: WaitingGroup[];
+};
+
+/**
+ * Describes the message keelson.v1.Standstill.
+ * Use `create(StandstillSchema)` to create a new message.
+ */
+export const StandstillSchema: GenMessage<Standstill> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 24);
+
+/**
+ * @generated from message keelson.v1.WaitingGroup
+ */
+export type WaitingGroup = Message<"keelson.v1.WaitingGroup"> & {
+  /**
+   * @generated from field: uint32 partition = 1;
+   */
+  partition: number;
+
+  /**
+   * The nodes whose replicas wait. With those that need not, they are a majority.
+   *
+   * @generated from field: repeated uint32 waiting = 2;
+   */
+  waiting: number[];
+
+  /**
+   * @generated from field: repeated uint32 silent = 3;
+   */
+  silent: number[];
+};
+
+/**
+ * Describes the message keelson.v1.WaitingGroup.
+ * Use `create(WaitingGroupSchema)` to create a new message.
+ */
+export const WaitingGroupSchema: GenMessage<WaitingGroup> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 25);
+
+/**
+ * Scrub has a replica read all of its files, unless it has begun to do so lately.
+ *
+ * @generated from message keelson.v1.Scrub
+ */
+export type Scrub = Message<"keelson.v1.Scrub"> & {
+  /**
+   * @generated from field: uint32 partition = 1;
+   */
+  partition: number;
+
+  /**
+   * A scrub that began at most this long ago will do.
+   *
+   * @generated from field: int64 max_age_ms = 2;
+   */
+  maxAgeMs: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.Scrub.
+ * Use `create(ScrubSchema)` to create a new message.
+ */
+export const ScrubSchema: GenMessage<Scrub> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 26);
+
+/**
  * @generated from message keelson.v1.Empty
  */
 export type Empty = Message<"keelson.v1.Empty"> & {
@@ -1142,7 +1284,7 @@ export type Empty = Message<"keelson.v1.Empty"> & {
  * Use `create(EmptySchema)` to create a new message.
  */
 export const EmptySchema: GenMessage<Empty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 23);
+  messageDesc(file_api_cluster, 27);
 
 /**
  * Duty is what an operator wants of a node.
@@ -1236,6 +1378,26 @@ export const Cluster: GenService<{
   vouch: {
     methodKind: "unary";
     input: typeof VouchSchema;
+    output: typeof EmptySchema;
+  },
+  /**
+   * VouchAll returns the groups that it has vouched for. It needs no directory.
+   *
+   * @generated from rpc keelson.v1.Cluster.VouchAll
+   */
+  vouchAll: {
+    methodKind: "unary";
+    input: typeof VouchAllSchema;
+    output: typeof StandstillSchema;
+  },
+  /**
+   * Scrub is about the node that is called, and returns at once.
+   *
+   * @generated from rpc keelson.v1.Cluster.Scrub
+   */
+  scrub: {
+    methodKind: "unary";
+    input: typeof ScrubSchema;
     output: typeof EmptySchema;
   },
   /**

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
+)
+
+const vouchRisk = `
+Every acknowledged write was synced by a majority of its group, and so by at least one replica that is up.
+  - If the nodes that are up have the very disks that they had before, and those kept what they synced, nothing is lost.
+  - If one of those disks is an old copy (a restored snapshot or image), or has dropped or damaged its last writes, then what
+    only it and the silent nodes had acknowledged is lost for good, in the groups above. The cluster cannot tell: only the
+    silent nodes could.
+The silent nodes stay in the cluster. They catch up if they come back, and are otherwise replaced as usual.
+`
+
+// describeStandstill says in one sentence what is awaited.
+func describeStandstill(w *api.Standstill) string {
+	return fmt.Sprintf("%s cannot go on after a reboot without hearing from %s %s, which may hold newer writes: "+
+		"start what is down, or see `keelson cluster vouch --all`.",
+		counted(len(w.Groups), "group"), choose(len(w.Silent) == 1, "node", "nodes"), joinIDs(w.Silent, ", "))
+}
+
+func joinIDs(ids []uint32, separator string) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", separator)
+}
+
+func (s *session) vouchAll(without []uint, force bool) error {
+	if !force {
+		return s.explainVouchAll()
+	}
+	var wish api.VouchAll
+	for _, id := range without {
+		wish.Without = append(wish.Without, uint32(id))
+	}
+	if err := s.requireSilence(wish.Without); err != nil {
+		return err
+	}
+	vouched, err := administerSlowly(s, apiconnect.ClusterClient.VouchAll, &wish)
+	if err != nil {
+		return err
+	}
+	allLed := func(status *api.ClusterStatus) bool {
+		return !slices.ContainsFunc(vouched.Groups, func(g *api.WaitingGroup) bool { return leaderOf(status, g.Partition) == nil })
+	}
+	if err := s.awaitStatus("not every group has a leader yet", allLed); err != nil {
+		return err
+	}
+	return s.print(vouched, "%s went on, each with a leader.", counted(len(vouched.Groups), "group"))
+}
+
+func (s *session) explainVouchAll() error {
+	status, err := s.fetchStatus()
+	if err != nil {
+		return err
+	}
+	w := status.Standstill
+	if w == nil {
+		return api.Errorf(api.Code_CODE_CONFLICT, "no group waits only for silent nodes; for one that has lost its majority, see `keelson cluster recover`")
+	}
+	var text strings.Builder
+	t := newTable(&text)
+	t.row("WAITING", "WOULD TRUST THE DISKS OF", "WITHOUT")
+	for _, g := range w.Groups {
+		t.row(choose(g.Partition == directory.ID, "directory", fmt.Sprint("partition ", g.Partition)), joinIDs(g.Waiting, ", "), joinIDs(g.Silent, ", "))
+	}
+	_ = t.Flush() // into memory
+	return s.print(w, "%s%s\nNothing has been changed. To go on, run:\n  keelson cluster vouch --all --without %s --force",
+		text.String(), vouchRisk, joinIDs(w.Silent, ","))
+}

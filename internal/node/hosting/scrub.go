@@ -1,0 +1,197 @@
+package hosting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/scrub"
+)
+
+// A scrub reads all of a replica's files to find damage before anything needs them. A replica that finds some goes on
+// serving, since reads check for themselves, until Config.MayRebuild says that its group can do without it.
+
+const (
+	// DefaultScrubEvery is the longest time between the starts of two scrubs, unless one takes longer than that.
+	DefaultScrubEvery = 24 * time.Hour
+	// firstScrubDelay follows the opening of a replica. When it was last scrubbed is not saved, so it begins with one.
+	firstScrubDelay = 2 * time.Second
+	// scrubAgain follows a scrub that broke off.
+	scrubAgain = 10 * time.Second
+	// confirmDelay separates the two checks of a part that seems damaged.
+	confirmDelay = 100 * time.Millisecond
+	// askToRebuild is the mean time between a damaged replica's looks at its group.
+	askToRebuild = time.Second
+)
+
+// scrubs is what one life of a replica knows of its files.
+type scrubs struct {
+	mu sync.Mutex
+	// began is when the last scrub began, and passed the same of the last that found everything whole.
+	began, passed time.Time
+	damage        error
+	rebuilding    bool
+	// wanted holds a token if another scrub is to begin at once.
+	wanted chan struct{}
+}
+
+func (s *scrubs) locked(fn func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fn()
+}
+
+// Scrub has the replica read all of its files, unless it began to within maxAge. It does not wait for that.
+func (h *Hosted) Scrub(maxAge time.Duration) {
+	if l, _ := h.current(); l != nil {
+		l.scrubs.locked(func() {
+			if time.Since(l.scrubs.began) > maxAge && len(l.scrubs.wanted) == 0 {
+				l.scrubs.wanted <- struct{}{}
+			}
+		})
+	}
+}
+
+// keepScrubbing lasts as long as this life of the replica.
+func (l *loop) keepScrubbing() {
+	for delay := firstScrubDelay; ; {
+		select {
+		case <-time.After(delay):
+		case <-l.scrubs.wanted:
+		case <-l.ctx.Done():
+			return
+		}
+		if !l.await(l.ctx, func(*loop) bool { return l.serving }) {
+			return
+		}
+		began := time.Now()
+		l.scrubs.locked(func() {
+			l.scrubs.began = began
+			select {
+			case <-l.scrubs.wanted: // This scrub is the one that was asked for.
+			default:
+			}
+		})
+		switch damaged, err := l.scrub(); {
+		case l.ctx.Err() != nil:
+			return
+		case damaged != nil:
+			l.repair(damaged, err)
+			delay = 0
+		case err != nil:
+			l.logger.Warn("a scrub broke off, and will be repeated", "error", err)
+			delay = scrubAgain
+		default:
+			l.scrubs.locked(func() { l.scrubs.passed = began })
+			// Replicas that were started together drift apart.
+			every := cmp.Or(l.cfg.ScrubEvery, DefaultScrubEvery)
+			delay = every - rand.N(every/4+1) - time.Since(began)
+		}
+	}
+}
+
+// scrub checks every part once. If one is damaged, it returns that, and the error says how.
+func (l *loop) scrub() (damaged *scrub.Part, err error) {
+	var parts []scrub.Part
+	if !l.do(func() { parts = l.partition.Parts() }) || len(parts) == 0 {
+		return nil, errors.New("the replica has no files open")
+	}
+	fs := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS)
+	for _, part := range parts {
+		if err := l.check(fs, part); err != nil {
+			// A sector that cannot be read is the commonest damage of all.
+			if replica.IsDamage(err) || errors.Is(err, syscall.EIO) {
+				damaged = &part
+			}
+			return damaged, fmt.Errorf("%s: %w", part.Name, err)
+		}
+	}
+	return nil, nil
+}
+
+// check fails only if the part does so twice, and is still needed afterwards.
+func (l *loop) check(fs vfs.FS, part scrub.Part) error {
+	if part.Check(fs) == nil || !l.needs(part) {
+		return l.ctx.Err()
+	}
+	time.Sleep(confirmDelay)
+	if err := part.Check(fs); err != nil && l.needs(part) {
+		return err
+	}
+	return l.ctx.Err()
+}
+
+func (l *loop) needs(part scrub.Part) bool {
+	needed := make(chan bool, 1)
+	return l.do(func() { needed <- part.Needed() }) && <-needed
+}
+
+// do runs fn in a turn, and reports whether that was done before this life ended.
+func (l *loop) do(fn func()) bool {
+	done := make(chan struct{})
+	l.post(func() {
+		fn()
+		close(done)
+	})
+	select {
+	case <-done:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+// repair returns when the replica has stopped in order to be rebuilt, or no longer needs the damaged part.
+//
+// It says in its status that it is about to stop, and only then looks at its group for the last time. So of
+// two replicas that come this far together, at least one sees the other, and waits for a random time.
+func (l *loop) repair(part *scrub.Part, damage error) {
+	l.logger.Error("a scrub has found damage; the replica will be rebuilt once its group can do without it", "error", damage)
+	found, s := time.Now(), &l.scrubs
+	s.locked(func() { s.damage = damage })
+	mayRebuild := func() bool { return l.cfg.MayRebuild(l.ctx, l.Hosted, found) }
+	for l.needs(*part) {
+		if mayRebuild() {
+			s.locked(func() { s.rebuilding = true })
+			if mayRebuild() && l.do(func() { l.partition.Rebuild(damage) }) {
+				<-l.ctx.Done()
+				return
+			}
+			s.locked(func() { s.rebuilding = false })
+		}
+		pause, cancel := context.WithTimeout(l.ctx, askToRebuild/2+rand.N(askToRebuild))
+		<-pause.Done()
+		cancel()
+	}
+	if l.ctx.Err() == nil {
+		s.locked(func() { s.damage, s.passed = nil, time.Time{} })
+	}
+}
+
+// report adds what the scrubs have found to a status.
+func (s *scrubs) report(status *api.ReplicaStatus) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.damage != nil {
+		status.Damage, status.Rebuilding = "damaged, and waiting until the other replicas can rebuild it: "+s.damage.Error(), s.rebuilding
+		status.Problem = cmp.Or(status.Problem, status.Damage)
+	} else if !s.passed.IsZero() {
+		status.ScrubAgeMs = new(time.Since(s.passed).Milliseconds())
+	}
+}
+
+// measure gives the age of the last scrub that passed, or else the time since opened.
+func (s *scrubs) measure(opened time.Time) (age time.Duration, damaged bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(cmp.Or(s.passed, opened)), s.damage != nil
+}

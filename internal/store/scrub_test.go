@@ -1,0 +1,46 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/scrub"
+)
+
+// The store is open, on a real disk, and has read its rows, so that both caches could hide the damage.
+func TestAScrubFindsAFlippedBitInATableOrABlobFile(t *testing.T) {
+	s, err := Open(vfs.Default, t.TempDir(), Options{})
+	succeed(t, err)
+	defer s.Close()
+	for round := 3; round <= 4; round++ {
+		writeRound(s, round)
+		succeed(t, flush(s))
+	}
+	found := map[string]int{}
+	for _, part := range s.Parts() {
+		check := func() error { return part.Check(new(scrub.Pace).FS(t.Context(), vfs.Default)) }
+		succeed(t, check())
+		kind := filepath.Ext(part.Name)
+		if kind != tableSuffix && kind != blobSuffix {
+			continue
+		}
+		content, err := os.ReadFile(part.Name)
+		succeed(t, err)
+		for _, offset := range []int{0, len(content) / 3, len(content) / 2, len(content) - 1} {
+			content[offset] ^= 4
+			succeed(t, os.WriteFile(part.Name, content, 0))
+			if err := check(); !IsDamage(err) || !part.Needed() {
+				t.Errorf("with byte %d of %s changed, the check gave %v", offset, part.Name, err)
+			}
+			content[offset] ^= 4
+			found[kind]++
+		}
+		succeed(t, os.WriteFile(part.Name, content, 0))
+	}
+	if len(found) != 2 {
+		t.Fatalf("only these kinds of file were checked: %v", found)
+	}
+}

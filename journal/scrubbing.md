@@ -1,0 +1,37 @@
+# Scrubbing
+
+Every block on disk has a checksum, but it was checked only when something read the block. Rows that nobody reads, and log entries that every follower
+already has, could rot on two replicas in turn, and the group would learn of it when it was too late. The check from outside knew this: its `corrupt`
+fault had been weakened (`71da14f`) to wipe the damaged disk afterwards. It now waits for the node to mend itself.
+
+## What is read, and how
+
+The log and the store each list their *parts*: the spans of the log, the way from its manifest to its last write, the store's tables and blob files, and
+its manifest. A goroutine beside the replica's loop checks them one by one, so the deterministic core has no clock or pace for it.
+
+- **Nothing is held on to.** A checkpoint would give a fixed set of files, but it keeps compacted ones for as long as a scrub takes, which is hours for a large
+  replica, and the log has none. So a part may vanish or be reused while it is read. A failure counts only if it repeats, and the loop says afterwards that the part is still needed.
+- **The files are read, not the rows.** A scan of the rows goes through Pebble's cache, and never looks at a filter or at a block whose rows have all been replaced.
+  Pebble can check a table, but not a blob file, so we decode that one's index ourselves.
+- **Direct I/O.** The page cache would answer with the good copy that it still has. Dropping its pages first would take them from requests too.
+- **One pace for the node**, 8 MiB a second, however many replicas it has. Between scrubs a replica has one timer, and sends nothing.
+- **A scrub follows each opening**, because the time of the last one is not saved. So a node that restarts more often than a scrub takes never ends one, and its
+  `keelson_scrub_age_seconds` starts again each time. Saving the position would mend that, and was not built.
+
+## When a damaged replica is given up
+
+The repair was there already: set the folder aside, and join as a new member. To do that at once, as a read that meets damage must, would make the scrub
+a danger. Two replicas with one bad block each serve well, and two that are set aside leave no majority. So a replica that finds damage goes on serving until three things hold.
+
+1. All other replicas of its group take part, and are up to date.
+2. The leader is another replica, which has passed a scrub that began after the damage was found. The new copy comes from the leader, and a leader that meets damage in
+   its own snapshot stops. Yesterday's scrub does not rule that out, so the damaged replica asks its peers for a new one.
+3. No other replica is about to be rebuilt. Each says so in its status before it looks at the others for the last time, so of two that try together at least one sees the other.
+   Letting the lowest id go first is not enough: a higher one may have looked just before the lower one found its damage.
+
+The controller could have decided this, but it would need a way to remember and withdraw its permission, and the directory's own replicas rot too.
+
+None of this holds back a replica that meets the damage in a request, a compaction or a snapshot, since it cannot go on. Two that do so together still
+leave their group waiting, with both folders kept. The scrub makes that less likely by finding the damage first.
+
+The alternatives above were reasoned about, and not built.
