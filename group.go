@@ -35,8 +35,8 @@ type GroupOptions struct {
 // has been read. handle gets one stream's records in order, and different streams' at the same time.
 //
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
-// so a member leaves some to be handled again only if it dies, loses its lease, or cannot reach the
-// cluster within the second for which it tries to once ctx has ended.
+// so a member leaves some to be handled again only if it dies or loses its lease. Once ctx has ended, Consume
+// waits for at most a second to leave the group, and then goes on trying in the background until the client is closed.
 //
 // A group's name has no prefix, so handles share it. Consume fails with ErrInvalid if the group has a
 // stream that is not this handle's.
@@ -130,14 +130,26 @@ func (m *member[T]) serve(ctx context.Context) error {
 		}
 	}
 	m.reading.Wait()
-	// If this fails, the lease ends the membership, and the last records are handled again.
-	leaving, cancel := withGrace(ctx, *m.leaseEnd.Load())
-	defer cancel()
-	_, _ = m.sync(leaving, &api.SyncGroup{Leave: true})
+	m.leave(ctx)
 	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(life)
+}
+
+// leave saves the positions and gives up the streams. A caller whose ctx has ended waits for that only briefly, but it
+// goes on until the lease ends. Otherwise a slow moment would keep the streams from the other members for a whole lease.
+func (m *member[T]) leave(ctx context.Context) {
+	leaseEnd := *m.leaseEnd.Load()
+	waiting, done := withGrace(ctx, leaseEnd)
+	go func() {
+		defer done()
+		leaving, cancel := context.WithDeadline(context.WithoutCancel(ctx), leaseEnd)
+		defer cancel()
+		// If this fails, the lease ends the membership, and the last records are handled again.
+		_, _ = m.sync(leaving, &api.SyncGroup{Leave: true})
+	}()
+	<-waiting.Done()
 }
 
 func (m *member[T]) renew(ctx context.Context, request *api.SyncGroup) ([]*api.Position, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -106,7 +107,34 @@ func TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats(t *testing.T) {
 	for _, stream := range streams {
 		want = append(want, keelson.GroupStream{Stream: stream, Next: uint64(rounds)})
 	}
-	f.gives(want)(readings.DescribeGroup(f.ctx, f.client, "group"))
+	f.awaitGroup("group", want)
+}
+
+// awaitGroup is needed after a member has stopped, since its leaving may outlast its call.
+func (f fixture) awaitGroup(group string, want []keelson.GroupStream) {
+	f.cluster.Await(fmt.Sprint("the group has ", want), func() bool {
+		got, err := readings.DescribeGroup(f.ctx, f.client, group)
+		return err == nil && slices.Equal(got, want)
+	})
+}
+
+func TestAMemberThatStopsWhileTheClusterIsDownLeavesOnceItIsBack(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Nodes: 1})
+	f.ok(errorOf(readings.Append(f.ctx, f.client, "a", []int{0, 1})))
+	handled := make(chan int, 2)
+	leave := f.background(func(ctx context.Context) error {
+		opts := keelson.GroupOptions{Streams: []string{"a"}, Lease: time.Hour}
+		return readings.Consume(ctx, f.client, "group", opts, func(_ context.Context, r keelson.Record[int]) error {
+			handled <- r.Value
+			return nil
+		})
+	})
+	received(f, handled)
+	received(f, handled)
+	f.cluster.Stop(0)
+	leave()
+	f.cluster.Restart(0)
+	f.awaitGroup("group", []keelson.GroupStream{{Stream: "a", Next: 2}})
 }
 
 func TestAGroupGoesOnAtTheRecordThatFailedUnlessItIsGone(t *testing.T) {

@@ -192,5 +192,6 @@ If a shell exits while a process that it has started is stopped, that process ma
 We planted bugs to see whether each test that was changed during the work on speed still catches what it did. Three had become looser, and are mended: the test of a lease that is ahead of a split (above),
 two tests of undelivered signals, which no longer had a run end right after a wait, and the check in `verify`, which took `in_doubt` for an answer even where nobody had terminated the run.
 
-`TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats` failed once at a load average of over 100, with a member still in its group after it had stopped. A member tries to leave for only a second, as its documentation says.
-The test passed 150 runs without stalls, and failed in the same way when we stopped its process for 1.1 s again and again: the leave had timed out. It is not mended.
+`TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats` failed once at a load average of over 100, with a member still in its group after it had stopped. A member then tried to leave for only a second.
+The test passed 150 runs without stalls, and failed in the same way when we stopped its process for 1.1 s again and again: the leave had timed out. A member now goes on trying after its call has returned, in both SDKs,
+since a slow moment would also keep a user's streams from the other members for a whole lease. The test waits for the same final state, and `TestAMemberThatStopsWhileTheClusterIsDownLeavesOnceItIsBack` fails without the change.

@@ -99,7 +99,9 @@ class Member<R extends { offset: number }> {
     }
     await Promise.all([...this.#readers.values()].map((reader) => reader.done));
     // If this fails, the lease ends the membership, and the last records are handled again.
-    await withGrace(this.#leaseMs, this.#stop, (grace) => this.#sync({ leave: true }, grace)).catch(ignore);
+    const left = within(this.#leaseMs, undefined, (inTime) => this.#sync({ leave: true }, inTime)).catch(ignore);
+    // A caller who has stopped waits only briefly, but the attempt goes on, so that the streams need not wait for the lease.
+    await withGrace(this.#leaseMs, this.#stop, (grace) => Promise.race([left, sleep(this.#leaseMs, grace)])).catch(ignore);
     return signal.reason;
   }
 
