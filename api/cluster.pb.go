@@ -746,7 +746,9 @@ type ReplicaStatus struct {
 	// Set while it stays closed because an entry has killed its process.
 	Quarantine *Quarantine `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	// Unless it is stopped for another reason.
-	EverApplied   *AppliedBounds `protobuf:"bytes,41,opt,name=ever_applied,json=everApplied,proto3" json:"ever_applied,omitempty"`
+	EverApplied *AppliedBounds `protobuf:"bytes,41,opt,name=ever_applied,json=everApplied,proto3" json:"ever_applied,omitempty"`
+	// Set while its node's disk or links are measured to be much worse than those of another replica. It still takes part.
+	Ailment       *Ailment `protobuf:"bytes,100,opt,name=ailment,proto3" json:"ailment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +986,67 @@ func (x *ReplicaStatus) GetEverApplied() *AppliedBounds {
 	return nil
 }
 
+func (x *ReplicaStatus) GetAilment() *Ailment {
+	if x != nil {
+		return x.Ailment
+	}
+	return nil
+}
+
+type Ailment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "slow_disk", "slow_links" or "cut_links".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// What was measured, for people.
+	Detail        string `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ailment) Reset() {
+	*x = Ailment{}
+	mi := &file_api_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ailment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ailment) ProtoMessage() {}
+
+func (x *Ailment) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ailment.ProtoReflect.Descriptor instead.
+func (*Ailment) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Ailment) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *Ailment) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
 type Work struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,7 +1063,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_api_cluster_proto_msgTypes[6]
+	mi := &file_api_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1075,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[6]
+	mi := &file_api_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1088,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{6}
+	return file_api_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Work) GetCommands() uint64 {
@@ -1070,7 +1133,7 @@ type SlowEntries struct {
 
 func (x *SlowEntries) Reset() {
 	*x = SlowEntries{}
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1145,7 @@ func (x *SlowEntries) String() string {
 func (*SlowEntries) ProtoMessage() {}
 
 func (x *SlowEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[7]
+	mi := &file_api_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1158,7 @@ func (x *SlowEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowEntries.ProtoReflect.Descriptor instead.
 func (*SlowEntries) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{7}
+	return file_api_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SlowEntries) GetCause() string {
@@ -1130,7 +1193,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1205,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[8]
+	mi := &file_api_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1218,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{8}
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Latency) GetBoundsUs() []uint64 {
@@ -1188,14 +1251,16 @@ type NodeStatus struct {
 	Build          *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
 	LayoutTimeline uint64 `protobuf:"fixed64,80,opt,name=layout_timeline,json=layoutTimeline,proto3" json:"layout_timeline,omitempty"`
 	// If the cluster has two histories, what this node knows of that.
-	Divergence    string `protobuf:"bytes,81,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	Divergence string `protobuf:"bytes,81,opt,name=divergence,proto3" json:"divergence,omitempty"`
+	// The nodes that it has found it cannot reach directly, though they are up.
+	Detours       []*Detour `protobuf:"bytes,100,rep,name=detours,proto3" json:"detours,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1272,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1285,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -1293,6 +1358,66 @@ func (x *NodeStatus) GetDivergence() string {
 	return ""
 }
 
+func (x *NodeStatus) GetDetours() []*Detour {
+	if x != nil {
+		return x.Detours
+	}
+	return nil
+}
+
+// Detour says that calls to one node go through another.
+type Detour struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            uint32                 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	Via           uint32                 `protobuf:"varint,2,opt,name=via,proto3" json:"via,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detour) Reset() {
+	*x = Detour{}
+	mi := &file_api_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detour) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detour) ProtoMessage() {}
+
+func (x *Detour) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detour.ProtoReflect.Descriptor instead.
+func (*Detour) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Detour) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Detour) GetVia() uint32 {
+	if x != nil {
+		return x.Via
+	}
+	return 0
+}
+
 // Build is the program that a node runs.
 type Build struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1305,7 +1430,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1442,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1455,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Build) GetVersion() string {
@@ -1367,7 +1492,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1504,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1517,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ClusterStatus) GetStandstill() *Standstill {
@@ -1440,7 +1565,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1577,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1590,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Operation) GetKind() string {
@@ -1506,7 +1631,7 @@ type Operations struct {
 
 func (x *Operations) Reset() {
 	*x = Operations{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1643,7 @@ func (x *Operations) String() string {
 func (*Operations) ProtoMessage() {}
 
 func (x *Operations) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1656,7 @@ func (x *Operations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operations.ProtoReflect.Descriptor instead.
 func (*Operations) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Operations) GetLayoutVersion() uint64 {
@@ -1564,7 +1689,7 @@ type Init struct {
 
 func (x *Init) Reset() {
 	*x = Init{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1701,7 @@ func (x *Init) String() string {
 func (*Init) ProtoMessage() {}
 
 func (x *Init) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1714,7 @@ func (x *Init) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Init.ProtoReflect.Descriptor instead.
 func (*Init) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Init) GetAddrs() []string {
@@ -1640,7 +1765,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1777,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1790,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Configure) GetWatchWindowMs() int64 {
@@ -1747,7 +1872,7 @@ type Zones struct {
 
 func (x *Zones) Reset() {
 	*x = Zones{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1884,7 @@ func (x *Zones) String() string {
 func (*Zones) ProtoMessage() {}
 
 func (x *Zones) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1897,7 @@ func (x *Zones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Zones.ProtoReflect.Descriptor instead.
 func (*Zones) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Zones) GetNames() []string {
@@ -1795,7 +1920,7 @@ type SetDuty struct {
 
 func (x *SetDuty) Reset() {
 	*x = SetDuty{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1932,7 @@ func (x *SetDuty) String() string {
 func (*SetDuty) ProtoMessage() {}
 
 func (x *SetDuty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1945,7 @@ func (x *SetDuty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDuty.ProtoReflect.Descriptor instead.
 func (*SetDuty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetDuty) GetNode() uint32 {
@@ -1854,7 +1979,7 @@ type SetReplicas struct {
 
 func (x *SetReplicas) Reset() {
 	*x = SetReplicas{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1991,7 @@ func (x *SetReplicas) String() string {
 func (*SetReplicas) ProtoMessage() {}
 
 func (x *SetReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2004,7 @@ func (x *SetReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicas.ProtoReflect.Descriptor instead.
 func (*SetReplicas) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetReplicas) GetReplicas() uint32 {
@@ -1902,7 +2027,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2039,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2052,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Split) GetPartition() uint32 {
@@ -1961,7 +2086,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2098,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2111,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -2007,7 +2132,7 @@ type HandOver struct {
 
 func (x *HandOver) Reset() {
 	*x = HandOver{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2144,7 @@ func (x *HandOver) String() string {
 func (*HandOver) ProtoMessage() {}
 
 func (x *HandOver) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2157,7 @@ func (x *HandOver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOver.ProtoReflect.Descriptor instead.
 func (*HandOver) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HandOver) GetPartition() uint32 {
@@ -2061,7 +2186,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2198,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2211,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Vouch) GetPartition() uint32 {
@@ -2107,7 +2232,7 @@ type VouchAll struct {
 
 func (x *VouchAll) Reset() {
 	*x = VouchAll{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2244,7 @@ func (x *VouchAll) String() string {
 func (*VouchAll) ProtoMessage() {}
 
 func (x *VouchAll) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2257,7 @@ func (x *VouchAll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchAll.ProtoReflect.Descriptor instead.
 func (*VouchAll) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VouchAll) GetWithout() []uint32 {
@@ -2153,7 +2278,7 @@ type Standstill struct {
 
 func (x *Standstill) Reset() {
 	*x = Standstill{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2290,7 @@ func (x *Standstill) String() string {
 func (*Standstill) ProtoMessage() {}
 
 func (x *Standstill) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2303,7 @@ func (x *Standstill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standstill.ProtoReflect.Descriptor instead.
 func (*Standstill) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Standstill) GetSilent() []uint32 {
@@ -2207,7 +2332,7 @@ type WaitingGroup struct {
 
 func (x *WaitingGroup) Reset() {
 	*x = WaitingGroup{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2344,7 @@ func (x *WaitingGroup) String() string {
 func (*WaitingGroup) ProtoMessage() {}
 
 func (x *WaitingGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2357,7 @@ func (x *WaitingGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitingGroup.ProtoReflect.Descriptor instead.
 func (*WaitingGroup) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WaitingGroup) GetPartition() uint32 {
@@ -2268,7 +2393,7 @@ type Scrub struct {
 
 func (x *Scrub) Reset() {
 	*x = Scrub{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2405,7 @@ func (x *Scrub) String() string {
 func (*Scrub) ProtoMessage() {}
 
 func (x *Scrub) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2418,7 @@ func (x *Scrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scrub.ProtoReflect.Descriptor instead.
 func (*Scrub) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Scrub) GetPartition() uint32 {
@@ -2318,7 +2443,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2455,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2468,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 var File_api_cluster_proto protoreflect.FileDescriptor
@@ -2421,7 +2546,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
 	"splitBytes\x12!\n" +
 	"\fleader_zones\x18\n" +
-	" \x03(\tR\vleaderZones\"\xb6\a\n" +
+	" \x03(\tR\vleaderZones\"\xe5\a\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2459,8 +2584,12 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18( \x01(\v2\x16.keelson.v1.QuarantineR\n" +
 	"quarantine\x12<\n" +
-	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverAppliedB\x0f\n" +
-	"\r_scrub_age_ms\"\x94\x01\n" +
+	"\fever_applied\x18) \x01(\v2\x19.keelson.v1.AppliedBoundsR\veverApplied\x12-\n" +
+	"\aailment\x18d \x01(\v2\x13.keelson.v1.AilmentR\aailmentB\x0f\n" +
+	"\r_scrub_age_ms\"5\n" +
+	"\aAilment\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\x94\x01\n" +
 	"\x04Work\x12\x1a\n" +
 	"\bcommands\x18\x01 \x01(\x04R\bcommands\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12-\n" +
@@ -2472,7 +2601,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xf6\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa4\x03\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -2487,7 +2616,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +
 	"\n" +
 	"divergence\x18Q \x01(\tR\n" +
-	"divergence\"^\n" +
+	"divergence\x12,\n" +
+	"\adetours\x18d \x03(\v2\x12.keelson.v1.DetourR\adetours\"*\n" +
+	"\x06Detour\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\rR\x02to\x12\x10\n" +
+	"\x03via\x18\x02 \x01(\rR\x03via\"^\n" +
 	"\x05Build\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\tR\aversion\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\tR\x06commit\x12#\n" +
@@ -2614,7 +2747,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_cluster_proto_goTypes = []any{
 	(Duty)(0),             // 0: keelson.v1.Duty
 	(*Layout)(nil),        // 1: keelson.v1.Layout
@@ -2623,102 +2756,106 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Partition)(nil),     // 4: keelson.v1.Partition
 	(*Settings)(nil),      // 5: keelson.v1.Settings
 	(*ReplicaStatus)(nil), // 6: keelson.v1.ReplicaStatus
-	(*Work)(nil),          // 7: keelson.v1.Work
-	(*SlowEntries)(nil),   // 8: keelson.v1.SlowEntries
-	(*Latency)(nil),       // 9: keelson.v1.Latency
-	(*NodeStatus)(nil),    // 10: keelson.v1.NodeStatus
-	(*Build)(nil),         // 11: keelson.v1.Build
-	(*ClusterStatus)(nil), // 12: keelson.v1.ClusterStatus
-	(*Operation)(nil),     // 13: keelson.v1.Operation
-	(*Operations)(nil),    // 14: keelson.v1.Operations
-	(*Init)(nil),          // 15: keelson.v1.Init
-	(*Configure)(nil),     // 16: keelson.v1.Configure
-	(*Zones)(nil),         // 17: keelson.v1.Zones
-	(*SetDuty)(nil),       // 18: keelson.v1.SetDuty
-	(*SetReplicas)(nil),   // 19: keelson.v1.SetReplicas
-	(*Split)(nil),         // 20: keelson.v1.Split
-	(*Upgrade)(nil),       // 21: keelson.v1.Upgrade
-	(*HandOver)(nil),      // 22: keelson.v1.HandOver
-	(*Vouch)(nil),         // 23: keelson.v1.Vouch
-	(*VouchAll)(nil),      // 24: keelson.v1.VouchAll
-	(*Standstill)(nil),    // 25: keelson.v1.Standstill
-	(*WaitingGroup)(nil),  // 26: keelson.v1.WaitingGroup
-	(*Scrub)(nil),         // 27: keelson.v1.Scrub
-	(*Empty)(nil),         // 28: keelson.v1.Empty
-	(*Token)(nil),         // 29: keelson.v1.Token
-	(*EntryItem)(nil),     // 30: keelson.v1.EntryItem
-	(*Holding)(nil),       // 31: keelson.v1.Holding
-	(*Quarantine)(nil),    // 32: keelson.v1.Quarantine
-	(*AppliedBounds)(nil), // 33: keelson.v1.AppliedBounds
-	(*Recover)(nil),       // 34: keelson.v1.Recover
-	(*Refuse)(nil),        // 35: keelson.v1.Refuse
-	(*Reopen)(nil),        // 36: keelson.v1.Reopen
-	(*Recovery)(nil),      // 37: keelson.v1.Recovery
+	(*Ailment)(nil),       // 7: keelson.v1.Ailment
+	(*Work)(nil),          // 8: keelson.v1.Work
+	(*SlowEntries)(nil),   // 9: keelson.v1.SlowEntries
+	(*Latency)(nil),       // 10: keelson.v1.Latency
+	(*NodeStatus)(nil),    // 11: keelson.v1.NodeStatus
+	(*Detour)(nil),        // 12: keelson.v1.Detour
+	(*Build)(nil),         // 13: keelson.v1.Build
+	(*ClusterStatus)(nil), // 14: keelson.v1.ClusterStatus
+	(*Operation)(nil),     // 15: keelson.v1.Operation
+	(*Operations)(nil),    // 16: keelson.v1.Operations
+	(*Init)(nil),          // 17: keelson.v1.Init
+	(*Configure)(nil),     // 18: keelson.v1.Configure
+	(*Zones)(nil),         // 19: keelson.v1.Zones
+	(*SetDuty)(nil),       // 20: keelson.v1.SetDuty
+	(*SetReplicas)(nil),   // 21: keelson.v1.SetReplicas
+	(*Split)(nil),         // 22: keelson.v1.Split
+	(*Upgrade)(nil),       // 23: keelson.v1.Upgrade
+	(*HandOver)(nil),      // 24: keelson.v1.HandOver
+	(*Vouch)(nil),         // 25: keelson.v1.Vouch
+	(*VouchAll)(nil),      // 26: keelson.v1.VouchAll
+	(*Standstill)(nil),    // 27: keelson.v1.Standstill
+	(*WaitingGroup)(nil),  // 28: keelson.v1.WaitingGroup
+	(*Scrub)(nil),         // 29: keelson.v1.Scrub
+	(*Empty)(nil),         // 30: keelson.v1.Empty
+	(*Token)(nil),         // 31: keelson.v1.Token
+	(*EntryItem)(nil),     // 32: keelson.v1.EntryItem
+	(*Holding)(nil),       // 33: keelson.v1.Holding
+	(*Quarantine)(nil),    // 34: keelson.v1.Quarantine
+	(*AppliedBounds)(nil), // 35: keelson.v1.AppliedBounds
+	(*Recover)(nil),       // 36: keelson.v1.Recover
+	(*Refuse)(nil),        // 37: keelson.v1.Refuse
+	(*Reopen)(nil),        // 38: keelson.v1.Reopen
+	(*Recovery)(nil),      // 39: keelson.v1.Recovery
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Layout.nodes:type_name -> keelson.v1.Node
 	4,  // 1: keelson.v1.Layout.partitions:type_name -> keelson.v1.Partition
 	5,  // 2: keelson.v1.Layout.settings:type_name -> keelson.v1.Settings
-	29, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
+	31, // 3: keelson.v1.Layout.tokens:type_name -> keelson.v1.Token
 	2,  // 4: keelson.v1.Layout.ancestors:type_name -> keelson.v1.Ancestor
 	0,  // 5: keelson.v1.Node.duty:type_name -> keelson.v1.Duty
-	30, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
-	7,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
-	31, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
-	32, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
-	33, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
-	9,  // 11: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
-	8,  // 12: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
-	3,  // 13: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
-	6,  // 14: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
-	11, // 15: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
-	25, // 16: keelson.v1.ClusterStatus.standstill:type_name -> keelson.v1.Standstill
-	1,  // 17: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
-	10, // 18: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
-	13, // 19: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
-	13, // 20: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
-	17, // 21: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
-	0,  // 22: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
-	26, // 23: keelson.v1.Standstill.groups:type_name -> keelson.v1.WaitingGroup
-	15, // 24: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
-	28, // 25: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
-	28, // 26: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
-	28, // 27: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
-	16, // 28: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
-	23, // 29: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
-	24, // 30: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
-	27, // 31: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
-	22, // 32: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
-	18, // 33: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
-	19, // 34: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
-	20, // 35: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
-	28, // 36: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
-	21, // 37: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
-	34, // 38: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
-	35, // 39: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
-	36, // 40: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
-	1,  // 41: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
-	12, // 42: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
-	10, // 43: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
-	1,  // 44: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
-	5,  // 45: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
-	28, // 46: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
-	25, // 47: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
-	28, // 48: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
-	28, // 49: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
-	1,  // 50: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
-	1,  // 51: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
-	1,  // 52: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
-	14, // 53: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
-	1,  // 54: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
-	37, // 55: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
-	32, // 56: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
-	1,  // 57: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
-	41, // [41:58] is the sub-list for method output_type
-	24, // [24:41] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	32, // 6: keelson.v1.Partition.refused:type_name -> keelson.v1.EntryItem
+	8,  // 7: keelson.v1.ReplicaStatus.led:type_name -> keelson.v1.Work
+	33, // 8: keelson.v1.ReplicaStatus.holding:type_name -> keelson.v1.Holding
+	34, // 9: keelson.v1.ReplicaStatus.quarantine:type_name -> keelson.v1.Quarantine
+	35, // 10: keelson.v1.ReplicaStatus.ever_applied:type_name -> keelson.v1.AppliedBounds
+	7,  // 11: keelson.v1.ReplicaStatus.ailment:type_name -> keelson.v1.Ailment
+	10, // 12: keelson.v1.Work.commits:type_name -> keelson.v1.Latency
+	9,  // 13: keelson.v1.Work.slow:type_name -> keelson.v1.SlowEntries
+	3,  // 14: keelson.v1.NodeStatus.node:type_name -> keelson.v1.Node
+	6,  // 15: keelson.v1.NodeStatus.replicas:type_name -> keelson.v1.ReplicaStatus
+	13, // 16: keelson.v1.NodeStatus.build:type_name -> keelson.v1.Build
+	12, // 17: keelson.v1.NodeStatus.detours:type_name -> keelson.v1.Detour
+	27, // 18: keelson.v1.ClusterStatus.standstill:type_name -> keelson.v1.Standstill
+	1,  // 19: keelson.v1.ClusterStatus.layout:type_name -> keelson.v1.Layout
+	11, // 20: keelson.v1.ClusterStatus.nodes:type_name -> keelson.v1.NodeStatus
+	15, // 21: keelson.v1.ClusterStatus.operations:type_name -> keelson.v1.Operation
+	15, // 22: keelson.v1.Operations.operations:type_name -> keelson.v1.Operation
+	19, // 23: keelson.v1.Configure.leader_zones:type_name -> keelson.v1.Zones
+	0,  // 24: keelson.v1.SetDuty.duty:type_name -> keelson.v1.Duty
+	28, // 25: keelson.v1.Standstill.groups:type_name -> keelson.v1.WaitingGroup
+	17, // 26: keelson.v1.Cluster.Init:input_type -> keelson.v1.Init
+	30, // 27: keelson.v1.Cluster.Status:input_type -> keelson.v1.Empty
+	30, // 28: keelson.v1.Cluster.LocalStatus:input_type -> keelson.v1.Empty
+	30, // 29: keelson.v1.Cluster.GetLayout:input_type -> keelson.v1.Empty
+	18, // 30: keelson.v1.Cluster.Configure:input_type -> keelson.v1.Configure
+	25, // 31: keelson.v1.Cluster.Vouch:input_type -> keelson.v1.Vouch
+	26, // 32: keelson.v1.Cluster.VouchAll:input_type -> keelson.v1.VouchAll
+	29, // 33: keelson.v1.Cluster.Scrub:input_type -> keelson.v1.Scrub
+	24, // 34: keelson.v1.Cluster.HandOver:input_type -> keelson.v1.HandOver
+	20, // 35: keelson.v1.Cluster.SetDuty:input_type -> keelson.v1.SetDuty
+	21, // 36: keelson.v1.Cluster.SetReplicas:input_type -> keelson.v1.SetReplicas
+	22, // 37: keelson.v1.Cluster.Split:input_type -> keelson.v1.Split
+	30, // 38: keelson.v1.Cluster.ListOperations:input_type -> keelson.v1.Empty
+	23, // 39: keelson.v1.Cluster.Upgrade:input_type -> keelson.v1.Upgrade
+	36, // 40: keelson.v1.Cluster.Recover:input_type -> keelson.v1.Recover
+	37, // 41: keelson.v1.Cluster.Refuse:input_type -> keelson.v1.Refuse
+	38, // 42: keelson.v1.Cluster.Reopen:input_type -> keelson.v1.Reopen
+	1,  // 43: keelson.v1.Cluster.Init:output_type -> keelson.v1.Layout
+	14, // 44: keelson.v1.Cluster.Status:output_type -> keelson.v1.ClusterStatus
+	11, // 45: keelson.v1.Cluster.LocalStatus:output_type -> keelson.v1.NodeStatus
+	1,  // 46: keelson.v1.Cluster.GetLayout:output_type -> keelson.v1.Layout
+	5,  // 47: keelson.v1.Cluster.Configure:output_type -> keelson.v1.Settings
+	30, // 48: keelson.v1.Cluster.Vouch:output_type -> keelson.v1.Empty
+	27, // 49: keelson.v1.Cluster.VouchAll:output_type -> keelson.v1.Standstill
+	30, // 50: keelson.v1.Cluster.Scrub:output_type -> keelson.v1.Empty
+	30, // 51: keelson.v1.Cluster.HandOver:output_type -> keelson.v1.Empty
+	1,  // 52: keelson.v1.Cluster.SetDuty:output_type -> keelson.v1.Layout
+	1,  // 53: keelson.v1.Cluster.SetReplicas:output_type -> keelson.v1.Layout
+	1,  // 54: keelson.v1.Cluster.Split:output_type -> keelson.v1.Layout
+	16, // 55: keelson.v1.Cluster.ListOperations:output_type -> keelson.v1.Operations
+	1,  // 56: keelson.v1.Cluster.Upgrade:output_type -> keelson.v1.Layout
+	39, // 57: keelson.v1.Cluster.Recover:output_type -> keelson.v1.Recovery
+	34, // 58: keelson.v1.Cluster.Refuse:output_type -> keelson.v1.Quarantine
+	1,  // 59: keelson.v1.Cluster.Reopen:output_type -> keelson.v1.Layout
+	43, // [43:60] is the sub-list for method output_type
+	26, // [26:43] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -2730,15 +2867,15 @@ func file_api_cluster_proto_init() {
 	file_api_quarantine_proto_init()
 	file_api_recovery_proto_init()
 	file_api_cluster_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

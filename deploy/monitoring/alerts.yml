@@ -73,6 +73,22 @@ groups:
           summary: 'Entry {{ printf "%.0f" $value }} of partition {{ $labels.partition }} has killed {{ $labels.instance }} twice'
           runbook: docs/monitoring.md#keelsonreplicaquarantined
 
+      - alert: KeelsonLinkCut
+        expr: keelson_link_cut == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches node {{ $labels.peer }} only through another node"
+          runbook: docs/monitoring.md#keelsonlinkcut
+
+      - alert: KeelsonNodeAiling
+        expr: max by (job, instance, kind) (keelson_replica_ailing) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much worse off than its peers: {{ $labels.kind }}"
+          runbook: docs/monitoring.md#keelsonnodeailing
+
       - alert: KeelsonReplicaTroubled
         expr: keelson_replica_troubled == 1
         for: 15m

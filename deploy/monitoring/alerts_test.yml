@@ -92,6 +92,25 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_link_cut{instance="bad",peer="2"}', values: 1x30}
+      - {series: 'keelson_link_cut{instance="good"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance, peer) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonLinkCut",instance="bad",peer="2"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'keelson_replica_ailing{instance="bad",kind="slow_disk",partition="1"}', values: 1x30}
+      - {series: 'keelson_replica_ailing{instance="bad",kind="slow_disk",partition="2"}', values: 1x30}
+      - {series: 'keelson_replica_ailing{instance="good",partition="1"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance, kind) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonNodeAiling",instance="bad",kind="slow_disk"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_replica_troubled{instance="bad"}', values: 1x30}
       - {series: 'keelson_replica_troubled{instance="good"}', values: 1x10 0x19}
     promql_expr_test:

@@ -121,10 +121,23 @@ func nodeListing(status *api.ClusterStatus) listing {
 			}
 		}
 		state := nodeState(n, replicas[n.Node.Id])
-		problem := cmp.Or(n.Error, n.DiskFailure, n.Divergence)
+		problem := cmp.Or(n.Error, n.DiskFailure, n.Divergence, cutLinks(n.Detours))
 		l.add(state != "up" || problem != "", n.Node.Id, n.Node.Addr, cmp.Or(n.Node.Zone, "-"), state, replicas[n.Node.Id], leads, buildName(n.Build), problem)
 	}
 	return l
+}
+
+// cutLinks names the first few nodes that a node cannot reach directly.
+func cutLinks(detours []*api.Detour) string {
+	const most = 3
+	if len(detours) == 0 {
+		return ""
+	}
+	var links []string
+	for _, d := range detours[:min(len(detours), most)] {
+		links = append(links, fmt.Sprintf("node %d (goes through %d)", d.To, d.Via))
+	}
+	return "has no link to " + strings.Join(links, ", ") + choose(len(detours) > most, fmt.Sprintf(" and %d more", len(detours)-most), "")
 }
 
 func buildName(b *api.Build) string {
@@ -166,7 +179,7 @@ func replicaListing(status *api.ClusterStatus) listing {
 			if i := slices.IndexFunc(nodes[id].Replicas, func(r *api.ReplicaStatus) bool { return r.Partition == p.Id }); i >= 0 {
 				r = nodes[id].Replicas[i]
 			}
-			problem := choose(slices.Contains(p.Leaving, id), "leaving", r.Problem)
+			problem := choose(slices.Contains(p.Leaving, id), "leaving", cmp.Or(r.Problem, r.Ailment.GetDetail()))
 			l.add(problem != "" || !r.TakesPart(),
 				name, slots, id, r.Role, r.Term, r.AppliedIndex, r.CommandsPerS, r.Bytes>>20, problem)
 		}

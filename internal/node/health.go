@@ -122,7 +122,7 @@ func (n *Node) measure(ctx context.Context) *metrics.Node {
 	if m := n.member.Load(); m != nil {
 		replicas := m.Replicas.All()
 		reading.ID, reading.Replicas = m.ID, make([]hosting.Vitals, len(replicas))
-		reading.Diverged = m.Divergence() != ""
+		reading.Diverged, reading.Detours = m.Divergence() != "", m.Detours()
 		reading.DiskFailed = m.DiskFailure() != ""
 		for i, hosted := range replicas {
 			all.Go(func() { reading.Replicas[i] = hosted.Vitals(ctx) })

@@ -132,6 +132,22 @@ func (s peerServices) Bequeath(ctx context.Context, bequest *nodepb.Bequest) (*a
 	return &api.Empty{}, m.Inherit(ctx, bequest)
 }
 
+func (s peerServices) Measure(ctx context.Context, group *nodepb.Group) (*nodepb.Measurement, error) {
+	m, err := s.asMemberOf(group.ClusterId)
+	if err != nil {
+		return nil, err
+	}
+	return m.Measure(ctx, group.Partition)
+}
+
+func (n *Node) serveTunnel(w http.ResponseWriter, r *http.Request) {
+	if m := n.member.Load(); m != nil {
+		m.ServeTunnel(w, r)
+	} else {
+		http.Error(w, errEmpty.Message, http.StatusServiceUnavailable)
+	}
+}
+
 func (n *Node) serveLink(w http.ResponseWriter, r *http.Request) {
 	m := n.member.Load()
 	if m == nil {

@@ -70,6 +70,9 @@ func (r *Replica) Applied() uint64 { return r.applied.index }
 // Committed returns the index of the last entry that was known to be committed at the last Advance.
 func (r *Replica) Committed() uint64 { return r.commit }
 
+// Syncs is Counts.Syncs, without the cost of Status.
+func (r *Replica) Syncs() latency.Histogram { return r.counts.Syncs }
+
 // Stopped tells that the next Advance will fail, and that the store must not be read any more.
 func (r *Replica) Stopped() bool { return r.err != nil }
 

@@ -43,11 +43,20 @@ type Network func(ctx context.Context, network, addr string) (net.Conn, error)
 
 // Dial is the package's Dial, over this network.
 func (n Network) Dial(ctx context.Context, addr, path string, header http.Header) (*Conn, error) {
+	socket, early, err := n.upgraded(ctx, addr, path, header)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(socket, early).watch(dialerPatience), nil
+}
+
+// upgraded opens a socket and does the handshake. It also returns what it read past the end of that.
+func (n Network) upgraded(ctx context.Context, addr, path string, header http.Header) (net.Conn, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	socket, err := n(ctx, "tcp", addr)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	early, err := upgrade(socket, "http://"+addr+path, header)
@@ -56,9 +65,9 @@ func (n Network) Dial(ctx context.Context, addr, path string, header http.Header
 	}
 	if err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("connect to %s: %w", addr, err)
+		return nil, nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return newConn(socket, early).watch(dialerPatience), nil
+	return socket, early, nil
 }
 
 // upgrade is the client's half of the handshake. It returns what it read past the end.
@@ -90,22 +99,31 @@ func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err
 // outlive the handler. If it fails, it has answered the request. To refuse a
 // connection, call http.Error instead.
 func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
+	socket, early, err := hijack(w, r)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(socket, early).watch(acceptorPatience), nil
+}
+
+// hijack is the server's half of the handshake. It also returns what was read past the end of the request.
+func hijack(w http.ResponseWriter, r *http.Request) (net.Conn, []byte, error) {
 	if asked := r.Header.Get("Upgrade"); asked != Protocol {
 		reason := fmt.Sprintf("%s needs an HTTP/1.1 upgrade to %q, not %q: connect with a matching SDK", r.URL.Path, Protocol, asked)
 		w.Header().Set("Upgrade", Protocol)
 		http.Error(w, reason, http.StatusUpgradeRequired)
-		return nil, errors.New(reason)
+		return nil, nil, errors.New(reason)
 	}
 	socket, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
+		return nil, nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	const answer = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + Protocol + "\r\n\r\n"
 	if _, err := io.WriteString(socket, answer); err != nil {
 		_ = socket.Close()
-		return nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
+		return nil, nil, fmt.Errorf("accept %s: %w", r.RemoteAddr, err)
 	}
-	return newConn(socket, early).watch(acceptorPatience), nil
+	return socket, early, nil
 }

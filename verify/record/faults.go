@@ -5,6 +5,7 @@ const (
 	Isolate       = "isolate"        // Node reaches no other, and clients still reach it
 	Halve         = "halve"          // the nodes are cut into two sides
 	OneWay        = "one-way"        // Node cannot send to the others, or cannot hear them
+	Bridge        = "bridge"         // Node reaches only one other, which reaches all
 	DropReplies   = "drop-replies"   // no node's answers reach clients
 	CutClients    = "cut-clients"    // clients do not reach some nodes
 	Wipe          = "wipe"           // Node returns with an empty disk
@@ -25,7 +26,7 @@ const (
 )
 
 // Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.
-var Cuts = []string{Isolate, Halve, OneWay, DropReplies, CutClients, Trap}
+var Cuts = []string{Isolate, Halve, OneWay, Bridge, DropReplies, CutClients, Trap}
 
 // RestoredDir is the folder, within a record's, that has the record of the restored cluster.
 const RestoredDir = "restored"

@@ -79,6 +79,13 @@ func oneWay(h *hand, op *record.Op) error {
 	return h.cut(op, 4*time.Second, func(from, to int) bool { return apart(victim)(from, to) && deaf == (to == victim) })
 }
 
+// bridge lasts long enough for calls to find their way through the third node, and often for a lead to move.
+func bridge(h *hand, op *record.Op) error {
+	victim := h.victim(op)
+	spared := (victim + 1 + h.IntN(max(len(h.nodes)-1, 1))) % len(h.nodes)
+	return h.cut(op, 7*time.Second, func(from, to int) bool { return apart(victim)(from, to) && from != spared && to != spared })
+}
+
 func dropReplies(h *hand, op *record.Op) error {
 	return h.cut(op, 2*time.Second, func(_, to int) bool { return to == outside })
 }

@@ -37,6 +37,7 @@ var (
 	}
 	networkFaults = map[string]fault{
 		record.Isolate: isolate, record.Halve: halve, record.OneWay: oneWay, record.DropReplies: dropReplies, record.CutClients: cutClients,
+		record.Bridge: bridge,
 	}
 	workerFaults   = map[string]fault{record.KillWorker: killWorker, record.RestartWorker: restartWorker, "pause-worker": pauseWorker}
 	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}

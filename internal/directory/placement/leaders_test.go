@@ -152,6 +152,25 @@ func TestThePreferencePullsNoLeadOntoAnAilingNode(t *testing.T) {
 	}
 }
 
+func TestALeadIsNotPulledBackToAReplicaWithAnAilment(t *testing.T) {
+	t.Parallel()
+	for _, ailment := range []*api.Ailment{nil, {Kind: "slow_links"}} {
+		w := newWorld(t, 6, 3, "a", "b", "c")
+		w.must(placement.PreferZones(w.layout, []string{"b"}))
+		w.report()
+		w.statuses[2].Replicas[0].Ailment = ailment
+		pulled := false
+		for range 3 {
+			for _, h := range w.planner.Decide(w.layout, w.statuses, time.Minute).HandOvers {
+				pulled = pulled || h.To == 2
+			}
+		}
+		if pulled != (ailment == nil) {
+			t.Errorf("with the ailment %v, a lead was pulled back: %v", ailment, pulled)
+		}
+	}
+}
+
 func TestAZoneWithoutNodesCannotBePreferred(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 3, "a", "b", "")

@@ -38,7 +38,8 @@ type node struct {
 	replicas, leads int
 	// moves counts those in which it sends or receives a replica.
 	moves int
-	// ailing is set if a replica that it has had for some time is not well. Neither balance nor a preferred zone gives such a node anything.
+	// ailing is set if a replica that it has had for some time is not well, or any has an ailment.
+	// Neither balance nor a preferred zone gives such a node anything.
 	ailing bool
 }
 
@@ -93,7 +94,7 @@ func (s *survey) newGroup(p *api.Partition) *group {
 	for _, id := range p.Nodes {
 		n := s.nodes[id]
 		g.add(n)
-		n.ailing = n.ailing || !g.well(n) && !slices.Contains(p.Arriving, id) && p.OtherHalf == 0
+		n.ailing = n.ailing || n.replica(p.Id).GetAilment() != nil || !g.well(n) && !slices.Contains(p.Arriving, id) && p.OtherHalf == 0
 	}
 	if g.leader != nil {
 		g.leader.led += g.leadWeight

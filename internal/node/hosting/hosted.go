@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/scrub"
@@ -56,10 +57,14 @@ type Config struct {
 	MayRebuild func(ctx context.Context, damaged *Hosted, found time.Time) bool
 	// DialPeer connects to the partition's replica on another node, which then calls ServePeer.
 	DialPeer func(ctx context.Context, node uint32) (*transport.Conn, error)
+	// Network lets the replica compare its fitness with that of the others. It may be nil.
+	Network fitness.Network
 }
 
 // Hosted keeps one replica running. If the replica stops, it is opened again from its disk.
 type Hosted struct {
+	Fitness *fitness.Watch
+
 	cfg    Config
 	logger *slog.Logger
 	layout atomic.Pointer[api.Layout]
@@ -89,6 +94,9 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 		problem: errStarting, changed: make(chan struct{}),
 	}
 	h.layout.Store(layout)
+	h.Fitness = fitness.New(fitness.Config{
+		Partition: cfg.Replica.Group, Network: cfg.Network, Leads: h.leads, HandOver: h.HandOverTo, Logger: h.logger,
+	})
 	go h.run(ctx)
 	return h
 }
@@ -96,6 +104,11 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 func (h *Hosted) run(ctx context.Context) {
 	defer close(h.stopped)
 	defer h.cfg.Replica.Newborn.Close()
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	if h.cfg.Network != nil {
+		watching.Go(func() { h.Fitness.Run(ctx) })
+	}
 	for {
 		err := h.sitOutQuarantine(ctx)
 		if err == nil {
@@ -242,6 +255,12 @@ func (h *Hosted) HandOverTo(ctx context.Context, node uint32) error {
 		return api.Errorf(api.Code_CODE_UNAVAILABLE, "node %d did not take the lead: it is down or behind, or this node does not lead", node)
 	}
 	return nil
+}
+
+func (h *Hosted) leads() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.loop != nil && h.loop.leading
 }
 
 // WhileLeading calls work each time that the replica begins to lead, with a context that ends when

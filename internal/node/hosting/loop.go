@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/collector"
+	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
@@ -46,6 +47,7 @@ type loop struct {
 
 	stopwatch stopwatch
 	scrubs    scrubs
+	sampleAt  time.Duration
 
 	// heldSyncs counts the commands that wait in holdForPositions.
 	heldSyncs atomic.Int32
@@ -135,6 +137,7 @@ func (l *loop) turn() (again bool) {
 	if now := l.Mono(); now >= l.tickAt {
 		l.tickAt = now + replica.TickInterval
 		l.partition.Tick()
+		l.sampleFitness(now)
 	}
 	if newest := l.layout.Load(); newest != l.layoutInUse {
 		if newest.Recovered != l.layoutInUse.Recovered {
@@ -172,6 +175,14 @@ func (l *loop) turn() (again bool) {
 	}
 	l.setAlarm(wait)
 	return false
+}
+
+func (l *loop) sampleFitness(now time.Duration) {
+	if now >= l.sampleAt {
+		l.sampleAt = now + fitness.SampleEvery
+		syncs, commits := l.partition.Syncs(), l.partition.Work().Commits
+		l.Fitness.Sample(&syncs, &commits)
+	}
 }
 
 // setAlarm asks for a turn after wait, or sooner if a tick is due and the partition does not rest.

@@ -24,6 +24,7 @@ type Vitals struct {
 	Failures  uint64
 	// Quarantine is set while an entry keeps the replica closed.
 	Quarantine *api.Quarantine
+	Ailment    *api.Ailment
 	replica.Status
 	partition.Work
 	StateBytes uint64
@@ -58,7 +59,7 @@ func (l *loop) status() *api.ReplicaStatus {
 		Leader: s.Leader, Led: publicWork(l.partition.Work()), EverApplied: appliedBounds(l.cfg.Progress),
 	}
 	status.Slot, status.SlotEnd = l.partition.Slots()
-	status.Sweeping = l.partition.Sweeping()
+	status.Sweeping, status.Ailment = l.partition.Sweeping(), l.Fitness.Ailment()
 	load := l.partition.Load()
 	status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
 	status.MiddleSlot, status.SmallerHalfPercent = load.Middle, load.SmallerPercent
@@ -93,6 +94,7 @@ func (h *Hosted) Vitals(ctx context.Context) Vitals {
 		Status: replica.Status{Role: replica.RoleStopped},
 	}
 	v := unread
+	v.Ailment = h.Fitness.Ailment()
 	err := h.call(ctx, func(l *loop) {
 		p := l.partition
 		v.Status, v.Work, v.StateBytes, v.Backlog = p.Status(), p.Work(), p.Load().Bytes, p.Backlog()

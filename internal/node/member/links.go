@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/peers"
@@ -41,24 +42,34 @@ var (
 	errMissedRevocation = errors.New("the caller has yet to hear that a token was revoked")
 )
 
-func (m *Member) dial(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
+func (m *Member) dial(ctx context.Context, node uint32, way detour.Way, partition uint32, purpose string) (*transport.Conn, error) {
 	layout := m.Layout()
 	addr := layout.Addr(node)
 	if addr == "" {
 		return nil, fmt.Errorf("node %d is not in version %d of the layout", node, layout.Version)
 	}
-	return m.cfg.Peers.Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), http.Header{
+	return m.client(node, way).Dial(ctx, addr, fmt.Sprintf("%s%d/%s", LinksPath, partition, purpose), m.greeting(layout, node))
+}
+
+// greeting is what greet checks at the node that is dialed.
+func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
+	return http.Header{
 		clusterHeader:  {layout.ClusterId},
 		fromHeader:     {fmt.Sprint(m.ID)},
 		fromAddrHeader: {m.cfg.Addr},
 		toHeader:       {fmt.Sprint(node)},
 		layoutHeader:   {fmt.Sprint(layout.Version)},
 		timelineHeader: {fmt.Sprint(layout.Timeline)},
-	})
+	}
 }
 
+// dialPeer takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it.
 func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
-	return m.dial(ctx, node, partition, peerLink)
+	conn, err := m.dial(ctx, node, detour.Way{}, partition, peerLink)
+	if errors.Is(err, context.DeadlineExceeded) {
+		m.detours.Check(node)
+	}
+	return conn, err
 }
 
 // dialLink is the gateway's Dial.
@@ -70,7 +81,11 @@ func (m *Member) dialLink(ctx context.Context, node uint32, to gateway.Target) (
 	if to.Follower {
 		purpose = followerLink
 	}
-	conn, err := m.dial(ctx, node, to.Partition, purpose)
+	var conn *transport.Conn
+	err := m.detours.Try(ctx, node, func(ctx context.Context, way detour.Way) (err error) {
+		conn, err = m.dial(ctx, node, way, to.Partition, purpose)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@
 //	history.go     which layouts it believes, and what it does about another history
 //	lone.go        holding back lone voters until the layout is known to be current
 //	links.go       connections to and from other nodes' replicas
+//	detours.go     tunnels through a third node, where a link is cut
+//	fitness.go     measuring links, so that replicas can compare themselves
 //	status.go      asking nodes how they are, for operators and for the controller
 //	rebuild.go     asking a group whether it can do without a damaged replica
 //	disk.go        finding out whether the disk has failed
@@ -21,6 +23,7 @@ import (
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/gossip"
 	"keelson.dev/keelson/internal/node/lobby"
@@ -72,6 +75,10 @@ type Member struct {
 	lone     loneVoters
 	disk     diskProbe
 
+	detours *detour.Table
+	// tunnels counts those of other nodes that lead through this one.
+	tunnels atomic.Int32
+
 	layout atomic.Pointer[api.Layout]
 	halted atomic.Pointer[string]
 	// mu orders changes of the layout and of halted. Each closes and replaces outdated.
@@ -99,10 +106,11 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	if identity.Halted != "" {
 		cfg.Logger.Error(identity.Halted)
 	}
+	m.detours = detour.New(life, detour.Config{Ping: m.ping, Helpers: m.helpers, Logger: cfg.Logger})
 	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
-		HoldLoneVoter: m.holdLoneVoter, MayRebuild: m.mayRebuild,
+		HoldLoneVoter: m.holdLoneVoter, MayRebuild: m.mayRebuild, Network: measured{m},
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
@@ -143,6 +151,7 @@ func (m *Member) Close() {
 	m.running.Wait()
 	m.Gateway.Close()
 	m.Replicas.Close()
+	m.detours.Wait()
 }
 
 // connect makes a client of the node's own gateway.

@@ -10,6 +10,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -21,6 +22,7 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	status, layout := m.cfg.Describe(), m.Layout()
 	status.Node.Id, status.ClusterId, status.LayoutVersion = m.ID, layout.ClusterId, layout.Version
 	status.LayoutTimeline, status.Divergence = layout.Timeline, m.Divergence()
+	status.Detours = m.listDetours()
 	status.Error = m.Halted() // so that nobody counts on the node, or takes it to have no copies
 	for _, hosted := range m.Replicas.All() {
 		status.Replicas = append(status.Replicas, hosted.Status(ctx))
@@ -39,7 +41,11 @@ func (m *Member) Ask(ctx context.Context, node *api.Node) *api.NodeStatus {
 	}
 	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 	defer cancel()
-	status, err := m.cfg.Peers.Cluster(node.Addr).LocalStatus(ctx, &api.Empty{})
+	var status *api.NodeStatus
+	err := m.detours.Try(ctx, node.Id, func(ctx context.Context, way detour.Way) (err error) {
+		status, err = m.client(node.Id, way).Cluster(node.Addr).LocalStatus(ctx, &api.Empty{})
+		return err
+	})
 	switch layout := m.Layout(); {
 	case connect.CodeOf(err) == connect.CodeDeadlineExceeded:
 		return &api.NodeStatus{Node: node, Error: "no answer in time: it is frozen, overloaded or cut off"}
@@ -130,6 +136,8 @@ func (m *Member) controlFrom(partition uint32, hosted *hosting.Hosted) {
 type controlled struct{ *Member }
 
 func (c controlled) HandOver(ctx context.Context, leader uint32, to *api.HandOver) error {
-	_, err := c.cfg.Peers.Cluster(c.Layout().Addr(leader)).HandOver(ctx, to)
-	return err
+	return c.detours.Try(ctx, leader, func(ctx context.Context, way detour.Way) error {
+		_, err := c.client(leader, way).Cluster(c.Layout().Addr(leader)).HandOver(ctx, to)
+		return err
+	})
 }

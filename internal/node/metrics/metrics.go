@@ -33,6 +33,7 @@ type Node struct {
 	ID                uint32
 	Layout            *api.Layout
 	Ready, Diverged   bool
+	Detours           map[uint32]uint32
 	Replicas          []hosting.Vitals
 	Clients           lobby.Usage
 	Refusals          *gateway.Refusals

@@ -23,6 +23,13 @@ func (s series) node(n *Node) {
 		}
 	}
 	s.flag("disk_failed", n.DiskFailed, "Whether a small write to the data folder fails or hangs, for another reason than lack of room.")
+	const cutHelp = "Whether the node reaches this peer only through another. While there is no such peer, the label is empty."
+	for peer := range n.Detours {
+		s.with("peer", peer).flag("link_cut", true, cutHelp)
+	}
+	if len(n.Detours) == 0 {
+		s.with("peer", "").flag("link_cut", false, cutHelp)
+	}
 	if n.Disk != nil {
 		s.gauge("disk_free_bytes", float64(n.Disk.AvailBytes), "Room left on the data folder's file system.")
 		s.gauge("disk_size_bytes", float64(n.Disk.TotalBytes), "The size of that file system.")
@@ -49,6 +56,7 @@ func (s series) replica(v *hosting.Vitals) {
 	if v.Role == replica.RoleStopped {
 		return
 	}
+	s.with("kind", v.Ailment.GetKind()).flag("replica_ailing", v.Ailment != nil, "Whether its disk or its links are much worse than those of another replica.")
 	s.gauge("replica_term", float64(v.Term), "Its Raft term, which rises with each election.")
 	s.gauge("replica_unapplied_entries", behind(v.Commit, v.Applied), "Entries that it knows to be committed, and has not applied.")
 	s.flag("replica_mismatch", v.Mismatch != "", "Whether its state differed from a peer's at the last comparison.")

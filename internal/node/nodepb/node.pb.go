@@ -346,6 +346,138 @@ func (x *Comparison) GetLayout() *api.Layout {
 	return nil
 }
 
+type Group struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Group) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Group) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+type Measurement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mean time of a sync of the replica's log, in the best and the worst of its last few samples; or 0 if it is idle.
+	BestSyncUs  int64 `protobuf:"varint,1,opt,name=best_sync_us,json=bestSyncUs,proto3" json:"best_sync_us,omitempty"`
+	WorstSyncUs int64 `protobuf:"varint,5,opt,name=worst_sync_us,json=worstSyncUs,proto3" json:"worst_sync_us,omitempty"`
+	// The shortest round trip in which the node hears from a majority of the group, or 0 if it does not.
+	RoundTripUs int64 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
+	// How many nodes it cannot reach directly.
+	Detours uint32 `protobuf:"varint,3,opt,name=detours,proto3" json:"detours,omitempty"`
+	// The replica has lately given up the lead for an ailment, and should not be handed it again.
+	Yielded       bool `protobuf:"varint,4,opt,name=yielded,proto3" json:"yielded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Measurement) Reset() {
+	*x = Measurement{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Measurement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Measurement) ProtoMessage() {}
+
+func (x *Measurement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
+func (*Measurement) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Measurement) GetBestSyncUs() int64 {
+	if x != nil {
+		return x.BestSyncUs
+	}
+	return 0
+}
+
+func (x *Measurement) GetWorstSyncUs() int64 {
+	if x != nil {
+		return x.WorstSyncUs
+	}
+	return 0
+}
+
+func (x *Measurement) GetRoundTripUs() int64 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *Measurement) GetDetours() uint32 {
+	if x != nil {
+		return x.Detours
+	}
+	return 0
+}
+
+func (x *Measurement) GetYielded() bool {
+	if x != nil {
+		return x.Yielded
+	}
+	return false
+}
+
 type Bequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Layout    *api.Layout            `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -358,7 +490,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +502,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +515,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Bequest) GetLayout() *api.Layout {
@@ -437,7 +569,18 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x12/\n" +
 	"\aversion\x18\x01 \x01(\v2\x15.keelson.node.VersionR\aversion\x12*\n" +
-	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"v\n" +
+	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\"D\n" +
+	"\x05Group\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\"\xab\x01\n" +
+	"\vMeasurement\x12 \n" +
+	"\fbest_sync_us\x18\x01 \x01(\x03R\n" +
+	"bestSyncUs\x12\"\n" +
+	"\rworst_sync_us\x18\x05 \x01(\x03R\vworstSyncUs\x12\"\n" +
+	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\x12\x18\n" +
+	"\adetours\x18\x03 \x01(\rR\adetours\x12\x18\n" +
+	"\ayielded\x18\x04 \x01(\bR\ayielded\"v\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
@@ -450,7 +593,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x06Gossip\x12:\n" +
 	"\aCompare\x12\x15.keelson.node.Version\x1a\x18.keelson.node.Comparison\x123\n" +
 	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.Empty\x12.\n" +
-	"\x06Relink\x12\x11.keelson.v1.Empty\x1a\x11.keelson.v1.Empty2B\n" +
+	"\x06Relink\x12\x11.keelson.v1.Empty\x1a\x11.keelson.v1.Empty2D\n" +
+	"\aFitness\x129\n" +
+	"\aMeasure\x12\x13.keelson.node.Group\x1a\x19.keelson.node.Measurement2B\n" +
 	"\n" +
 	"Succession\x124\n" +
 	"\bBequeath\x12\x15.keelson.node.Bequest\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
@@ -467,38 +612,42 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Identity)(nil),    // 0: keelson.node.Identity
 	(*Reservation)(nil), // 1: keelson.node.Reservation
 	(*Application)(nil), // 2: keelson.node.Application
 	(*Version)(nil),     // 3: keelson.node.Version
 	(*Comparison)(nil),  // 4: keelson.node.Comparison
-	(*Bequest)(nil),     // 5: keelson.node.Bequest
-	(*api.Layout)(nil),  // 6: keelson.v1.Layout
-	(*api.Empty)(nil),   // 7: keelson.v1.Empty
+	(*Group)(nil),       // 5: keelson.node.Group
+	(*Measurement)(nil), // 6: keelson.node.Measurement
+	(*Bequest)(nil),     // 7: keelson.node.Bequest
+	(*api.Layout)(nil),  // 8: keelson.v1.Layout
+	(*api.Empty)(nil),   // 9: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	6,  // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
+	8,  // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
 	3,  // 1: keelson.node.Comparison.version:type_name -> keelson.node.Version
-	6,  // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
-	6,  // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
+	8,  // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
+	8,  // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
 	0,  // 4: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
 	0,  // 5: keelson.node.Founding.Found:input_type -> keelson.node.Identity
 	2,  // 6: keelson.node.Admission.Admit:input_type -> keelson.node.Application
 	3,  // 7: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
 	3,  // 8: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	7,  // 9: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
-	5,  // 10: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	1,  // 11: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
-	7,  // 12: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	6,  // 13: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	4,  // 14: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
-	7,  // 15: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	7,  // 16: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
-	7,  // 17: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
+	9,  // 9: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
+	5,  // 10: keelson.node.Fitness.Measure:input_type -> keelson.node.Group
+	7,  // 11: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	1,  // 12: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
+	9,  // 13: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	8,  // 14: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	4,  // 15: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
+	9,  // 16: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	9,  // 17: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
+	6,  // 18: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
+	9,  // 19: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	12, // [12:20] is the sub-list for method output_type
+	4,  // [4:12] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -515,9 +664,9 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
-			NumServices:   4,
+			NumServices:   5,
 		},
 		GoTypes:           file_internal_node_nodepb_node_proto_goTypes,
 		DependencyIndexes: file_internal_node_nodepb_node_proto_depIdxs,

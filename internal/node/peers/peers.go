@@ -39,6 +39,10 @@ func (c Client) Gossip(addr string) nodepbconnect.GossipClient {
 	return nodepbconnect.NewGossipClient(c.At(addr))
 }
 
+func (c Client) Fitness(addr string) nodepbconnect.FitnessClient {
+	return nodepbconnect.NewFitnessClient(c.At(addr))
+}
+
 func (c Client) Succession(addr string) nodepbconnect.SuccessionClient {
 	return nodepbconnect.NewSuccessionClient(c.At(addr))
 }

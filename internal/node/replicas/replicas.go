@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
@@ -68,6 +69,8 @@ type Config struct {
 	Ask func(context.Context, *api.Query) (*api.Reply, error)
 	// DialPeer connects to a partition's replica on another node.
 	DialPeer func(ctx context.Context, node, partition uint32) (*transport.Conn, error)
+	// Network is that of hosting.Config.
+	Network fitness.Network
 	// Started hears of each replica that has been started, and must not block.
 	Started func(partition uint32, hosted *hosting.Hosted)
 	// MayRebuild is that of hosting.Config, for any partition.
@@ -180,7 +183,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	}
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: &s.waiting, Deliver: s.deliver,
-		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace,
+		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)
 		},

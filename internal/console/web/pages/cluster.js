@@ -29,7 +29,7 @@ export function cluster(page) {
         plot("Time to commit", samples, [["p50", "p50"], ["p99", "p99"]], duration)),
       operations ? card("Operations", h("div.rows", table(operationColumns, operations))) : h("div"),
       troubledFirst("Partitions", partitionColumns, partitions, (p) => !p.leader || !p.whole),
-      troubledFirst("Nodes", nodeColumns, nodes, (n) => n.error),
+      troubledFirst("Nodes", nodeColumns, nodes, (n) => n.error || ailments(n)),
     ];
   };
   return [heading("Cluster"), live(page, draw, () => Math.max(1000, nodeCount * msPerNode))];
@@ -104,9 +104,17 @@ const partitionColumns = [
   ["On disk", (p) => (p.bytes ? size(p.bytes) : "–"), "number"],
 ];
 
-function nodeState({ node, error, stopping }) {
+// ailments names what is half broken on a node that answers: its cut links, and the first replica that is less fit than its peers.
+function ailments({ detours = [], replicas = [] }) {
+  const links = detours.length > 0 && `it has no link to node ${detours.map((d) => d.to).join(", ")}`;
+  return [links, replicas.find((r) => r.ailment)?.ailment.detail].filter(Boolean).join("; ");
+}
+
+function nodeState(status) {
+  const { node, error, stopping } = status;
   if (error) return [badge("bad", node.lost ? "lost" : "no answer"), " ", h("span.quiet", error)];
   if (stopping) return badge("warn", "stopping");
+  if (ailments(status)) return [badge("warn", "ailing"), " ", h("span.quiet", ailments(status))];
   return node.duty ? badge("warn", word(node.duty)) : badge("good", "up");
 }
 

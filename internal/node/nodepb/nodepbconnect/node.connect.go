@@ -28,6 +28,8 @@ const (
 	AdmissionName = "keelson.node.Admission"
 	// GossipName is the fully-qualified name of the Gossip service.
 	GossipName = "keelson.node.Gossip"
+	// FitnessName is the fully-qualified name of the Fitness service.
+	FitnessName = "keelson.node.Fitness"
 	// SuccessionName is the fully-qualified name of the Succession service.
 	SuccessionName = "keelson.node.Succession"
 )
@@ -52,6 +54,8 @@ const (
 	GossipConfirmProcedure = "/keelson.node.Gossip/Confirm"
 	// GossipRelinkProcedure is the fully-qualified name of the Gossip's Relink RPC.
 	GossipRelinkProcedure = "/keelson.node.Gossip/Relink"
+	// FitnessMeasureProcedure is the fully-qualified name of the Fitness's Measure RPC.
+	FitnessMeasureProcedure = "/keelson.node.Fitness/Measure"
 	// SuccessionBequeathProcedure is the fully-qualified name of the Succession's Bequeath RPC.
 	SuccessionBequeathProcedure = "/keelson.node.Succession/Bequeath"
 )
@@ -378,6 +382,82 @@ func (UnimplementedGossipHandler) Confirm(context.Context, *nodepb.Version) (*ap
 
 func (UnimplementedGossipHandler) Relink(context.Context, *api.Empty) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Gossip.Relink is not implemented"))
+}
+
+// FitnessClient is a client for the keelson.node.Fitness service.
+type FitnessClient interface {
+	// Measure takes a few round trips to the group's other nodes.
+	Measure(context.Context, *nodepb.Group) (*nodepb.Measurement, error)
+}
+
+// NewFitnessClient constructs a client for the keelson.node.Fitness service. By default, it uses
+// the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewFitnessClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) FitnessClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	fitnessMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Fitness").Methods()
+	return &fitnessClient{
+		measure: connect.NewClient[nodepb.Group, nodepb.Measurement](
+			httpClient,
+			baseURL+FitnessMeasureProcedure,
+			connect.WithSchema(fitnessMethods.ByName("Measure")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// fitnessClient implements FitnessClient.
+type fitnessClient struct {
+	measure *connect.Client[nodepb.Group, nodepb.Measurement]
+}
+
+// Measure calls keelson.node.Fitness.Measure.
+func (c *fitnessClient) Measure(ctx context.Context, req *nodepb.Group) (*nodepb.Measurement, error) {
+	response, err := c.measure.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FitnessHandler is an implementation of the keelson.node.Fitness service.
+type FitnessHandler interface {
+	// Measure takes a few round trips to the group's other nodes.
+	Measure(context.Context, *nodepb.Group) (*nodepb.Measurement, error)
+}
+
+// NewFitnessHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewFitnessHandler(svc FitnessHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	fitnessMethods := nodepb.File_internal_node_nodepb_node_proto.Services().ByName("Fitness").Methods()
+	fitnessMeasureHandler := connect.NewUnaryHandlerSimple(
+		FitnessMeasureProcedure,
+		svc.Measure,
+		connect.WithSchema(fitnessMethods.ByName("Measure")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.node.Fitness/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case FitnessMeasureProcedure:
+			fitnessMeasureHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedFitnessHandler returns CodeUnimplemented from all methods.
+type UnimplementedFitnessHandler struct{}
+
+func (UnimplementedFitnessHandler) Measure(context.Context, *nodepb.Group) (*nodepb.Measurement, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Fitness.Measure is not implemented"))
 }
 
 // SuccessionClient is a client for the keelson.node.Succession service.

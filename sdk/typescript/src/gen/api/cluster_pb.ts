@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/cluster.proto.
  */
 export const file_api_cluster: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIpECCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMSFAoMbGVhZGVyX3pvbmVzGAogAygJIpUFCg1SZXBsaWNhU3RhdHVzEhEKCXBhcnRpdGlvbhgBIAEoDRIMCgRyb2xlGAIgASgJEhEKCW1lbWJlcl9pZBgDIAEoBBIMCgR0ZXJtGAQgASgEEhMKC2ZpcnN0X2luZGV4GAUgASgEEhQKDGNvbW1pdF9pbmRleBgGIAEoBBIVCg1hcHBsaWVkX2luZGV4GAcgASgEEhkKDHNjcnViX2FnZV9tcxhGIAEoA0gAiAEBEg4KBmRhbWFnZRhHIAEoCRISCgpyZWJ1aWxkaW5nGEggASgIEg8KB2F3YWl0ZWQYSSADKA0SDgoGZGlnZXN0GFogASgGEg8KB3Byb2JsZW0YCCABKAkSEAoIY29tbWFuZHMYCSABKAQSDgoGcGxhY2VkGAogASgEEgwKBHNsb3QYCyABKA0SEAoIc2xvdF9lbmQYDCABKA0SEAoIc3dlZXBpbmcYDSABKAgSFgoOY29tbWFuZHNfcGVyX3MYDiABKAQSDQoFYnl0ZXMYDyABKAQSDgoGYmVoaW5kGBAgAygNEhMKC21pZGRsZV9zbG90GBEgASgNEhwKFHNtYWxsZXJfaGFsZl9wZXJjZW50GBIgASgNEh0KA2xlZBgTIAEoCzIQLmtlZWxzb24udjEuV29yaxIOCgZsZWFkZXIYFCABKA0SJAoHaG9sZGluZxgeIAEoCzITLmtlZWxzb24udjEuSG9sZGluZxIOCgZmb3JtYXQYHyABKA0SKgoKcXVhcmFudGluZRgoIAEoCzIWLmtlZWxzb24udjEuUXVhcmFudGluZRIvCgxldmVyX2FwcGxpZWQYKSABKAsyGS5rZWVsc29uLnYxLkFwcGxpZWRCb3VuZHNCDwoNX3NjcnViX2FnZV9tcyJ0CgRXb3JrEhAKCGNvbW1hbmRzGAEgASgEEg0KBXN0ZXBzGAIgASgEEiQKB2NvbW1pdHMYAyABKAsyEy5rZWVsc29uLnYxLkxhdGVuY3kSJQoEc2xvdxgEIAMoCzIXLmtlZWxzb24udjEuU2xvd0VudHJpZXMiPwoLU2xvd0VudHJpZXMSDQoFY2F1c2UYASABKAkSDwoHZW50cmllcxgCIAEoBBIQCgh0b3RhbF91cxgDIAEoBCIsCgdMYXRlbmN5EhEKCWJvdW5kc191cxgBIAMoBBIOCgZjb3VudHMYAiADKAQiiwIKCk5vZGVTdGF0dXMSHgoEbm9kZRgBIAEoCzIQLmtlZWxzb24udjEuTm9kZRISCgpjbHVzdGVyX2lkGAIgASgJEisKCHJlcGxpY2FzGAMgAygLMhkua2VlbHNvbi52MS5SZXBsaWNhU3RhdHVzEg0KBWVycm9yGAQgASgJEhAKCHN0b3BwaW5nGAUgASgIEhYKDmxheW91dF92ZXJzaW9uGAYgASgEEhQKDGRpc2tfZmFpbHVyZRhGIAEoCRIgCgVidWlsZBgeIAEoCzIRLmtlZWxzb24udjEuQnVpbGQSFwoPbGF5b3V0X3RpbWVsaW5lGFAgASgGEhIKCmRpdmVyZ2VuY2UYUSABKAkiPwoFQnVpbGQSDwoHdmVyc2lvbhgBIAEoCRIOCgZjb21taXQYAiABKAkSFQoNbmV3ZXN0X2Zvcm1hdBgDIAEoDSKxAQoNQ2x1c3RlclN0YXR1cxIqCgpzdGFuZHN0aWxsGEYgASgLMhYua2VlbHNvbi52MS5TdGFuZHN0aWxsEiIKBmxheW91dBgBIAEoCzISLmtlZWxzb24udjEuTGF5b3V0EiUKBW5vZGVzGAIgAygLMhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEikKCm9wZXJhdGlvbnMYAyADKAsyFS5rZWVsc29uLnYxLk9wZXJhdGlvbiJNCglPcGVyYXRpb24SDAoEa2luZBgBIAEoCRIPCgdzdWJqZWN0GAIgASgNEhAKCHByb2dyZXNzGAMgASgJEg8KB3dhaXRpbmcYBCABKAkiTwoKT3BlcmF0aW9ucxIWCg5sYXlvdXRfdmVyc2lvbhgBIAEoBBIpCgpvcGVyYXRpb25zGAIgAygLMhUua2VlbHNvbi52MS5PcGVyYXRpb24iUQoESW5pdBINCgVhZGRycxgBIAMoCRISCgpwYXJ0aXRpb25zGAIgASgNEhAKCHJlcGxpY2FzGAMgASgNEhQKDGxlYWRlcl96b25lcxgEIAMoCSKWBAoJQ29uZmlndXJlEhwKD3dhdGNoX3dpbmRvd19tcxgBIAEoA0gAiAEBEiUKGGlkZW1wb3RlbmN5X3JldGVudGlvbl9tcxgCIAEoA0gBiAEBEh0KEHJ1bl9yZXRlbnRpb25fbXMYAyABKANIAogBARIgChNzdHJlYW1fcmV0ZW50aW9uX21zGAQgASgDSAOIAQESHQoQcmVwbGFjZV9hZnRlcl9tcxgFIAEoA0gEiAEBEh0KEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKANIBYgBARIbCg5zcGxpdF9hZnRlcl9tcxgHIAEoA0gGiAEBEiEKFHNwbGl0X2NvbW1hbmRzX3Blcl9zGAggASgDSAeIAQESGAoLc3BsaXRfYnl0ZXMYCSABKANICIgBARInCgxsZWFkZXJfem9uZXMYCiABKAsyES5rZWVsc29uLnYxLlpvbmVzQhIKEF93YXRjaF93aW5kb3dfbXNCGwoZX2lkZW1wb3RlbmN5X3JldGVudGlvbl9tc0ITChFfcnVuX3JldGVudGlvbl9tc0IWChRfc3RyZWFtX3JldGVudGlvbl9tc0ITChFfcmVwbGFjZV9hZnRlcl9tc0ITChFfYmFsYW5jZV9hZnRlcl9tc0IRCg9fc3BsaXRfYWZ0ZXJfbXNCFwoVX3NwbGl0X2NvbW1hbmRzX3Blcl9zQg4KDF9zcGxpdF9ieXRlcyIWCgVab25lcxINCgVuYW1lcxgBIAMoCSJGCgdTZXREdXR5EgwKBG5vZGUYASABKA0SHgoEZHV0eRgCIAEoDjIQLmtlZWxzb24udjEuRHV0eRINCgVmb3JjZRgDIAEoCCIfCgtTZXRSZXBsaWNhcxIQCghyZXBsaWNhcxgBIAEoDSI7CgVTcGxpdBIRCglwYXJ0aXRpb24YASABKA0SCgoCYXQYAiABKA0SEwoLaWZfc2xvdF9lbmQYAyABKA0iGQoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0iLgoISGFuZE92ZXISEQoJcGFydGl0aW9uGAEgASgNEg8KB3RvX25vZGUYAiABKA0iLQoFVm91Y2gSFgoJcGFydGl0aW9uGAEgASgNSACIAQFCDAoKX3BhcnRpdGlvbiIbCghWb3VjaEFsbBIPCgd3aXRob3V0GAEgAygNIkYKClN0YW5kc3RpbGwSDgoGc2lsZW50GAEgAygNEigKBmdyb3VwcxgCIAMoCzIYLmtlZWxzb24udjEuV2FpdGluZ0dyb3VwIkIKDFdhaXRpbmdHcm91cBIRCglwYXJ0aXRpb24YASABKA0SDwoHd2FpdGluZxgCIAMoDRIOCgZzaWxlbnQYAyADKA0iLgoFU2NydWISEQoJcGFydGl0aW9uGAEgASgNEhIKCm1heF9hZ2VfbXMYAiABKAMiBwoFRW1wdHkqNgoERHV0eRINCglEVVRZX0hPU1QQABIOCgpEVVRZX0RSQUlOEAESDwoLRFVUWV9SRU1PVkUQAjKTBwoHQ2x1c3RlchIsCgRJbml0EhAua2VlbHNvbi52MS5Jbml0GhIua2VlbHNvbi52MS5MYXlvdXQSNgoGU3RhdHVzEhEua2VlbHNvbi52MS5FbXB0eRoZLmtlZWxzb24udjEuQ2x1c3RlclN0YXR1cxI4CgtMb2NhbFN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk5vZGVTdGF0dXMSMgoJR2V0TGF5b3V0EhEua2VlbHNvbi52MS5FbXB0eRoSLmtlZWxzb24udjEuTGF5b3V0EjgKCUNvbmZpZ3VyZRIVLmtlZWxzb24udjEuQ29uZmlndXJlGhQua2VlbHNvbi52MS5TZXR0aW5ncxItCgVWb3VjaBIRLmtlZWxzb24udjEuVm91Y2gaES5rZWVsc29uLnYxLkVtcHR5EjgKCFZvdWNoQWxsEhQua2VlbHNvbi52MS5Wb3VjaEFsbBoWLmtlZWxzb24udjEuU3RhbmRzdGlsbBItCgVTY3J1YhIRLmtlZWxzb24udjEuU2NydWIaES5rZWVsc29uLnYxLkVtcHR5EjMKCEhhbmRPdmVyEhQua2VlbHNvbi52MS5IYW5kT3ZlchoRLmtlZWxzb24udjEuRW1wdHkSMgoHU2V0RHV0eRITLmtlZWxzb24udjEuU2V0RHV0eRoSLmtlZWxzb24udjEuTGF5b3V0EjoKC1NldFJlcGxpY2FzEhcua2VlbHNvbi52MS5TZXRSZXBsaWNhcxoSLmtlZWxzb24udjEuTGF5b3V0Ei4KBVNwbGl0EhEua2VlbHNvbi52MS5TcGxpdBoSLmtlZWxzb24udjEuTGF5b3V0EjsKDkxpc3RPcGVyYXRpb25zEhEua2VlbHNvbi52MS5FbXB0eRoWLmtlZWxzb24udjEuT3BlcmF0aW9ucxIyCgdVcGdyYWRlEhMua2VlbHNvbi52MS5VcGdyYWRlGhIua2VlbHNvbi52MS5MYXlvdXQSNAoHUmVjb3ZlchITLmtlZWxzb24udjEuUmVjb3ZlchoULmtlZWxzb24udjEuUmVjb3ZlcnkSNAoGUmVmdXNlEhIua2VlbHNvbi52MS5SZWZ1c2UaFi5rZWVsc29uLnYxLlF1YXJhbnRpbmUSMAoGUmVvcGVuEhIua2VlbHNvbi52MS5SZW9wZW4aEi5rZWVsc29uLnYxLkxheW91dEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_access, file_api_quarantine, file_api_recovery]);
+  fileDesc("ChFhcGkvY2x1c3Rlci5wcm90bxIKa2VlbHNvbi52MSKuAwoGTGF5b3V0EhIKCmNsdXN0ZXJfaWQYASABKAkSDwoHdmVyc2lvbhgCIAEoBBIfCgVub2RlcxgDIAMoCzIQLmtlZWxzb24udjEuTm9kZRIpCgpwYXJ0aXRpb25zGAQgAygLMhUua2VlbHNvbi52MS5QYXJ0aXRpb24SJgoIc2V0dGluZ3MYBSABKAsyFC5rZWVsc29uLnYxLlNldHRpbmdzEhEKCWxhc3Rfbm9kZRgGIAEoDRIQCghyZXBsaWNhcxgHIAEoDRISCgpjb25maWd1cmVkGAggASgEEiEKBnRva2VucxgPIAMoCzIRLmtlZWxzb24udjEuVG9rZW4SDwoHcmV2b2tlZBgQIAEoBBIRCglyZWNvdmVyZWQYHiABKAQSFQoNcmVzdG9yZWRfZnJvbRgUIAEoBhIUCgxiYWNrZWRfdXBfbXMYFSABKAMSDgoGZm9ybWF0GB8gASgNEhAKCHRpbWVsaW5lGFAgASgGEicKCWFuY2VzdG9ycxhRIAMoCzIULmtlZWxzb24udjEuQW5jZXN0b3ISEwoLcmVzdG9yZWRfbXMYUiABKAMiLQoIQW5jZXN0b3ISEAoIdGltZWxpbmUYASABKAYSDwoHdmVyc2lvbhgCIAEoBCJcCgROb2RlEgoKAmlkGAEgASgNEgwKBGFkZHIYAiABKAkSDAoEem9uZRgDIAEoCRIeCgRkdXR5GAQgASgOMhAua2VlbHNvbi52MS5EdXR5EgwKBGxvc3QYBSABKAgivAIKCVBhcnRpdGlvbhIKCgJpZBgBIAEoDRIMCgRzbG90GAIgASgNEhAKCHNsb3RfZW5kGAMgASgNEg0KBW5vZGVzGAQgAygNEg8KB2xlYXZpbmcYBSADKA0SDgoGcGxhY2VkGAYgASgEEg4KBnBhcmVudBgHIAEoDRIRCglzcGxpdHRpbmcYCCABKAgSEAoIYXJyaXZpbmcYCSADKA0SEAoIc3BsaXRfYXQYCiABKA0SEgoKb3RoZXJfaGFsZhgLIAEoDRIWCg5ieXRlc19hdF9zcGxpdBgMIAEoBBIQCghyZXNpemluZxgNIAEoCBISCgpyZWNvdmVyaWVzGB4gASgNEiYKB3JlZnVzZWQYKCADKAsyFS5rZWVsc29uLnYxLkVudHJ5SXRlbRISCgpyZW9wZW5pbmdzGCkgASgNIpECCghTZXR0aW5ncxIXCg93YXRjaF93aW5kb3dfbXMYASABKAMSIAoYaWRlbXBvdGVuY3lfcmV0ZW50aW9uX21zGAIgASgDEhgKEHJ1bl9yZXRlbnRpb25fbXMYAyABKAMSGwoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoAxIYChByZXBsYWNlX2FmdGVyX21zGAUgASgDEhgKEGJhbGFuY2VfYWZ0ZXJfbXMYBiABKAMSFgoOc3BsaXRfYWZ0ZXJfbXMYByABKAMSHAoUc3BsaXRfY29tbWFuZHNfcGVyX3MYCCABKAMSEwoLc3BsaXRfYnl0ZXMYCSABKAMSFAoMbGVhZGVyX3pvbmVzGAogAygJIrsFCg1SZXBsaWNhU3RhdHVzEhEKCXBhcnRpdGlvbhgBIAEoDRIMCgRyb2xlGAIgASgJEhEKCW1lbWJlcl9pZBgDIAEoBBIMCgR0ZXJtGAQgASgEEhMKC2ZpcnN0X2luZGV4GAUgASgEEhQKDGNvbW1pdF9pbmRleBgGIAEoBBIVCg1hcHBsaWVkX2luZGV4GAcgASgEEhkKDHNjcnViX2FnZV9tcxhGIAEoA0gAiAEBEg4KBmRhbWFnZRhHIAEoCRISCgpyZWJ1aWxkaW5nGEggASgIEg8KB2F3YWl0ZWQYSSADKA0SDgoGZGlnZXN0GFogASgGEg8KB3Byb2JsZW0YCCABKAkSEAoIY29tbWFuZHMYCSABKAQSDgoGcGxhY2VkGAogASgEEgwKBHNsb3QYCyABKA0SEAoIc2xvdF9lbmQYDCABKA0SEAoIc3dlZXBpbmcYDSABKAgSFgoOY29tbWFuZHNfcGVyX3MYDiABKAQSDQoFYnl0ZXMYDyABKAQSDgoGYmVoaW5kGBAgAygNEhMKC21pZGRsZV9zbG90GBEgASgNEhwKFHNtYWxsZXJfaGFsZl9wZXJjZW50GBIgASgNEh0KA2xlZBgTIAEoCzIQLmtlZWxzb24udjEuV29yaxIOCgZsZWFkZXIYFCABKA0SJAoHaG9sZGluZxgeIAEoCzITLmtlZWxzb24udjEuSG9sZGluZxIOCgZmb3JtYXQYHyABKA0SKgoKcXVhcmFudGluZRgoIAEoCzIWLmtlZWxzb24udjEuUXVhcmFudGluZRIvCgxldmVyX2FwcGxpZWQYKSABKAsyGS5rZWVsc29uLnYxLkFwcGxpZWRCb3VuZHMSJAoHYWlsbWVudBhkIAEoCzITLmtlZWxzb24udjEuQWlsbWVudEIPCg1fc2NydWJfYWdlX21zIicKB0FpbG1lbnQSDAoEa2luZBgBIAEoCRIOCgZkZXRhaWwYAiABKAkidAoEV29yaxIQCghjb21tYW5kcxgBIAEoBBINCgVzdGVwcxgCIAEoBBIkCgdjb21taXRzGAMgASgLMhMua2VlbHNvbi52MS5MYXRlbmN5EiUKBHNsb3cYBCADKAsyFy5rZWVsc29uLnYxLlNsb3dFbnRyaWVzIj8KC1Nsb3dFbnRyaWVzEg0KBWNhdXNlGAEgASgJEg8KB2VudHJpZXMYAiABKAQSEAoIdG90YWxfdXMYAyABKAQiLAoHTGF0ZW5jeRIRCglib3VuZHNfdXMYASADKAQSDgoGY291bnRzGAIgAygEIrACCgpOb2RlU3RhdHVzEh4KBG5vZGUYASABKAsyEC5rZWVsc29uLnYxLk5vZGUSEgoKY2x1c3Rlcl9pZBgCIAEoCRIrCghyZXBsaWNhcxgDIAMoCzIZLmtlZWxzb24udjEuUmVwbGljYVN0YXR1cxINCgVlcnJvchgEIAEoCRIQCghzdG9wcGluZxgFIAEoCBIWCg5sYXlvdXRfdmVyc2lvbhgGIAEoBBIUCgxkaXNrX2ZhaWx1cmUYRiABKAkSIAoFYnVpbGQYHiABKAsyES5rZWVsc29uLnYxLkJ1aWxkEhcKD2xheW91dF90aW1lbGluZRhQIAEoBhISCgpkaXZlcmdlbmNlGFEgASgJEiMKB2RldG91cnMYZCADKAsyEi5rZWVsc29uLnYxLkRldG91ciIhCgZEZXRvdXISCgoCdG8YASABKA0SCwoDdmlhGAIgASgNIj8KBUJ1aWxkEg8KB3ZlcnNpb24YASABKAkSDgoGY29tbWl0GAIgASgJEhUKDW5ld2VzdF9mb3JtYXQYAyABKA0isQEKDUNsdXN0ZXJTdGF0dXMSKgoKc3RhbmRzdGlsbBhGIAEoCzIWLmtlZWxzb24udjEuU3RhbmRzdGlsbBIiCgZsYXlvdXQYASABKAsyEi5rZWVsc29uLnYxLkxheW91dBIlCgVub2RlcxgCIAMoCzIWLmtlZWxzb24udjEuTm9kZVN0YXR1cxIpCgpvcGVyYXRpb25zGAMgAygLMhUua2VlbHNvbi52MS5PcGVyYXRpb24iTQoJT3BlcmF0aW9uEgwKBGtpbmQYASABKAkSDwoHc3ViamVjdBgCIAEoDRIQCghwcm9ncmVzcxgDIAEoCRIPCgd3YWl0aW5nGAQgASgJIk8KCk9wZXJhdGlvbnMSFgoObGF5b3V0X3ZlcnNpb24YASABKAQSKQoKb3BlcmF0aW9ucxgCIAMoCzIVLmtlZWxzb24udjEuT3BlcmF0aW9uIlEKBEluaXQSDQoFYWRkcnMYASADKAkSEgoKcGFydGl0aW9ucxgCIAEoDRIQCghyZXBsaWNhcxgDIAEoDRIUCgxsZWFkZXJfem9uZXMYBCADKAkilgQKCUNvbmZpZ3VyZRIcCg93YXRjaF93aW5kb3dfbXMYASABKANIAIgBARIlChhpZGVtcG90ZW5jeV9yZXRlbnRpb25fbXMYAiABKANIAYgBARIdChBydW5fcmV0ZW50aW9uX21zGAMgASgDSAKIAQESIAoTc3RyZWFtX3JldGVudGlvbl9tcxgEIAEoA0gDiAEBEh0KEHJlcGxhY2VfYWZ0ZXJfbXMYBSABKANIBIgBARIdChBiYWxhbmNlX2FmdGVyX21zGAYgASgDSAWIAQESGwoOc3BsaXRfYWZ0ZXJfbXMYByABKANIBogBARIhChRzcGxpdF9jb21tYW5kc19wZXJfcxgIIAEoA0gHiAEBEhgKC3NwbGl0X2J5dGVzGAkgASgDSAiIAQESJwoMbGVhZGVyX3pvbmVzGAogASgLMhEua2VlbHNvbi52MS5ab25lc0ISChBfd2F0Y2hfd2luZG93X21zQhsKGV9pZGVtcG90ZW5jeV9yZXRlbnRpb25fbXNCEwoRX3J1bl9yZXRlbnRpb25fbXNCFgoUX3N0cmVhbV9yZXRlbnRpb25fbXNCEwoRX3JlcGxhY2VfYWZ0ZXJfbXNCEwoRX2JhbGFuY2VfYWZ0ZXJfbXNCEQoPX3NwbGl0X2FmdGVyX21zQhcKFV9zcGxpdF9jb21tYW5kc19wZXJfc0IOCgxfc3BsaXRfYnl0ZXMiFgoFWm9uZXMSDQoFbmFtZXMYASADKAkiRgoHU2V0RHV0eRIMCgRub2RlGAEgASgNEh4KBGR1dHkYAiABKA4yEC5rZWVsc29uLnYxLkR1dHkSDQoFZm9yY2UYAyABKAgiHwoLU2V0UmVwbGljYXMSEAoIcmVwbGljYXMYASABKA0iOwoFU3BsaXQSEQoJcGFydGl0aW9uGAEgASgNEgoKAmF0GAIgASgNEhMKC2lmX3Nsb3RfZW5kGAMgASgNIhkKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNIi4KCEhhbmRPdmVyEhEKCXBhcnRpdGlvbhgBIAEoDRIPCgd0b19ub2RlGAIgASgNIi0KBVZvdWNoEhYKCXBhcnRpdGlvbhgBIAEoDUgAiAEBQgwKCl9wYXJ0aXRpb24iGwoIVm91Y2hBbGwSDwoHd2l0aG91dBgBIAMoDSJGCgpTdGFuZHN0aWxsEg4KBnNpbGVudBgBIAMoDRIoCgZncm91cHMYAiADKAsyGC5rZWVsc29uLnYxLldhaXRpbmdHcm91cCJCCgxXYWl0aW5nR3JvdXASEQoJcGFydGl0aW9uGAEgASgNEg8KB3dhaXRpbmcYAiADKA0SDgoGc2lsZW50GAMgAygNIi4KBVNjcnViEhEKCXBhcnRpdGlvbhgBIAEoDRISCgptYXhfYWdlX21zGAIgASgDIgcKBUVtcHR5KjYKBER1dHkSDQoJRFVUWV9IT1NUEAASDgoKRFVUWV9EUkFJThABEg8KC0RVVFlfUkVNT1ZFEAIykwcKB0NsdXN0ZXISLAoESW5pdBIQLmtlZWxzb24udjEuSW5pdBoSLmtlZWxzb24udjEuTGF5b3V0EjYKBlN0YXR1cxIRLmtlZWxzb24udjEuRW1wdHkaGS5rZWVsc29uLnYxLkNsdXN0ZXJTdGF0dXMSOAoLTG9jYWxTdGF0dXMSES5rZWVsc29uLnYxLkVtcHR5GhYua2VlbHNvbi52MS5Ob2RlU3RhdHVzEjIKCUdldExheW91dBIRLmtlZWxzb24udjEuRW1wdHkaEi5rZWVsc29uLnYxLkxheW91dBI4CglDb25maWd1cmUSFS5rZWVsc29uLnYxLkNvbmZpZ3VyZRoULmtlZWxzb24udjEuU2V0dGluZ3MSLQoFVm91Y2gSES5rZWVsc29uLnYxLlZvdWNoGhEua2VlbHNvbi52MS5FbXB0eRI4CghWb3VjaEFsbBIULmtlZWxzb24udjEuVm91Y2hBbGwaFi5rZWVsc29uLnYxLlN0YW5kc3RpbGwSLQoFU2NydWISES5rZWVsc29uLnYxLlNjcnViGhEua2VlbHNvbi52MS5FbXB0eRIzCghIYW5kT3ZlchIULmtlZWxzb24udjEuSGFuZE92ZXIaES5rZWVsc29uLnYxLkVtcHR5EjIKB1NldER1dHkSEy5rZWVsc29uLnYxLlNldER1dHkaEi5rZWVsc29uLnYxLkxheW91dBI6CgtTZXRSZXBsaWNhcxIXLmtlZWxzb24udjEuU2V0UmVwbGljYXMaEi5rZWVsc29uLnYxLkxheW91dBIuCgVTcGxpdBIRLmtlZWxzb24udjEuU3BsaXQaEi5rZWVsc29uLnYxLkxheW91dBI7Cg5MaXN0T3BlcmF0aW9ucxIRLmtlZWxzb24udjEuRW1wdHkaFi5rZWVsc29uLnYxLk9wZXJhdGlvbnMSMgoHVXBncmFkZRITLmtlZWxzb24udjEuVXBncmFkZRoSLmtlZWxzb24udjEuTGF5b3V0EjQKB1JlY292ZXISEy5rZWVsc29uLnYxLlJlY292ZXIaFC5rZWVsc29uLnYxLlJlY292ZXJ5EjQKBlJlZnVzZRISLmtlZWxzb24udjEuUmVmdXNlGhYua2VlbHNvbi52MS5RdWFyYW50aW5lEjAKBlJlb3BlbhISLmtlZWxzb24udjEuUmVvcGVuGhIua2VlbHNvbi52MS5MYXlvdXRCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_access, file_api_quarantine, file_api_recovery]);
 
 /**
  * Layout is the directory's one record: the nodes, who owns which slots, and the settings.
@@ -599,6 +599,13 @@ export type ReplicaStatus = Message<"keelson.v1.ReplicaStatus"> & {
    * @generated from field: keelson.v1.AppliedBounds ever_applied = 41;
    */
   everApplied?: AppliedBounds | undefined;
+
+  /**
+   * Set while its node's disk or links are measured to be much worse than those of another replica. It still takes part.
+   *
+   * @generated from field: keelson.v1.Ailment ailment = 100;
+   */
+  ailment?: Ailment | undefined;
 };
 
 /**
@@ -607,6 +614,32 @@ export type ReplicaStatus = Message<"keelson.v1.ReplicaStatus"> & {
  */
 export const ReplicaStatusSchema: GenMessage<ReplicaStatus> = /*@__PURE__*/
   messageDesc(file_api_cluster, 5);
+
+/**
+ * @generated from message keelson.v1.Ailment
+ */
+export type Ailment = Message<"keelson.v1.Ailment"> & {
+  /**
+   * "slow_disk", "slow_links" or "cut_links".
+   *
+   * @generated from field: string kind = 1;
+   */
+  kind: string;
+
+  /**
+   * What was measured, for people.
+   *
+   * @generated from field: string detail = 2;
+   */
+  detail: string;
+};
+
+/**
+ * Describes the message keelson.v1.Ailment.
+ * Use `create(AilmentSchema)` to create a new message.
+ */
+export const AilmentSchema: GenMessage<Ailment> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 6);
 
 /**
  * Work is what a replica has done as the leader since it was opened. So the rises of all replicas add up to that of the cluster.
@@ -646,7 +679,7 @@ export type Work = Message<"keelson.v1.Work"> & {
  * Use `create(WorkSchema)` to create a new message.
  */
 export const WorkSchema: GenMessage<Work> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 6);
+  messageDesc(file_api_cluster, 7);
 
 /**
  * SlowEntries took 10 ms or more, from the arrival of their oldest request until they were applied.
@@ -679,7 +712,7 @@ export type SlowEntries = Message<"keelson.v1.SlowEntries"> & {
  * Use `create(SlowEntriesSchema)` to create a new message.
  */
 export const SlowEntriesSchema: GenMessage<SlowEntries> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 7);
+  messageDesc(file_api_cluster, 8);
 
 /**
  * Latency is a histogram. counts[i] took more than bounds_us[i-1], and at most bounds_us[i]. One more count has the rest.
@@ -703,7 +736,7 @@ export type Latency = Message<"keelson.v1.Latency"> & {
  * Use `create(LatencySchema)` to create a new message.
  */
 export const LatencySchema: GenMessage<Latency> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 8);
+  messageDesc(file_api_cluster, 9);
 
 /**
  * @generated from message keelson.v1.NodeStatus
@@ -768,6 +801,13 @@ export type NodeStatus = Message<"keelson.v1.NodeStatus"> & {
    * @generated from field: string divergence = 81;
    */
   divergence: string;
+
+  /**
+   * The nodes that it has found it cannot reach directly, though they are up.
+   *
+   * @generated from field: repeated keelson.v1.Detour detours = 100;
+   */
+  detours: Detour[];
 };
 
 /**
@@ -775,7 +815,31 @@ export type NodeStatus = Message<"keelson.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 9);
+  messageDesc(file_api_cluster, 10);
+
+/**
+ * Detour says that calls to one node go through another.
+ *
+ * @generated from message keelson.v1.Detour
+ */
+export type Detour = Message<"keelson.v1.Detour"> & {
+  /**
+   * @generated from field: uint32 to = 1;
+   */
+  to: number;
+
+  /**
+   * @generated from field: uint32 via = 2;
+   */
+  via: number;
+};
+
+/**
+ * Describes the message keelson.v1.Detour.
+ * Use `create(DetourSchema)` to create a new message.
+ */
+export const DetourSchema: GenMessage<Detour> = /*@__PURE__*/
+  messageDesc(file_api_cluster, 11);
 
 /**
  * Build is the program that a node runs.
@@ -804,7 +868,7 @@ export type Build = Message<"keelson.v1.Build"> & {
  * Use `create(BuildSchema)` to create a new message.
  */
 export const BuildSchema: GenMessage<Build> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 10);
+  messageDesc(file_api_cluster, 12);
 
 /**
  * @generated from message keelson.v1.ClusterStatus
@@ -838,7 +902,7 @@ export type ClusterStatus = Message<"keelson.v1.ClusterStatus"> & {
  * Use `create(ClusterStatusSchema)` to create a new message.
  */
 export const ClusterStatusSchema: GenMessage<ClusterStatus> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 11);
+  messageDesc(file_api_cluster, 13);
 
 /**
  * Operation is a change that the layout asks for, and that is not complete.
@@ -880,7 +944,7 @@ export type Operation = Message<"keelson.v1.Operation"> & {
  * Use `create(OperationSchema)` to create a new message.
  */
 export const OperationSchema: GenMessage<Operation> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 12);
+  messageDesc(file_api_cluster, 14);
 
 /**
  * @generated from message keelson.v1.Operations
@@ -902,7 +966,7 @@ export type Operations = Message<"keelson.v1.Operations"> & {
  * Use `create(OperationsSchema)` to create a new message.
  */
 export const OperationsSchema: GenMessage<Operations> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 13);
+  messageDesc(file_api_cluster, 15);
 
 /**
  * Init founds a cluster on running nodes, all of which must be empty.
@@ -942,7 +1006,7 @@ export type Init = Message<"keelson.v1.Init"> & {
  * Use `create(InitSchema)` to create a new message.
  */
 export const InitSchema: GenMessage<Init> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 14);
+  messageDesc(file_api_cluster, 16);
 
 /**
  * Configure changes the settings that are set.
@@ -1008,7 +1072,7 @@ export type Configure = Message<"keelson.v1.Configure"> & {
  * Use `create(ConfigureSchema)` to create a new message.
  */
 export const ConfigureSchema: GenMessage<Configure> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 15);
+  messageDesc(file_api_cluster, 17);
 
 /**
  * @generated from message keelson.v1.Zones
@@ -1025,7 +1089,7 @@ export type Zones = Message<"keelson.v1.Zones"> & {
  * Use `create(ZonesSchema)` to create a new message.
  */
 export const ZonesSchema: GenMessage<Zones> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 16);
+  messageDesc(file_api_cluster, 18);
 
 /**
  * SetDuty drains a node, removes it, or takes either back.
@@ -1056,7 +1120,7 @@ export type SetDuty = Message<"keelson.v1.SetDuty"> & {
  * Use `create(SetDutySchema)` to create a new message.
  */
 export const SetDutySchema: GenMessage<SetDuty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 17);
+  messageDesc(file_api_cluster, 19);
 
 /**
  * @generated from message keelson.v1.SetReplicas
@@ -1075,7 +1139,7 @@ export type SetReplicas = Message<"keelson.v1.SetReplicas"> & {
  * Use `create(SetReplicasSchema)` to create a new message.
  */
 export const SetReplicasSchema: GenMessage<SetReplicas> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 18);
+  messageDesc(file_api_cluster, 20);
 
 /**
  * @generated from message keelson.v1.Split
@@ -1106,7 +1170,7 @@ export type Split = Message<"keelson.v1.Split"> & {
  * Use `create(SplitSchema)` to create a new message.
  */
 export const SplitSchema: GenMessage<Split> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 19);
+  messageDesc(file_api_cluster, 21);
 
 /**
  * Upgrade raises the cluster's format for good. It is refused unless every node answers, and knows it.
@@ -1125,7 +1189,7 @@ export type Upgrade = Message<"keelson.v1.Upgrade"> & {
  * Use `create(UpgradeSchema)` to create a new message.
  */
 export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 20);
+  messageDesc(file_api_cluster, 22);
 
 /**
  * HandOver asks a partition's leader to pass the lead on.
@@ -1149,7 +1213,7 @@ export type HandOver = Message<"keelson.v1.HandOver"> & {
  * Use `create(HandOverSchema)` to create a new message.
  */
 export const HandOverSchema: GenMessage<HandOver> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 21);
+  messageDesc(file_api_cluster, 23);
 
 /**
  * Vouch is an operator's word that a node's disk holds all that its replica ever acknowledged.
@@ -1171,7 +1235,7 @@ export type Vouch = Message<"keelson.v1.Vouch"> & {
  * Use `create(VouchSchema)` to create a new message.
  */
 export const VouchSchema: GenMessage<Vouch> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 22);
+  messageDesc(file_api_cluster, 24);
 
 /**
  * VouchAll lets every group of a Standstill go on.
@@ -1192,7 +1256,7 @@ export type VouchAll = Message<"keelson.v1.VouchAll"> & {
  * Use `create(VouchAllSchema)` to create a new message.
  */
 export const VouchAllSchema: GenMessage<VouchAll> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 23);
+  messageDesc(file_api_cluster, 25);
 
 /**
  * Standstill lists the groups that have no leader only because rebooted replicas wait to hear from silent nodes.
@@ -1216,7 +1280,7 @@ export type Standstill = Message<"keelson.v1.Standstill"> & {
  * Use `create(StandstillSchema)` to create a new message.
  */
 export const StandstillSchema: GenMessage<Standstill> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 24);
+  messageDesc(file_api_cluster, 26);
 
 /**
  * @generated from message keelson.v1.WaitingGroup
@@ -1245,7 +1309,7 @@ export type WaitingGroup = Message<"keelson.v1.WaitingGroup"> & {
  * Use `create(WaitingGroupSchema)` to create a new message.
  */
 export const WaitingGroupSchema: GenMessage<WaitingGroup> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 25);
+  messageDesc(file_api_cluster, 27);
 
 /**
  * Scrub has a replica read all of its files, unless it has begun to do so lately.
@@ -1271,7 +1335,7 @@ export type Scrub = Message<"keelson.v1.Scrub"> & {
  * Use `create(ScrubSchema)` to create a new message.
  */
 export const ScrubSchema: GenMessage<Scrub> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 26);
+  messageDesc(file_api_cluster, 28);
 
 /**
  * @generated from message keelson.v1.Empty
@@ -1284,7 +1348,7 @@ export type Empty = Message<"keelson.v1.Empty"> & {
  * Use `create(EmptySchema)` to create a new message.
  */
 export const EmptySchema: GenMessage<Empty> = /*@__PURE__*/
-  messageDesc(file_api_cluster, 27);
+  messageDesc(file_api_cluster, 29);
 
 /**
  * Duty is what an operator wants of a node.

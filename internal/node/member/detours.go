@@ -1,0 +1,140 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/detour"
+	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/trust"
+)
+
+const (
+	// tunnelsPath is followed by the id of the node that the tunnel should lead to.
+	tunnelsPath    = "/keelson.node/tunnels/"
+	TunnelsPattern = tunnelsPath + "{node}"
+
+	// maxTunnels bounds those that lead through one node. Each holds two sockets and 64 KiB.
+	maxTunnels = 1024
+	// helpersOfEach is how many neighbors of each end are tried in one search for a detour.
+	helpersOfEach = 3
+)
+
+// client reaches a node by one way. Whatever address it is then given must be that node's.
+func (m *Member) client(node uint32, way detour.Way) peers.Client {
+	client := m.cfg.Peers
+	if way.Via == 0 {
+		return client
+	}
+	client.Network = func(ctx context.Context, _, _ string) (net.Conn, error) {
+		layout := m.Layout()
+		conn, err := transport.Network(m.cfg.Peers.DialContext).
+			Tunnel(ctx, way.InUse, layout.Addr(way.Via), fmt.Sprint(tunnelsPath, node), m.greeting(layout, way.Via))
+		if err != nil { // It is not wrapped, since the third node's refusal must not pass for one by the target.
+			return nil, fmt.Errorf("through node %d: %s", way.Via, err.Error())
+		}
+		return conn, nil
+	}
+	return client
+}
+
+// ping is the detour table's Ping.
+func (m *Member) ping(ctx context.Context, node uint32, way detour.Way) error {
+	return pingWith(ctx, m.client(node, way).HTTP(0), m.Layout().Addr(node))
+}
+
+// pingWith asks a question that a node answers without the help of any replica.
+func pingWith(ctx context.Context, client *http.Client, addr string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, trust.URL(addr)+"/livez", nil)
+	if err != nil {
+		return err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
+
+// helpers draws nodes that share a group with either end. A node that has lost even those cannot lead, and is not worth reaching.
+func (m *Member) helpers(node uint32) (helpers []uint32) {
+	layout, detours := m.Layout(), m.detours.Detours()
+	draw := func(ids []uint32) {
+		rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+		most := len(helpers) + helpersOfEach
+		for _, id := range ids {
+			if len(helpers) < most && id != m.ID && id != node && detours[id] == 0 && !slices.Contains(helpers, id) {
+				helpers = append(helpers, id)
+			}
+		}
+	}
+	for _, end := range []uint32{node, m.ID} {
+		var neighbors []uint32
+		for _, p := range layout.PartitionsOn(end) {
+			neighbors = append(neighbors, p.Hosts()...)
+		}
+		draw(neighbors)
+	}
+	draw(slices.Collect(maps.Values(detours))) // One that helps with another node may well help with this one.
+	return helpers
+}
+
+// listDetours is for the node's status.
+func (m *Member) listDetours() (list []*api.Detour) {
+	detours := m.detours.Detours()
+	for _, node := range slices.Sorted(maps.Keys(detours)) {
+		list = append(list, &api.Detour{To: node, Via: detours[node]})
+	}
+	return list
+}
+
+// Detours gives the third node for each node that this one cannot reach directly.
+func (m *Member) Detours() map[uint32]uint32 { return m.detours.Detours() }
+
+// ServeTunnel connects the node that asks to another node of the cluster. It must be mounted at TunnelsPattern.
+func (m *Member) ServeTunnel(w http.ResponseWriter, r *http.Request) {
+	if err := m.greet(r.Context(), r.Header); err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
+		return
+	}
+	addr := m.Layout().Addr(parseID(r.PathValue("node")))
+	if addr == "" {
+		http.Error(w, "there is no such node", http.StatusNotFound)
+		return
+	}
+	if m.tunnels.Add(1) > maxTunnels {
+		m.tunnels.Add(-1)
+		http.Error(w, "too many tunnels lead through this node", http.StatusServiceUnavailable)
+		return
+	}
+	near, far := m.openTunnel(w, r, addr)
+	go func() {
+		defer m.tunnels.Add(-1)
+		if near != nil {
+			transport.Splice(m.life, near, far)
+		}
+	}()
+}
+
+// openTunnel answers the request, and gives nil if it fails. It dials without TLS, since the two ends do their own handshake.
+func (m *Member) openTunnel(w http.ResponseWriter, r *http.Request, addr string) (near, far net.Conn) {
+	ctx, cancel := context.WithTimeout(r.Context(), peers.AskTime)
+	defer cancel()
+	far, err := trust.Client{Network: m.cfg.Peers.Network}.DialContext(ctx, "tcp", addr)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return nil, nil
+	}
+	if near, err = transport.AcceptTunnel(w, r); err != nil {
+		_ = far.Close()
+		return nil, nil
+	}
+	return near, far
+}

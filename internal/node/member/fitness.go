@@ -1,0 +1,92 @@
+package member
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/node/peers"
+)
+
+// A round trip is the shortest of up to so many pings on one connection, so neither the handshake nor a busy moment counts.
+// They end early at one that is quicker than promptPing.
+const (
+	pingsPerRoundTrip = 5
+	promptPing        = time.Millisecond
+)
+
+// measured is the member as a fitness.Network. It takes no detours, since Raft would not.
+type measured struct{ *Member }
+
+func (m measured) CutLinks() int { return len(m.detours.Detours()) }
+
+func (m measured) others(partition uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(m.Layout().Partition(partition).GetNodes()), func(id uint32) bool { return id == m.ID })
+}
+
+func (m measured) RoundTrip(ctx context.Context, partition uint32) (longest time.Duration) {
+	var pinging sync.WaitGroup
+	defer pinging.Wait()
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	others := m.others(partition)
+	trips := make(chan time.Duration, len(others))
+	for _, node := range others {
+		pinging.Go(func() { trips <- m.shortestPing(ctx, node) })
+	}
+	needed := (len(others) + 1) / 2 // The node itself completes the majority.
+	for range others {
+		if trip := <-trips; trip > 0 {
+			longest = max(longest, trip)
+			if needed--; needed == 0 {
+				return longest
+			}
+		}
+	}
+	return 0
+}
+
+// shortestPing is 0 if the node does not answer.
+func (m measured) shortestPing(ctx context.Context, node uint32) (shortest time.Duration) {
+	client := m.cfg.Peers.HTTP(1)
+	defer client.CloseIdleConnections()
+	for i := 0; i < pingsPerRoundTrip && (i == 0 || shortest > promptPing); i++ {
+		began := time.Now()
+		if pingWith(ctx, client, m.Layout().Addr(node)) != nil {
+			break
+		}
+		if took := max(time.Since(began), time.Microsecond); i == 0 || took < shortest {
+			shortest = took
+		}
+	}
+	return shortest
+}
+
+func (m measured) MeasureOthers(ctx context.Context, partition uint32) map[uint32]*nodepb.Measurement {
+	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+	defer cancel()
+	layout, others := m.Layout(), m.others(partition)
+	answers := peers.Survey(others, func(node uint32) *nodepb.Measurement {
+		// One that does not answer is no candidate, whatever the reason.
+		answer, _ := m.cfg.Peers.Fitness(layout.Addr(node)).Measure(ctx, &nodepb.Group{ClusterId: layout.ClusterId, Partition: partition})
+		return answer
+	})
+	measurements := map[uint32]*nodepb.Measurement{}
+	for i, answer := range answers {
+		if answer != nil {
+			measurements[others[i]] = answer
+		}
+	}
+	return measurements
+}
+
+// Measure answers another replica's MeasureOthers.
+func (m *Member) Measure(ctx context.Context, partition uint32) (*nodepb.Measurement, error) {
+	hosted := m.Replicas.Get(partition)
+	if hosted == nil {
+		return nil, errNoReplica
+	}
+	return hosted.Fitness.Measure(ctx), nil
+}
