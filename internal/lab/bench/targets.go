@@ -193,7 +193,11 @@ func (f *injection) harmNode(ctx context.Context, n *cluster.Node, all []*cluste
 	case "isolate_from_outsiders":
 		return f.cluster.Seclude(ctx, n, f.cluster.Hosts(f.busiest()))
 	case "cut_link": // Each end loses what it sends to the other.
-		return f.cluster.Cut(ctx, []*cluster.Node{n}, all)
+		heal, err := f.cluster.Cut(ctx, []*cluster.Node{n}, all)
+		if f.Who == "gateway_and_leader" {
+			heal = tryLinksBefore(heal, n)
+		}
+		return heal, err
 	case "slow_link":
 		return n.Impose(ctx, fault.Conditions{SendDelay: cmp.Or(f.By.Duration(), defaultSlowness)})
 	case "lossy_link":
@@ -224,4 +228,15 @@ func (f *injection) changeFiles(n *cluster.Node) (err error) {
 		err = n.Rewind(backup.(string))
 	}
 	return err
+}
+
+// tryLinksBefore has a node call all others just before a cut is healed. A gateway sends nothing to a leader
+// while its clients have direct links, and a cut that was in force would then look as if it had been aimed wrongly.
+func tryLinksBefore(heal cluster.Heal, n *cluster.Node) cluster.Heal {
+	return func(ctx context.Context) error {
+		trying, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		_, _ = n.Admin.Status(trying, &api.Empty{}) // The cut keeps the answer from coming in time.
+		return heal(ctx)
+	}
 }
