@@ -15,6 +15,8 @@ import (
 const (
 	pingsPerRoundTrip = 5
 	promptPing        = time.Millisecond
+	// awakeTick is how often a ping's timer looks whether the process runs.
+	awakeTick = time.Millisecond
 )
 
 // measured is the member as a fitness.Network. It takes no detours, since Raft would not.
@@ -53,15 +55,41 @@ func (m measured) shortestPing(ctx context.Context, node uint32) (shortest time.
 	client := m.cfg.Peers.HTTP(1)
 	defer client.CloseIdleConnections()
 	for i := 0; i < pingsPerRoundTrip && (i == 0 || shortest > promptPing); i++ {
-		began := time.Now()
-		if pingWith(ctx, client, m.Layout().Addr(node)) != nil {
-			break
-		}
-		if took := max(time.Since(began), time.Microsecond); i == 0 || took < shortest {
+		var err error
+		took := timeAwake(func() { err = pingWith(ctx, client, m.Layout().Addr(node)) })
+		switch {
+		case err != nil && i < 2: // The first may have spent its time on the handshake.
+			return 0
+		case err != nil:
+			return shortest
+		case i == 0 || took < shortest:
 			shortest = took
 		}
 	}
 	return shortest
+}
+
+// timeAwake is how long work takes, without the time in which this process is too starved to run a timer. A leader is
+// the busiest replica of its group, and on a crowded machine that would otherwise look like a slow link. It is never 0.
+func timeAwake(work func()) time.Duration {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	ticker := time.NewTicker(awakeTick)
+	defer ticker.Stop()
+	awake := time.Microsecond
+	for last, over := time.Now(), false; !over; {
+		select {
+		case <-done:
+			over = true
+		case <-ticker.C:
+		}
+		now := time.Now()
+		awake, last = awake+min(now.Sub(last), 2*awakeTick), now
+	}
+	return awake
 }
 
 func (m measured) MeasureOthers(ctx context.Context, partition uint32) map[uint32]*nodepb.Measurement {
