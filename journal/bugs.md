@@ -1123,6 +1123,7 @@ All four were found by reading, and each test failed before its fix.
   A partition is now allowed twice what its last pop took, up to 16 s. `TestAPatientPopGetsItsJobThoughEveryAnswerIsSlow`.
 - **Types that only the second version of Go's JSON understands gave wrong answers.** Under the tag option `embed`, or a tag name such as `€`, a null was read as 0 or a large number was rounded, since our checks go by `encoding/json`'s rules.
   A `map[any]int` with the keys 1 and "1" was stored with one name twice, and two names were read as one key of a `map[float32]int`. Such types are now refused. `TestATypeThatEncodingJSONTreatsDifferentlyIsRefused`.
+
 ## Gray failures
 
 **One cut link stopped all steps between two partitions, and a leader that reached only its followers kept its partition out of service.** Raft saw nothing wrong, and a gateway

@@ -33,6 +33,9 @@ Raft's own messages take no detour. It does well without one link, and a leader 
 the shortest of five pings to a majority, the syncs of their logs, and how many detours their nodes have. [The thresholds](../docs/monitoring.md#keelsonnodeailing) each ask for a figure that is bad in itself, and several times
 worse than another replica's. Pings inside Raft would have been free, but they wait for the leader's loop, which is the busiest of the three.
 
+We had taken the shortest of five pings to be proof against load. But on an overloaded VM, `make verify` once handed over a lead for a round trip of 54 ms, with no fault that slows a link. We blame
+the lack of CPU, and a ping now leaves out the time in which its process could not run a timer.
+
 Five things keep it from flapping. Three rounds in a row must agree. A disk's best recent sample is compared with the other's worst. A successor must not be much worse in another respect. A replica that has
 handed over is not chosen for 30 s. And the controller counts its node as ailing, and so gives it no lead until it has been well for the balancer's whole wait.
 
