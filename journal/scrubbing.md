@@ -35,3 +35,16 @@ None of this holds back a replica that meets the damage in a request, a compacti
 leave their group waiting, with both folders kept. The scrub makes that less likely by finding the damage first.
 
 The alternatives above were reasoned about, and not built.
+
+## What it costs
+
+`sprint.json` at 3,200 bookings a second, with three nodes, one partition and two workers on one 8-core machine. Runs without a scrub alternated with runs
+with `--scrub-every 1s`, in which each node scrubs almost without a pause.
+
+| | p99 to reserve, ms | the nodes' CPU for a step, ms |
+|---|---|---|
+| no scrub | 55.8, 63.2, 57.6 | 0.117, 0.119, 0.114 |
+| scrubbing all the time | 57.1, 49.9, 68.6 | 0.122, 0.121, 0.121 |
+
+So a scrub takes about 4% more of the nodes' CPU while it runs, and the p99 shows nothing beyond the spread of the runs, which is wide. These replicas were
+small. A large one was not measured, nor was a cluster of many nodes.
