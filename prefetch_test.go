@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +28,9 @@ type shelf struct {
 	mu         sync.Mutex
 	seen       []int
 }
+
+// beingCounted is a stock at which the step fails with an error that is not permanent.
+const beingCounted = -13
 
 var errSoldOut = keelson.NewError("sold_out", "there is none left")
 
@@ -55,13 +59,15 @@ func newShelf(t *testing.T) *shelf {
 			switch {
 			case err != nil:
 				return 0, err
+			case left == beingCounted:
+				return 0, errors.New("the stock is being counted")
 			case left == 0:
 				return 0, keelson.Permanent(errSoldOut)
 			case left < 0: // It is made to order.
 				return left, nil
 			}
 			return left, s.stock.PutTx(tx, item, left-1)
-		})
+		}, keelson.StepOptions{FirstDelay: time.Hour})
 	})
 	ctx, stop := context.WithCancel(t.Context())
 	var working sync.WaitGroup

@@ -52,6 +52,7 @@ func policyOf(options []StepOptions) worker.Policy {
 // [Pending] answers of its writes. If fn fails, or Keelson refuses a write, none of the writes applies.
 // A write through the Client from inside fn is refused, and blocks the run until its code is mended.
 //
+// However fn ends, that counts only if what it read was not stale. Otherwise it is a conflict, and fn runs again.
 // An error from fn leads to another attempt, unless it is [Permanent], or Keelson's own "no": the
 // ErrNotFound of a Get, or the ErrConflict of a Create or a swap. For a step without a result there is [Run.Commit].
 func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ...StepOptions) (T, error) {
@@ -68,6 +69,13 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 			tx = tx.next()
 		}
 		tx.ctx, tx.stepSlot, tx.firstReads = ctx, slot, run.branch.FirstReads()
+		run.branch.Track(&tx.reads)
+		handedOn := false
+		defer func() {
+			if !handedOn {
+				tx.turn.Pass() // attemptOf has panicked.
+			}
+		}()
 		var result []byte
 		sendable, err := tx.run(func(tx *Tx) error {
 			value, err := fn(tx)
@@ -80,11 +88,9 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		if err != nil && sendable && (errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict)) {
 			attempt.Permanent = true // The log checks the reads behind it, so it rests on no old value.
 		}
-		if sendable {
-			attempt.Conditions, attempt.Effects = tx.conditions, tx.effects
-		}
+		attempt.Conditions, attempt.Effects = tx.reads.Conditions(), tx.effects
 		attempt.Sent = tx.sent
-		attempt.Turn = tx.turn
+		attempt.Turn, handedOn = tx.turn, true
 		attempt.ReadBusyKey = tx.readBusyKey
 		attempt.NeedsVersions, attempt.ReadLargeValue = tx.needsVersions, tx.readLargeValue
 		return attempt

@@ -56,7 +56,7 @@ type Tx struct {
 	// What the function has gathered.
 	keys       readKeys // as read, without the Tx's own writes
 	ends       map[string]uint64
-	conditions []*api.Condition
+	reads      driver.Reads
 	effects    []*api.Effect
 	sent       []*api.Effect
 	turn       *driver.Turn
@@ -106,7 +106,7 @@ type rerunState struct {
 }
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
-// again, until ctx ends. An error from fn is returned only once the reads behind it are confirmed.
+// again, until ctx ends. An error is returned, and a panic in fn goes on, only if the reads behind it were not stale.
 func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 	if err := checkOutsideTx(ctx); err != nil {
 		return err
@@ -114,26 +114,63 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 	tx := &Tx{client: c, ctx: ctx}
 	defer func() { tx.retryRight.Release() }()
 	for {
-		sendable, failure := tx.run(fn)
-		if !sendable || len(tx.conditions)+len(tx.effects) == 0 {
-			return failure
+		conflict, err := tx.attempt(fn)
+		if conflict == nil {
+			return err
 		}
-		cmd := &api.Command{Conditions: tx.conditions, Effects: tx.effects}
-		c.fillSender(ctx, cmd)
-		reply, err := c.driver.DoInTurn(ctx, cmd, tx.turn)
-		if err == nil {
-			if tx.answers != nil {
-				tx.answers.results = reply.Results
-			}
-			return failure
-		}
-		refusal := driver.Refusal(err)
-		if refusal.GetCode() != api.Code_CODE_CONFLICT {
-			return publicError(err)
-		}
-		tx.awaitRerun(ctx, refusal)
+		tx.awaitRerun(ctx, conflict)
 		tx = tx.next()
 	}
+}
+
+// attempt runs a transaction's function once, and commits it. It gives either a conflict or the transaction's outcome.
+func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, _ error) {
+	c, returned := tx.client, false
+	defer func() {
+		if returned {
+			return
+		}
+		// A panic is recovered from only if it rests on a stale read. Any other goes on, with its stack.
+		if conflict, _ = tx.confirm(nil); conflict != nil {
+			_ = recover()
+		}
+	}()
+	sendable, failure := tx.run(fn)
+	returned = true
+	if !sendable {
+		return tx.confirm(failure)
+	}
+	cmd := &api.Command{Conditions: tx.reads.Conditions(), Effects: tx.effects}
+	if len(cmd.Conditions)+len(cmd.Effects) == 0 {
+		return nil, failure
+	}
+	c.fillSender(tx.ctx, cmd)
+	reply, err := c.driver.DoInTurn(tx.ctx, cmd, tx.turn)
+	if err == nil {
+		if tx.answers != nil {
+			tx.answers.results = reply.Results
+		}
+		return nil, failure
+	}
+	switch refusal := driver.Refusal(err); {
+	case refusal.GetCode() == api.Code_CODE_CONFLICT:
+		return refusal, nil
+	case driver.SkipsConditions(refusal):
+		return tx.confirm(publicError(err))
+	}
+	return nil, publicError(err)
+}
+
+// confirm gives back a failure if the log confirms the reads behind it, and otherwise the conflict, or why there is no verdict.
+func (tx *Tx) confirm(failure error) (conflict *api.Error, _ error) {
+	err := tx.client.driver.Confirm(tx.ctx, tx.client.namespace, &tx.reads, tx.turn)
+	if err == nil {
+		return nil, failure
+	}
+	if refusal := driver.Refusal(err); refusal.GetCode() == api.Code_CODE_CONFLICT {
+		return refusal, nil
+	}
+	return nil, publicError(err)
 }
 
 // next makes the Tx of the following attempt. If that used this one again, a goroutine that has outlived
@@ -180,9 +217,9 @@ func (tx *Tx) describe() string {
 	return "a transaction"
 }
 
-// run is called once for each Tx. It calls fn, and leaves what would commit that in conditions, effects and sent. If fn
-// failed, only the conditions are left, which check what it read. If the Tx itself failed, say because a read did,
-// there is nothing to send.
+// run is called once for each Tx. It calls fn, and leaves what would commit that in reads, effects and sent. If fn
+// failed, only the reads are left. If the Tx itself failed, say because a read did, it cannot be sent as a command,
+// but its reads must still be confirmed.
 func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 	tx.running.Store(true)
 	returned := false
@@ -190,8 +227,6 @@ func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 		tx.running.Store(false)
 		if !returned {
 			_ = tx.checkClientUse() // to forget the goroutine
-		}
-		if !returned || tx.err != nil {
 			tx.turn.Pass()
 		}
 	}()
@@ -305,7 +340,7 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 	}
 	tx.keys.put(kv)
 	tx.readLargeValue = tx.readLargeValue || len(kv.Value) > api.MaxPrefetchedBytes
-	tx.conditions = append(tx.conditions, kv.Unchanged())
+	tx.reads.Add(kv.Unchanged())
 	return kv, nil
 }
 
@@ -349,7 +384,7 @@ func (tx *Tx) readEnd(stream string) (end uint64, err error) {
 		}
 		tx.ends[stream] = end
 		unchanged := &api.StreamCondition{Stream: stream, End: end}
-		tx.conditions = append(tx.conditions, &api.Condition{Kind: &api.Condition_Stream{Stream: unchanged}})
+		tx.reads.Add(&api.Condition{Kind: &api.Condition_Stream{Stream: unchanged}})
 	}
 	for _, effect := range tx.effects {
 		if own := effect.GetAppend(); own.GetStream() == stream {

@@ -1102,6 +1102,18 @@ cycle, since what is live falls after a flush. [long-runs.md](long-runs.md) has 
 
 **Every replica ran all of a minute's compactions in the same few seconds.** They are now spread out. `TestCompactionsRestTheLessTheDeeperLevelZeroIs`.
 
+## Outcomes that rested on reads which the log never judged
+
+A transaction's reads are guesses, which is safe only because the log judges them. But it judged only those of a command that was sent with its conditions, and got as far as those. A reviewer found the first two cases below by reading.
+
+- A step's failure that was to be retried was sent without conditions, so a stale value cost an attempt and a delay. The last allowed attempt did carry its conditions.
+- A refusal such as "too large", of a command that was built from a stale value, became the outcome of the step or the transaction.
+- A stale value could block a run, by a panic, a misuse or a second route, and could make `Transact` panic.
+- A read that was refused, as for a name made from a stale value, dropped the conditions of the reads before it. So did a time-out.
+
+There is now [one rule](../docs/protocol.md#5-transactions): such an attempt's conditions are first sent alone (`driver/confirm.go`), and a conflict runs the function again. That costs a failing attempt one more commit, and one that succeeds no request.
+A `retry` could not simply carry the conditions, since it goes to the run's home and the keys may be elsewhere. `TestAnOutcomeThatRestsOnAStaleReadDoesNotCount`, `TestAFailureOnAStalePrefetchedKeyUsesUpNoAttempt` and `confirm.test.ts`.
+
 ## A review of early answers, forks and direct links
 
 All four were found by reading, and each test failed before its fix.

@@ -53,10 +53,14 @@ type Attempt struct {
 	ReadBusyKey bool
 	// NeedsVersions says that it has looked at a key's version, and ReadLargeValue that it has read one too large to be prefetched.
 	NeedsVersions, ReadLargeValue bool
+
+	// conflict is all that is left of code that has panicked on a stale read.
+	conflict *api.Error
 }
 
-// attemptUntilRecorded sends attempts until one is recorded, or is sure to be.
-func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) *api.Command) *api.Event {
+// attemptUntilRecorded sends attempts until one is recorded, or is sure to be. An attempt gives its command, or
+// else its outcome, if it is already known to have lost.
+func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Command, *api.StepOutcome)) *api.Event {
 	defer s.endAttempt(nil) // The run may stop in the middle of one.
 	var outcome *api.StepOutcome
 	switch {
@@ -80,13 +84,16 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) *api.Comma
 		if s.run.worker.executions.hasTooManyAbandoned(s.name) {
 			cmd = s.postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
 		} else {
-			cmd = attempt(refusal)
+			cmd, outcome = attempt(refusal)
 		}
-		s.run.crashPoint(s, beforeRecord)
-		if event := s.runAhead(cmd); event != nil {
-			return event
+		if cmd != nil {
+			s.run.crashPoint(s, beforeRecord)
+			if event := s.runAhead(cmd); event != nil {
+				return event
+			}
+			outcome = s.confirmRefusal(s.send(cmd))
 		}
-		outcome = s.send(cmd)
+		s.reads.Store(nil)
 		s.endAttempt(outcome.Refusal)
 	}
 }
@@ -108,14 +115,14 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	return attempt
 }
 
-// execute calls the step's code. It returns only if that returns, and has not been abandoned.
-func (s *step) execute(policy Policy, code func(context.Context) Attempt) Attempt {
+// execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
+func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
 	e := &execution{step: s, policy: policy}
 	e.parent, e.deadline = s.beginAttempt(), time.Now().Add(policy.Timeout)
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}
-	defer func() { e.end(recover()) }()
+	defer func() { attempt.conflict = e.end(recover()) }()
 	return code(&e.lazyDeadline)
 }
 

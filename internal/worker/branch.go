@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // Branch is one line of a run's steps: the main line, or one arm of a parallel step. Its steps
@@ -20,6 +21,8 @@ type Branch struct {
 	path  string
 	track *track
 	next  uint32
+	// reads are those of the attempt at a commit that is in progress, if any.
+	reads atomic.Pointer[driver.Reads]
 	// keyScope and occurrences are for idempotency keys: see key.go.
 	keyScope    string
 	occurrences occurrences

@@ -13,12 +13,12 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
 		s.checkForCancel()
-		return s.attemptUntilRecorded(func(*api.Error) *api.Command {
+		return s.attemptUntilRecorded(func(*api.Error) (*api.Command, *api.StepOutcome) {
 			if cmd := s.openFirst(); cmd != nil {
-				return cmd
+				return cmd, nil
 			}
 			if !s.beginCall() {
-				return s.postponed("the worker has too many calls in progress")
+				return s.postponed("the worker has too many calls in progress"), nil
 			}
 			defer b.run.worker.calls.give(name)
 			defer s.endCall()
@@ -27,7 +27,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 				b.run.unrecordedCalls.Add(1)
 			}
 			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
-			return s.commandFor(policy, attempt)
+			return s.commandFor(policy, attempt), nil
 		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 const (
@@ -26,17 +27,73 @@ func (b *Branch) Commit(
 	s := newStep(api.StepKind_STEP_KIND_COMMIT, name)
 	return b.doStep(s, func() *api.Event {
 		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
-		return s.attemptUntilRecorded(func(conflict *api.Error) *api.Command {
+		return s.attemptUntilRecorded(func(conflict *api.Error) (*api.Command, *api.StepOutcome) {
 			if conflict != nil {
 				if why := s.awaitRerun(conflict, lost); why != "" {
-					return s.postponed(why)
+					return s.postponed(why), nil
 				}
 			}
 			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.site, api.Route(s.RunID())))
 			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) })
-			return s.commandFor(policy, attempt)
+			if lost := s.confirmFailure(policy, attempt); lost != nil {
+				return nil, lost
+			}
+			return s.commandFor(policy, attempt), nil
 		})
 	})
+}
+
+// Track is called by a commit's code before its first read. The reads are needed even if the code never returns.
+func (b *Branch) Track(reads *driver.Reads) { b.reads.Store(reads) }
+
+// confirm has the log judge the last attempt's reads, for an outcome whose own command does not.
+// It gives the conflict if one was stale. If there is no verdict, it leaves the run.
+func (s *step) confirm() *api.Error {
+	r := s.run
+	reads := s.reads.Swap(nil)
+	if reads == nil || r.ctx.Err() != nil {
+		return nil
+	}
+	err := r.worker.Driver.Confirm(r.ctx, r.worker.Namespace, reads, s.turn)
+	if err == nil {
+		return nil
+	}
+	r.leaveIfStopped()
+	refusal := driver.Refusal(err)
+	if refusal.GetCode() != api.Code_CODE_CONFLICT {
+		r.leave(r.handBack())
+	}
+	return refusal
+}
+
+// confirmFailure gives the outcome of an attempt that has panicked or would be retried, if it had read something stale.
+// A failure that is final needs no such check, since its record carries the conditions.
+func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
+	conflict := attempt.conflict
+	if attempt.Failure != nil && !attempt.Permanent && !policy.isLast(s.failures) {
+		conflict = s.confirm()
+	}
+	if conflict == nil {
+		return nil
+	}
+	if s.site == "" && s.readBusyKey { // Without a turn at the site, the next attempt would lose as well.
+		cmd := s.command()
+		cmd.Conditions = attempt.Conditions
+		if outcome := s.beginVisit(cmd); outcome != nil {
+			return outcome
+		}
+	}
+	return &api.StepOutcome{Refusal: conflict}
+}
+
+// confirmRefusal turns the refusal of an attempt's command into a conflict, if the command was made from something stale.
+func (s *step) confirmRefusal(outcome *api.StepOutcome) *api.StepOutcome {
+	if driver.SkipsConditions(outcome.Refusal) {
+		if conflict := s.confirm(); conflict != nil {
+			return &api.StepOutcome{Refusal: conflict}
+		}
+	}
+	return outcome
 }
 
 // awaitRerun returns when a step that has lost may try again, or with why it should be put off.

@@ -147,18 +147,23 @@ func (x *executions) clear(ctx context.Context) {
 }
 
 // end is deferred around the step's code, and is given what that has panicked with. It does not return after a
-// panic, since a workflow that recovered from it would go on past a step that has no record.
-func (e *execution) end(cause any) {
+// panic, since a workflow that recovered from it would go on past a step that has no record. But a panic
+// that rests on a stale read is only a conflict, which end returns.
+func (e *execution) end(cause any) (conflict *api.Error) {
 	r := e.step.run
 	e.lazyDeadline.end()
 	if r.worker.executions.returned(e) {
 		<-e.replaced // The functions that this goroutine has deferred use the step too.
 		runtime.Goexit()
 	}
-	if cause != nil {
+	if cause == nil {
+		return nil
+	}
+	if conflict = e.step.confirm(); conflict == nil {
 		r.stopAfterUnwinding(cause)
 		r.leave(nil)
 	}
+	return conflict
 }
 
 // watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a
@@ -198,6 +203,9 @@ func (e *execution) replaceBranch() {
 	attempt := Attempt{Failure: r.worker.EncodeFailure(fmt.Errorf(
 		"the attempt took longer than %v, and its code did not return when its context ended: %w", e.policy.Timeout, context.DeadlineExceeded))}
 	s.attempted(attempt)
+	if s.confirm() != nil {
+		s.standDown() // The attempt does not count, and the next activation makes another.
+	}
 	r.leaveIfStopped()
 	if outcome := s.send(s.commandFor(e.policy, attempt)); outcome.Event != nil || outcome.Refusal != nil {
 		s.eventOf(outcome)

@@ -149,8 +149,11 @@ export class Run<In = never> {
     const contention = new Contention();
     const resultOf = (value: unknown, tx: Tx) =>
       value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encodeResult(codec, value);
-    const attempt = (slot: number, current: Attempt) =>
-      new Tx(this.#client!, contention, current, { name, slot, firstReads: this.#branch.firstReads }).draft(code, resultOf).then(productOf);
+    const attempt = (slot: number, current: Attempt) => {
+      const tx = new Tx(this.#client!, contention, current, { name, slot, firstReads: this.#branch.firstReads });
+      current.reads = tx.reads;
+      return tx.draft(code, resultOf).then(productOf);
+    };
     const stored = await this.#branch.take(StepKind.COMMIT, name, (step) =>
       step.commit(policy, attempt, (conflict) => contention.lost(conflict)),
     );

@@ -1,6 +1,7 @@
 import { Backoff, drained, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
+import { confirm, skipsConditions } from "./driver/confirm.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
 import { compareNames } from "./driver/spans.js";
@@ -54,6 +55,8 @@ export interface Draft<T> {
   turn?: Turn;
   /** It has read a busy key on which it could take no turn. */
   readBusyKey?: boolean;
+  /** The Tx itself has failed, say because a read did. It cannot be sent as a command, but its reads must still be confirmed. */
+  broken?: boolean;
 }
 
 /**
@@ -193,14 +196,20 @@ export class Tx {
     Tx.checkOutside();
     for (const contention = new Contention(); ;) {
       const tx = new Tx(client, contention, signal);
-      const { outcome, conditions, effects, turn } = await tx.draft(code, (value) => value);
+      const { outcome, conditions, effects, turn, broken } = await tx.draft(code, (value) => value);
+      let conflict: Refusal | undefined;
       try {
-        if (conditions.length + effects.length > 0) {
+        if (broken) conflict = await confirm(client.driver, conditions, signal, turn);
+        else if (conditions.length + effects.length > 0) {
           tx.#commit.results = (await client.apply({ conditions, effects }, signal, turn)).results;
         }
       } catch (error) {
-        if (codeOf(error) !== Code.CONFLICT) throw error;
-        await contention.lost((error as KeelsonError).refusal, signal);
+        if (codeOf(error) === Code.CONFLICT) conflict = (error as KeelsonError).refusal;
+        else if (skipsConditions(codeOf(error))) conflict = await confirm(client.driver, conditions, signal);
+        if (!conflict) throw error;
+      }
+      if (conflict) {
+        await contention.lost(conflict, signal);
         continue;
       }
       if ("thrown" in outcome) throw outcome.thrown;
@@ -225,8 +234,8 @@ export class Tx {
     if (this.#failed && "value" in outcome) outcome = this.#failed;
     this.#stray ??= this.#findBlindOverwrite();
     if (this.#stray ?? this.#broken) {
-      this.#turn?.pass();
-      return { outcome: { thrown: this.#stray ?? this.#broken }, conditions: [], effects: [], sent: [] };
+      const thrown = this.#stray ?? this.#broken;
+      return { outcome: { thrown }, conditions: this.#conditions, effects: [], sent: [], turn: this.#turn, broken: true };
     }
     const commits = "value" in outcome;
     return {
@@ -237,6 +246,11 @@ export class Tx {
       turn: this.#turn,
       readBusyKey: this.#readBusyKey,
     };
+  }
+
+  /** @internal The conditions of its reads so far. The array grows while the function runs. */
+  get reads(): Condition[] {
+    return this.#conditions;
   }
 
   /** @internal Which of this Tx's effects an answer belongs to. */

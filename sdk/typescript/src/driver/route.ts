@@ -96,7 +96,7 @@ function effectRoute({ kind }: Effect): string {
   }
 }
 
-function conditionRoute({ kind }: Condition): string {
+export function conditionRoute({ kind }: Condition): string {
   if (kind.case === "key") return routeOf(kind.value.key);
   return kind.case === "stream" ? routeOf(kind.value.stream) : carriedRoute(kind.value?.lease ?? "");
 }

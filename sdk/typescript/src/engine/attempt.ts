@@ -57,6 +57,8 @@ export function idempotencyKey(namespace: string, runId: string, keyPath: string
 /** One execution of a step's code. */
 export class Attempt extends Halt {
   #controller?: AbortController;
+  /** What a commit's code has read so far. That is needed even if the code never returns. */
+  reads?: Condition[];
   /** Stops waiting for the code if it has blocked its own run, as by a step inside it. The run would otherwise be held until the time-out. */
   blocked?: (run: object) => void;
 
@@ -94,7 +96,7 @@ export class Attempt extends Halt {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
         abandoned = true;
         workload.countAbandoned(name, 1);
-        end(failedWith(reason));
+        end({ ...failedWith(reason), conditions: attempt.reads?.slice() });
         attempt.abort(reason);
       };
       const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));

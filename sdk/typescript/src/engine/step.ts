@@ -1,12 +1,13 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, never } from "../async.js";
+import { confirm, skipsConditions } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
 import type { Turn } from "../driver/turn.js";
 import { codeOf, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
-import { CommandSchema, Consistency, type Command, type Effect, type StepSchema } from "../gen/api/command_pb.js";
+import { CommandSchema, Consistency, type Command, type Condition, type Effect, type StepSchema } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
@@ -63,6 +64,8 @@ export class Step {
   #site = "";
   /** That of the last attempt. */
   #turn?: Turn;
+  /** The reads of the attempt whose command is on its way. */
+  #reads?: Condition[];
   #checkingHold = false;
   /** Set once a call's code has been run in this activation. */
   #called = false;
@@ -157,8 +160,8 @@ export class Step {
     });
   }
 
-  /** Sends attempts until one is recorded. */
-  async #persist(attempt: (conflict?: Refusal) => Command | Promise<Command>): Promise<Event> {
+  /** Sends attempts until one is recorded. An attempt gives its command, or else a conflict, if it is already known to have lost. */
+  async #persist(attempt: (conflict?: Refusal) => Command | Promise<Command | Refusal>): Promise<Event> {
     const { open } = this;
     let outcome: StepOutcome | undefined;
     if (open?.remote || open?.wakeAtMs) {
@@ -172,9 +175,25 @@ export class Step {
       const command = this.#lease.config.workload.hasTooManyAbandoned(this.name)
         ? this.#postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
         : await attempt(outcome?.refusal);
-      outcome = await this.#send(command);
+      outcome = "code" in command ? create(StepOutcomeSchema, { refusal: command }) : await this.#send(command);
+      if (skipsConditions(outcome.refusal?.code) && this.#reads) {
+        const refusal = await this.#confirm(this.#reads);
+        if (refusal) outcome = create(StepOutcomeSchema, { refusal });
+      }
+      this.#reads = undefined;
     }
     return this.#settle(outcome);
+  }
+
+  /** Has the log judge an attempt's reads, for an outcome whose own command does not. It gives the conflict if one was stale. */
+  async #confirm(reads: Condition[], turn?: Turn): Promise<Refusal | undefined> {
+    this.branch.firstReads?.end(); // The attempt may not have returned.
+    try {
+      const conflict = await confirm(this.#lease.config.driver, reads, undefined, turn);
+      return this.#run.stopped ? never() : conflict;
+    } catch {
+      return this.#run.leave(HAND_BACK);
+    }
   }
 
   /** Runs the step's code once, unless the run has stopped or must make room. Nothing is awaited between the check of the lease and the code. */
@@ -194,8 +213,9 @@ export class Step {
   }
 
   /** Gives the command that records an attempt: as the step's outcome, or as one more failure. */
-  #judge(policy: Policy, product: Product | undefined): Command | Promise<never> {
+  #judge(policy: Policy, product: Product | undefined): Command | Promise<Command | Refusal> {
     this.#turn = product?.turn;
+    this.#reads = product?.conditions;
     if (!product || this.#run.stopped) {
       this.#turn?.pass();
       return never();
@@ -208,14 +228,29 @@ export class Step {
       result &&= sealer.seal(result);
       failure &&= sealer.sealFailure(failure);
     } catch (bug) {
-      this.#turn?.pass();
-      return this.#run.panic(bug);
+      return this.#ifConfirmed(product, () => this.#run.panic(bug));
     }
     if (!failure) {
       const command = this.#command({ result, sent }, conditions, effects);
       return product.readBusyKey && !this.#site ? this.#openingFor(command) : command;
     }
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
+    return this.#ifConfirmed(product, () => this.#retry(policy, failure));
+  }
+
+  /** Goes on with a failure only if the reads behind it were not stale. */
+  #ifConfirmed({ conditions, readBusyKey }: Product, next: () => Command | Promise<never>): Command | Promise<Command | Refusal> {
+    const turn = this.#turn;
+    this.#turn = undefined;
+    if (!conditions?.length) return (turn?.pass(), next());
+    return this.#confirm(conditions, turn).then<Command | Refusal>((conflict) => {
+      if (!conflict) return next();
+      return readBusyKey && !this.#site ? this.#openingFor(this.#command({}, conditions)) : conflict;
+    });
+  }
+
+  /** Counts a failed attempt, and gives the command that records it. */
+  #retry(policy: Policy, failure: Failure): Command {
     this.#failures++;
     if (this.failures >= QUIET_FAILURES) {
       const { workflow } = this.#run.activation;

@@ -1,0 +1,76 @@
+package driver
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"keelson.dev/keelson/api"
+)
+
+// A transaction's reads are guesses until the log has judged them: a hint may be old, and a turn's value may never come to be.
+// A command that is applied has its reads judged with it. Every other outcome must be put to Confirm before it counts.
+
+// Reads has the conditions under which an attempt's reads are right. It may be looked at while the attempt still runs,
+// which is needed for code that has outlasted its time-out.
+type Reads struct {
+	mu         sync.Mutex
+	conditions []*api.Condition
+}
+
+// Add takes note of one read.
+func (r *Reads) Add(condition *api.Condition) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.conditions = append(r.conditions, condition)
+}
+
+// Conditions gives those of the reads so far. A nil Reads has none.
+func (r *Reads) Conditions() []*api.Condition {
+	if r == nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.conditions
+}
+
+// SkipsConditions tells whether a command may have been refused before its conditions were looked at.
+func SkipsConditions(refusal *api.Error) bool {
+	switch refusal.GetCode() {
+	case api.Code_CODE_INVALID, api.Code_CODE_TOO_LARGE, api.Code_CODE_CROSS_ROUTE, api.Code_CODE_DENIED:
+		return true
+	}
+	return false
+}
+
+// Confirm has the log judge an attempt's reads, and passes its turn, which may be nil. The error is a conflict if
+// one of them was stale. Any other error means that there is no verdict.
+//
+// The attempt may have failed just because its reads do not fit into one command, so they are sent in as many as it takes.
+// Reads that the log refuses to judge are passed over, since it would refuse those of every later attempt too.
+func (d *Driver) Confirm(ctx context.Context, namespace string, reads *Reads, turn *Turn) error {
+	defer turn.Pass()
+	var routes []string
+	byRoute := map[string][]*api.Condition{}
+	for _, condition := range reads.Conditions() {
+		route := condition.Route()
+		if byRoute[route] == nil {
+			routes = append(routes, route)
+		}
+		byRoute[route] = append(byRoute[route], condition)
+	}
+	for _, route := range routes {
+		for conditions := range slices.Chunk(byRoute[route], api.MaxOperations) {
+			var own *Turn
+			if turn != nil && !turn.passed && api.Route(turn.line.key) == route {
+				own = turn
+			}
+			_, err := d.DoInTurn(ctx, &api.Command{Namespace: namespace, Conditions: conditions}, own)
+			if err != nil && !SkipsConditions(Refusal(err)) {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,47 @@
+// A transaction's reads are guesses until the log has judged them: a hint may be old, and a turn's value may never come to be.
+// A command that is applied has its reads judged with it. Every other outcome must be put to `confirm` before it counts.
+
+import type { Abort } from "../async.js";
+import { codeOf, type KeelsonError } from "../errors.js";
+import type { Condition } from "../gen/api/command_pb.js";
+import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import type { Driver } from "./driver.js";
+import { conditionRoute } from "./route.js";
+import type { Turn } from "./turn.js";
+
+/** How many conditions fit into one command. */
+const MAX_CONDITIONS = 256;
+
+/** Tells whether a command may have been refused before its conditions were looked at. */
+export function skipsConditions(code: Code | undefined): boolean {
+  return code === Code.INVALID || code === Code.TOO_LARGE || code === Code.CROSS_ROUTE || code === Code.DENIED;
+}
+
+/**
+ * Has the log judge an attempt's reads, and passes its turn. It gives the conflict if one of them was stale, and throws if there is no verdict.
+ *
+ * The attempt may have failed just because its reads do not fit into one command, so they are sent in as many as it takes.
+ * Reads that the log refuses to judge are passed over, since it would refuse those of every later attempt too.
+ */
+export async function confirm(driver: Driver, reads: Condition[], signal?: Abort, turn?: Turn): Promise<Refusal | undefined> {
+  const byRoute = new Map<string, Condition[][]>();
+  for (const condition of reads) {
+    const route = conditionRoute(condition);
+    const parts = byRoute.get(route) ?? [[]];
+    if (parts.at(-1)!.length === MAX_CONDITIONS) parts.push([]);
+    parts.at(-1)!.push(condition);
+    byRoute.set(route, parts);
+  }
+  const parts = [...byRoute.values()].flat();
+  // With several commands, the first may not be for the turn's key.
+  if (parts.length !== 1) turn?.pass();
+  for (const conditions of parts) {
+    try {
+      await driver.apply({ conditions }, signal, parts.length === 1 ? turn : undefined);
+    } catch (error) {
+      if (codeOf(error) === Code.CONFLICT) return (error as KeelsonError).refusal;
+      if (!skipsConditions(codeOf(error))) throw error;
+    }
+  }
+  return undefined;
+}
