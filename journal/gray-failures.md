@@ -12,6 +12,8 @@ We ran the faults of `gray.json` for 10 s each, at 400 bookings a second on 9 no
 | a leader's links take 50 ms longer | p99 to reserve 260 ms, for all 10 s | back to the undisturbed level after 3 s |
 
 Each column is one run. During the second the host took about 30% of the VM's time, and the undisturbed p99 was about 60 ms and not 20.
+In a later and somewhat quieter run, the three were healthy again after 2, 3 and 7 s, with 4, 5 and 5 unhealthy seconds of 10. Seconds without any fault were unhealthy too, so the VM cannot
+show whether `gray.json`'s limits are met. No gap in it reached a second. With a worker's node losing 5% of its packets, the p99 to reserve was 30 ms, and 26 just afterwards.
 
 ## Calls go through a third node
 
