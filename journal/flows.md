@@ -33,3 +33,9 @@ The numbers are in [the limits](../docs/limits.md#deadlines-and-retries). They w
 The ration follows the leader's entries, and does not see workers that are short of room. A wave then fills the line of woken runs, in front of
 any run that gets a signal. So a run that a late flow wakes stands in a line of its own, from which a claim takes only what room is left.
 One claim in four gives it an equal share, so that it cannot be kept out. The leader's queue makes no such difference, since a step does not say what woke its run.
+
+## What went wrong
+
+With the gateway stopped, one second of each run had a p99 of 200 to 430 ms. We first put that down to the host. A profile showed the late flow's
+scan: during a flush, the store offered the frozen layer's rows only once it had found a live row in the files, and so each scan walked all
+the timers of several seconds that the layer had deleted. It now offers them as it passes each deleted row.

@@ -168,6 +168,27 @@ func TestScanNoFurtherLeavesLaterDeletedRowsAlone(t *testing.T) {
 	}
 }
 
+func TestAScanThatEndsInTheFrozenLayerLeavesLaterDeletedRowsAlone(t *testing.T) {
+	s := memory(t)
+	for n := 100; n < 1000; n++ {
+		s.Insert(numbered(n), nil)
+	}
+	mustFlush(t, s)
+	for n := 100; n < 1000; n++ {
+		s.Delete(numbered(n))
+	}
+	s.Insert(numbered(1), nil)
+	s.Freeze()
+	var head string
+	for key := range s.ScanNoFurther(numbered(0), numbered(1000)) {
+		head = string(key)
+		break
+	}
+	if steps := s.tables[1].walked(); head != string(numbered(1)) || steps > longWalk {
+		t.Errorf("the scan found %q, and stepped over %d rows", head, steps)
+	}
+}
+
 func TestGrowingTableDoesNotPileUpFiles(t *testing.T) {
 	s := memory(t)
 	anchor := []byte{1, 0xFF, 0xFF, 0xFF, 0xFF}

@@ -114,7 +114,12 @@ func (t *table) scanStretch(from, to []byte, visit visitor) bool {
 	unlessDeleted := func(key, value []byte) bool { return t.hides(t.active, key) || visit(key, value) }
 	m := merge{layer: t.frozen, from: from}
 	return t.files.scan(from, to, func(key, value []byte) bool {
-		return t.hides(t.frozen, key) || m.through(key, value, unlessDeleted)
+		if t.hides(t.frozen, key) {
+			// The caller may want only the layer's rows before this one. If those waited for the next row that is
+			// not deleted, every scan would walk all that the layer deletes, until the flush had ended.
+			return m.until(key, unlessDeleted)
+		}
+		return m.through(key, value, unlessDeleted)
 	}) && m.until(t.files.budget.end(to), unlessDeleted)
 }
 
