@@ -39,3 +39,18 @@ One claim in four gives it an equal share, so that it cannot be kept out. The le
 With the gateway stopped, one second of each run had a p99 of 200 to 430 ms. We first put that down to the host. A profile showed the late flow's
 scan: during a flush, the store offered the frozen layer's rows only once it had found a live row in the files, and so each scan walked all
 the timers of several seconds that the layer had deleted. It now offers them as it passes each deleted row.
+
+## Figures
+
+One partition of three nodes and one worker, on a virtual machine of 8 cores, at 3,200 bookings a second. The gateway is stopped for 15 s, and later takes 5 to 9 s for 15 s.
+Each cell is the p99 to reserve and the p99 of wake lag, in ms. Runs in which the host took a large share of the CPU away are left out: they were ten times slower even when undisturbed.
+
+| | undisturbed | stopped | the 17 s after | slow | the 17 s after | charges caught up, s |
+|---|---|---|---|---|---|---|
+| before | 17, 10 | 44, 6,193 | 77, 6,226 | 50, 1,335 | 63, 2,998 | 11, 8 |
+| before, again | 18, 11 | 43, 6,128 | 105, 5,800 | 51, 3,457 | 94, 4,391 | 8, 8 |
+| **now**, one run | 18, 10 | 28, 16 | 55, 34 | 37, 20 | 87, 62 | 14, 10 |
+
+With 96,000 timers at one instant, 200 leases that ended a second later were all handed out again after 0.15 s, and before after 12.9 s. The wave itself drained no sooner:
+in 13.5 s against 13.9, with a p99 to reserve of 59 ms against 52. That pair is from before the line for backlogs. A worker still holds thousands of slow calls, and
+sits out a short back-off in memory even when the budget is empty.
