@@ -4,7 +4,7 @@
 and a step cost them 2.5 times the CPU. The SDK may not change the runtime's settings, nor hold memory only to slow the collector. What is left is to allocate less, and to wake fewer threads.
 
 **The result.** A booking allocates a third less, the collector runs a little over half as often, and a worker's step costs about 7% less CPU. That is far from what tuning gave.
-Most of that gain came from having few threads, and we found no way to get it from inside the SDK.
+Most of that gain came from having few threads, and we found no way to get it from inside the SDK. [The last section](#the-whole-peak-on-32-cores) has later figures, from the whole peak.
 
 Unless it says otherwise, a figure is from one worker at 4,000 bookings a second, which is its share of the peak, with the peak's gateway and with waits cut to 3 s at most.
 It ran for 12 s against one node with two partitions in memory, on a shared machine with 32 cores. Variants ran side by side, so compare only within a table.
@@ -67,7 +67,6 @@ A finished version would also need a watchdog for user code that blocks.
 ## Not built
 
 - **Goroutines that are kept for the next run.** Half of a booking's activations leave by `Goexit`, and growing stacks is under 2% of the profile.
-- **Free lists in place of `sync.Pool`.** What the pools lose at collections is about 2.5% of the bytes, and a list would need a lock that all threads share.
 - **A context of our own for attempts.** It would save about 0.6 KB. But once a user wraps it in `context.WithValue`, as tracing does, each child context costs a goroutine.
 - **A decoder for claims that reuses the events of a history.** That is about 7% of the bytes, and would have to follow every change of four nested messages by hand.
 
@@ -75,3 +74,42 @@ A finished version would also need a watchdog for user code that blocks.
 
 Of 16 KB, about 6.5 are the booking's own and those of `net/http`. Decoding activations is 3, and a run, its transactions and its contexts are most of the rest. Half of a collection, or more, goes into scanning about 1,600 stacks, of which
 two thirds belong to `net/http`'s connections. A user who wants a cheaper worker can still set `GOMAXPROCS` near the cores that it really uses.
+
+## The whole peak on 32 cores
+
+These figures are from `sprint.json` with other lengths, on a virtual machine with 32 EPYC cores: 15 nodes, 4 plain workers, the generator and the gateway. A passing patch
+switched between variants every 600 ms within runs of 36 s, so compare only with the first row. Each figure is one run. Times are to reserve, in ms.
+
+| the workers | p50 | p99 | their cores | their voluntary context switches, thousands a second |
+|---|---|---|---|---|
+| plain | 17.6, 16.0 | 57, 45 | 9.2, 9.3 | 50, 50 |
+| with `GOGC=1000` for those 600 ms | 14.2, 12.1 | 38, 28 | 8.2, 7.9 | 48, 51 |
+| with 4 threads | 13.4, 12.3 | 38, 56 | 6.5, 6.7 | 29, 32 |
+| each answer's goroutine wakes the next, and each claimed run starts the next | 21.9, 19.1 | 56, 48 | 9.6, 9.8 | 72, 74 |
+
+**Threads are most of the extra CPU, but collections are the tail.** We had guessed that the tail was a lack of cores, but those processes leave about 9 idle. A worker has about 10 MB live and collects about 15 times a second.
+`GODEBUG=gctrace=1` shows 3 to 7 ms for the first pause of most cycles, and 3 to 15 for marking. We infer that the runtime's threads wait in the kernel's run queues meanwhile.
+In single whole runs, p50 and p99 were 27 and 79 for the second baseline, 18 and 52 for plain workers, and 11 and 39 with `GOGC=400`. So that is the setting to try first.
+
+**Kept: free lists for steps and calls** (`internal/freelist`). We had passed them over, since the pools seemed to lose little. But they lose it at every collection. A list keeps at most 512 values, which also count as live memory,
+and part of the gain comes from that. The p99 did not move.
+
+| `sync.Pool`, then the lists | collections in 6 s | µs a step | p99 |
+|---|---|---|---|
+| the peak, four workers together | 413, 190 | 116, 103 | 60, 61 |
+| 8 cores with `GOMAXPROCS=32`, one worker at 3,200 bookings a second | 150, 109 | 96, 89 | 13, 15 |
+| the same again | 151, 84 | 103, 99 | 27, 18 |
+
+In another pair at the peak the host was so crowded that both runs fell behind by seconds, the one with the lists by more.
+
+| also tried | result |
+|---|---|
+| The coroutines of `6dc4c78`, one run each, on a crowded host | 99 µs a step against 112 for its parent, with a p99 of 387 against 94. That run was also profiled, so this decides nothing |
+| `gatherTotal` of 162 ms | 0 to 4% less node CPU, and mostly a lower p99: 41, 40, 40, 55 against 43, 47, 43, 51, and 48 against 58 in zones. But at a fifth of the load, on the same cores, p50 went from 6.8 to 10.3 |
+| An interval of twice the queueing delay, up to 3 or 5 ms | nothing at a fifth of the load. At the peak the host was crowded, and p99 went from 141 to 171 and 88. It is worth another look |
+| No socket writes on the leader's loop | p99 39 against 43, and 49 against 51 |
+| Workers gather their calls for 1.5 ms | 2% less of their CPU, and a p99 of 48 against 43 |
+| 6 or 8 threads for a node | p99 50 against 43, and 40 against 51 |
+| Far workers park one more claim; near ones park no more | p99 44 and 47, against 43 |
+
+The host matters more than any of these. While it withheld 2 to 3 of the cores, the p99 of plain workers was 141 to 179.

@@ -77,7 +77,10 @@ func (c *call) admit(a answer) answer {
 }
 
 func (d *Driver) newCall(slot, waitMs uint32) *call {
-	c := d.calls.Get().(*call)
+	c := d.calls.Get()
+	if c.ended == nil {
+		c.ended = make(chan answer, 1)
+	}
 	c.wire.Slot = slot
 	c.wait = min(time.Duration(waitMs)*time.Millisecond, api.MaxWait)
 	c.patience = firstPatience

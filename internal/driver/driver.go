@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/freelist"
 	"keelson.dev/keelson/internal/transport"
 	"keelson.dev/keelson/internal/trust"
 )
@@ -84,7 +85,7 @@ type Driver struct {
 	prefetches atomic.Bool
 	// popLatency is how long it has lately taken to log a pop and hear of it.
 	popLatency  atomic.Int64
-	calls       sync.Pool
+	calls       freelist.List[call]
 	finders     jobFinders
 	turnLines   turnLines
 	retryRights retryRights
@@ -124,7 +125,6 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 		defer cancel()
 	}
 	d := &Driver{opts: opts, attempted: make(chan struct{}, 1), linkFailed: make(chan struct{}, 1)}
-	d.calls.New = func() any { return &call{ended: make(chan answer, 1)} }
 	d.routes.Store(&routes{replaced: make(chan struct{})})
 	d.finders.all = map[queueName]*jobFinder{}
 	first, err := d.dial(ctx, opts.Addrs)

@@ -36,7 +36,7 @@ var floors = [][]string{
 	{"internal/driver"},
 	{"internal/trust"},
 	{"internal/transport"},
-	{"api", "workloads", "internal/nap", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub"},
+	{"api", "workloads", "internal/nap", "internal/freelist", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }

@@ -1,11 +1,11 @@
 package worker
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/freelist"
 )
 
 // A worker's heap is small, so the collector runs often, and what a step allocates decides how often. A step therefore
@@ -31,11 +31,11 @@ type stepCommand struct {
 	step    api.Step
 }
 
-var spareSteps = sync.Pool{New: func() any { return new(step) }}
+var spareSteps freelist.List[step]
 
 // newStep returns a step that must be given to occupy, which releases it.
 func newStep(kind api.StepKind, name string) *step {
-	s := spareSteps.Get().(*step)
+	s := spareSteps.Get()
 	s.identity = identity{kind, name}
 	s.retain()
 	return s
