@@ -99,6 +99,7 @@ and part of the gain comes from that. The p99 did not move.
 | the peak, four workers together | 413, 190 | 116, 103 | 60, 61 |
 | 8 cores with `GOMAXPROCS=32`, one worker at 3,200 bookings a second | 150, 109 | 96, 89 | 13, 15 |
 | the same again | 151, 84 | 103, 99 | 27, 18 |
+| and again, when the nodes too cost 117 and then 143 | 155, 78 | 76, 91 | 9, 12 |
 
 In another pair at the peak the host was so crowded that both runs fell behind by seconds, the one with the lists by more.
 
