@@ -195,3 +195,10 @@ two tests of undelivered signals, which no longer had a run end right after a wa
 `TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats` failed once at a load average of over 100, with a member still in its group after it had stopped. A member then tried to leave for only a second.
 The test passed 150 runs without stalls, and failed in the same way when we stopped its process for 1.1 s again and again: the leave had timed out. A member now goes on trying after its call has returned, in both SDKs,
 since a slow moment would also keep a user's streams from the other members for a whole lease. The test waits for the same final state, and `TestAMemberThatStopsWhileTheClusterIsDownLeavesOnceItIsBack` fails without the change.
+
+## The next round, at `bf98464`
+
+- **`TestLeavingGivesBackWhatWasOnlyPrepared`** failed once in 20 runs. It measures the whole process's memory, and needs a heap without holes, as a starting node has. We infer that a new test before it, which
+  uses over a gigabyte, left one. It now runs in a process of its own, with the same limit.
+- **Simulator seed 169** ended with a watch that was refused as truncated. A burst of runs stood behind a concurrency limit of 8, and took nine minutes to get through it, which the test allows. The audit then read a key's
+  changes from the first on, and the default window of ten minutes had rightly dropped them. The simulated cluster now keeps changes for a day, so the audit still sees every one.

@@ -102,6 +102,8 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	var err *api.Error
 	c.layout, err = directory.Plan(init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
+	// The audit reads every key's changes from the first on, and a backlog behind a limit can outlast the default window.
+	c.layout.Settings.WatchWindowMs = (24 * time.Hour).Milliseconds()
 	for _, n := range c.layout.Nodes {
 		n.Zone = zoneOf(n.Id)
 	}

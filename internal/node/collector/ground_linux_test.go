@@ -2,11 +2,11 @@ package collector
 
 import (
 	"os"
+	"os/exec"
 	"runtime"
 	"strconv"
 	"strings"
 	"testing"
-	"unsafe"
 )
 
 func residentBytes(t *testing.T) int {
@@ -30,13 +30,16 @@ func TestTheBallastTakesNoMemoryWhereTheHeapHasBeen(t *testing.T) {
 }
 
 func TestLeavingGivesBackWhatWasOnlyPrepared(t *testing.T) {
-	g := newGround()
-	// A node has nothing free below its ground, but earlier tests leave their ballast's place there.
-	var below [][]byte
-	for len(below) == 0 || uintptr(unsafe.Pointer(&below[len(below)-1][0])) < g.start {
-		below = append(below, make([]byte, pieceBytes))
+	// A node makes its ground in a new heap. Earlier tests leave holes in this one, which the runtime would fill first.
+	if os.Getenv("FRESH_HEAP") == "" {
+		again := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), "FRESH_HEAP=1")
+		if out, err := again.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
 	}
-	defer runtime.KeepAlive(below)
+	g := newGround()
 	before := residentBytes(t)
 	for g.take(); g.prepared < 2*maxAhead; g.prepared += hugePage {
 		populate(g.start+uintptr(g.prepared), hugePage)
