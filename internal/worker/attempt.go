@@ -10,12 +10,6 @@ import (
 	"keelson.dev/keelson/internal/driver"
 )
 
-// A step is put off by half as long as it has been due, within these bounds.
-const (
-	minPostpone = 500 * time.Millisecond
-	maxPostpone = 30 * time.Second
-)
-
 // Policy says how a step's code is tried. Only MaxAttempts may be 0, for no limit.
 type Policy struct {
 	Timeout     time.Duration
@@ -82,7 +76,7 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Comm
 		}
 		var cmd *api.Command
 		if s.run.worker.executions.hasTooManyAbandoned(s.name) {
-			cmd = s.postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
+			cmd = s.postponed(s.name, "the worker has too many attempts whose code has outlasted its time-out and not returned")
 		} else {
 			cmd, outcome = attempt(refusal)
 		}
@@ -142,15 +136,5 @@ func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 		s.logFailure(attempt.Failure)
 		cmd.Step.Retry = &api.Retry{Error: attempt.Failure.Message, AfterMs: TimerMillis(policy.delay(s.failures))}
 	}
-	return cmd
-}
-
-// postponed gives the command that puts the step off, without counting a failure.
-func (s *step) postponed(why string) *api.Command {
-	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
-	cmd := s.command()
-	s.endFirstReads(&Attempt{})
-	delay := jitter(min(max(due/2, minPostpone), maxPostpone))
-	cmd.Step.Retry = &api.Retry{Error: api.CleanText(why), AfterMs: TimerMillis(delay), Postponed: true}
 	return cmd
 }

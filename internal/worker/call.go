@@ -18,7 +18,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 				return cmd, nil
 			}
 			if !s.beginCall() {
-				return s.postponed("the worker has too many calls in progress"), nil
+				return s.postponed(name, "the worker has too many calls in progress"), nil
 			}
 			defer b.run.worker.calls.give(name)
 			defer s.endCall()

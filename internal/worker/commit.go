@@ -30,7 +30,7 @@ func (b *Branch) Commit(
 		return s.attemptUntilRecorded(func(conflict *api.Error) (*api.Command, *api.StepOutcome) {
 			if conflict != nil {
 				if why := s.awaitRerun(conflict, lost); why != "" {
-					return s.postponed(why), nil
+					return s.postponed(cmp.Or(conflict.Current.GetKey(), name), why), nil
 				}
 			}
 			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.site, api.Route(s.RunID())))

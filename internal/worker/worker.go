@@ -90,6 +90,8 @@ type worker struct {
 	executions executions
 	isolation  isolation
 	prefetcher prefetcher
+	// postponements says when the steps that are put off come back.
+	postponements postponements
 	// running counts the goroutines of partitions and of leases.
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.

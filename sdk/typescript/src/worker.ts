@@ -7,6 +7,7 @@ import { unreplayed } from "./enclosing.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
 import { describeStep, kindName, placeName } from "./engine/history.js";
+import { Postponements } from "./engine/postpone.js";
 import { Prefetcher } from "./engine/prefetch.js";
 import { Workload } from "./engine/probation.js";
 import { servePartitions } from "./engine/serve.js";
@@ -95,6 +96,7 @@ export async function runWorker(
     calls: new CallSlots(maxCalls),
     workload: new Workload(),
     prefetcher: new Prefetcher(),
+    postponements: new Postponements(),
     logger,
     warn: sparingly(logger),
   };

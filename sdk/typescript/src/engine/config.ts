@@ -3,6 +3,7 @@ import type { Driver } from "../driver/driver.js";
 import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
 import type { Sealer } from "../payload.js";
 import type { Branch } from "./branch.js";
+import type { Postponements } from "./postpone.js";
 import type { Prefetcher } from "./prefetch.js";
 import type { Workload } from "./probation.js";
 import type { Step } from "./step.js";
@@ -38,9 +39,6 @@ export const STOP_GRACE_MS = 1000;
 export const MAX_CONFLICTS = 32;
 /** A step that has failed so often is logged. A stray failure is what retries are for. */
 export const QUIET_FAILURES = 3;
-/** A step is put off by half as long as it has been due, within these bounds. */
-export const MIN_POSTPONE_MS = 500;
-export const MAX_POSTPONE_MS = 30_000;
 
 /** A workflow's code. If it rejects, the run has panicked. */
 export type Handler = (main: Branch, input: Uint8Array) => Promise<Finish["outcome"]>;
@@ -60,6 +58,7 @@ export interface Config {
   calls: CallSlots;
   workload: Workload;
   prefetcher: Prefetcher;
+  postponements: Postponements;
   logger: Logger;
   /** For what many runs may meet at once. */
   warn(message: string): void;

@@ -12,18 +12,9 @@ import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
 import { create } from "../protobuf.js";
-import { Attempt, delayAfter, idempotencyKey, jitter, type Policy, type Product } from "./attempt.js";
+import { Attempt, delayAfter, idempotencyKey, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
-import {
-  HOLD_CHECK_MS,
-  MAX_CONFLICTS,
-  MAX_POSTPONE_MS,
-  MIN_POSTPONE_MS,
-  QUIET_FAILURES,
-  REMOTE_PATIENCE_MS,
-  SHORT_WAIT_MS,
-  type Phase,
-} from "./config.js";
+import { HOLD_CHECK_MS, MAX_CONFLICTS, QUIET_FAILURES, REMOTE_PATIENCE_MS, SHORT_WAIT_MS, type Phase } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
 import { isFinal, isGone, type Lease } from "./lease.js";
@@ -124,7 +115,7 @@ export class Step {
     return this.#persist((conflict) => {
       if (!conflict) return attempt();
       if (++this.conflicts % MAX_CONFLICTS !== 0) return lost(conflict).then(attempt);
-      return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`);
+      return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`, conflict.current?.key);
     });
   }
 
@@ -273,9 +264,10 @@ export class Step {
     return opening;
   }
 
-  #postponed(why: string): Command {
+  /** `key` is the one that the step has lost on, if that is why. */
+  #postponed(why: string, key?: string): Command {
     const dueMs = Date.now() - Number(this.branch.lastMs);
-    const afterMs = jitter(Math.min(Math.max(dueMs / 2, MIN_POSTPONE_MS), MAX_POSTPONE_MS));
+    const afterMs = this.#lease.config.postponements.delay(key ?? this.name, dueMs);
     return this.#command({ retry: { error: storable(why), afterMs, postponed: true } });
   }
 
