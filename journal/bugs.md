@@ -312,6 +312,32 @@ These are all the runs that were made. A seed does not fix the faults' timing, a
   That is [fixed](#a-first-step-was-put-off-by-the-age-of-its-run).
 - Losers on a stream's end take no seats.
 
+## The end of a backlog slept while its key was free
+
+**Found by** `make chaos`, seed 456024 for 60 s, at `2d6393c` on a crowded machine. A run had not ended 90 s after the last fault.
+
+**Cause.** We suspected prefetching and its turns. But these are the steps of the entry above, which look at versions and take no turns. Their two keys passed about 20 writes a second during
+the faults, and up to 57 afterwards, so 1,100 steps piled up. Each loser was put off by half as long as it had been due, as if it had failed, which came to 15 to 30 s. For the last 15 s, nearly all the
+steps that were left were asleep, and the keys passed 6 to 16 writes a second. The one that failed the run was to wake 3 s after the limit. The rule is older than prefetching.
+
+**Fix.** In both SDKs, the steps that wait for one key come back 20 ms apart, and the old delay is only an upper bound (`worker/postpone.go`). So a step sleeps for long only if many come back before it.
+Steps that find no room for a call go by the same rule, for each step name. The retry budget does not apply to commits.
+
+To compare, 1,000 runs on three workers each swapped one key by its version. Syncs took 100 ms for the first 40 s, and then 10. Each version ran three times, on 8 cores that it shared with other tests.
+
+| | all had ended after, s | attempts |
+|---|---|---|
+| `5441727`, before prefetching | 67, 91, 67 | 7,105 to 7,358 |
+| `6d9d8f9`, before the fix | 82, 88, 66 | 7,092 to 7,166 |
+| with the fix | 63, 63, 67 | 10,097 to 10,453 |
+
+In the three slow runs, the last 4 to 24 steps took over 15 s. The price of the fix is the further attempts. They did not lower the key's rate while syncs were slow.
+
+**Tests.** `TestALoneLoserIsPutOffOnlyBrieflyHoweverLongItHasBeenLosing` for both SDKs, and `TestStepsThatArePutOffComeBackAtASteadyPace`.
+
+**Left.** Such a key still passes one write for each commit, so a slow enough machine can still miss the 90 s. A waiting loser could also keep its place in line for as long as its worker has
+room, which would save attempts. That was not built, because each of a worker's deaths would then count against all of those runs.
+
 ## Small entries kept a large one out of the log
 
 **Found by** the simulator with tight limits, seeds 6 and 197: a run had not ended after two minutes without faults.
