@@ -202,3 +202,11 @@ since a slow moment would also keep a user's streams from the other members for 
   uses over a gigabyte, left one. It now runs in a process of its own, with the same limit.
 - **Simulator seed 169** ended with a watch that was refused as truncated. A burst of runs stood behind a concurrency limit of 8, and took nine minutes to get through it, which the test allows. The audit then read a key's
   changes from the first on, and the default window of ten minutes had rightly dropped them. The simulated cluster now keeps changes for a day, so the audit still sees every one.
+- **`TestAStepThatKillsItsPartitionFailsInItsRun`** failed once, when a node said that it had rebooted, which nothing in the test does. Its witness must have vanished. The lab named a witness's folder in shared memory
+  after the node's address, and two suites with networks of their own can draw the same port. We infer that one removed the other's. The name now has the test's process id.
+
+Two more failed once each on a machine with a load average of nearly 500, and in no run of `make stress`:
+
+- **The story `queues`** counted one job as leased right after its consumer had stopped. A consumer that is told to stop waits only a second for the answer to its last ack, so the count could overtake that.
+  The story now waits for the same counts.
+- **`TestConsumeExtendsLeasesAndTellsAHandlerThatHasLostOne`** lost a lease of 4 s, in a run that took 46 s. We infer a stall of over 2.7 s, which rightly ends such a lease. The test is unchanged.

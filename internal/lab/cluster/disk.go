@@ -14,9 +14,10 @@ import (
 
 // The faults in this file change the files of a node that is down, and work on the keelson program too.
 
-// witnessDir is all that the node's machine holds in memory from one process to the next.
+// witnessDir is all that the node's machine holds in memory from one process to the next. Tests in other network
+// namespaces may use the same address, so the name has our process id too.
 func (n *Node) witnessDir() string {
-	return filepath.Join(witness.Dir, "keelson-lab-"+strings.ReplaceAll(n.Addr, ":", "-"))
+	return filepath.Join(witness.Dir, fmt.Sprintf("keelson-lab-%d-%s", os.Getpid(), strings.ReplaceAll(n.Addr, ":", "-")))
 }
 
 // Reboot makes the node's machine forget what it held in memory, so that the node can no longer
