@@ -210,3 +210,7 @@ Two more failed once each on a machine with a load average of nearly 500, and in
 - **The story `queues`** counted one job as leased right after its consumer had stopped. A consumer that is told to stop waits only a second for the answer to its last ack, so the count could overtake that.
   The story now waits for the same counts.
 - **`TestConsumeExtendsLeasesAndTellsAHandlerThatHasLostOne`** lost a lease of 4 s, in a run that took 46 s. We infer a stall of over 2.7 s, which rightly ends such a lease. The test is unchanged.
+
+**`TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported`** failed once in the first minute of a whole `make test`, when the disk is busiest: a node that was reachable did not confirm a revocation. It passed 96 runs by itself.
+A node had two seconds to sync the layout and answer, and we infer that it took longer. An operator with slow disks would be told the same, so such a node is now asked once more, with four seconds. The test is unchanged, and
+`TestANodeThatIsSlowToConfirmARevocationIsAskedAgain` fails without the change.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -382,6 +383,26 @@ func TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported(t *testing.T) {
 	m.stop(false, false)
 	c.Await("the node to hear by itself", func() bool { return c.judged(holder, far) == unauthenticated })
 	c.want("who did not confirm the second time", len(c.revoke("app")), 0)
+}
+
+func TestANodeThatIsSlowToConfirmARevocationIsAskedAgain(t *testing.T) {
+	var asked atomic.Bool
+	c := start(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
+		cfg.Wrap = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if i == 2 && strings.HasSuffix(r.URL.Path, "/Confirm") && !asked.Swap(true) {
+					_, _ = io.Copy(io.Discard, r.Body) // Only then does the server notice that the caller has given up.
+					<-r.Context().Done()
+					return
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}})
+	holder := c.token("app", api.Right_RIGHT_READ)
+	c.want("nodes that did not confirm", len(c.revoke("app")), 0)
+	c.want("whether the first question was held", asked.Load(), true)
+	c.want("the revoked token on the slow node", c.judged(holder, 2), unauthenticated)
 }
 
 // A node whose certificate has expired, or which has run out of descriptors, keeps its connections and can make no more.

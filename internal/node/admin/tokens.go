@@ -84,32 +84,47 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 //
 // Such a node goes on passing the token's calls along, so it must lose its links to the others. They
 // grant it no new ones until it has heard. Only then is it worth breaking every link in the cluster.
-func (n *Node) enforce(ctx context.Context, layout *api.Layout) (silent []string) {
+//
+// A node confirms only after it has synced the layout, so it may merely have a slow disk. Once the links are
+// broken there is no more hurry, and it is asked again with more time.
+func (n *Node) enforce(ctx context.Context, layout *api.Layout) (unconfirmed []string) {
 	version := gossip.VersionOf(n.Addr, layout)
-	silent = callEach(ctx, layout.Nodes, func(ctx context.Context, addr string) (*api.Empty, error) {
+	confirm := func(ctx context.Context, addr string) (*api.Empty, error) {
 		return n.Peers.Gossip(addr).Confirm(ctx, version)
-	})
+	}
+	silent := callEach(ctx, layout.Nodes, peers.AskTime, confirm)
 	if len(silent) == 0 {
 		return nil
 	}
-	others := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *api.Node) bool { return slices.Contains(silent, node.Addr) })
-	stillLinked := callEach(ctx, others, func(ctx context.Context, addr string) (*api.Empty, error) {
+	others := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *api.Node) bool { return slices.Contains(silent, node) })
+	stillLinked := callEach(ctx, others, peers.AskTime, func(ctx context.Context, addr string) (*api.Empty, error) {
 		return n.Peers.Gossip(addr).Relink(ctx, &api.Empty{})
 	})
-	return append(silent, stillLinked...)
+	if silent = callEach(ctx, silent, slowConfirmTime, confirm); len(silent) == 0 {
+		return nil
+	}
+	for _, node := range slices.Concat(silent, stillLinked) {
+		unconfirmed = append(unconfirmed, node.Addr)
+	}
+	return unconfirmed
 }
 
-// callEach gives the addresses of the nodes whose call failed.
-func callEach(ctx context.Context, nodes []*api.Node, call func(ctx context.Context, addr string) (*api.Empty, error)) (failed []string) {
+// slowConfirmTime keeps a whole revocation within the command line's default time-out.
+const slowConfirmTime = 2 * peers.AskTime
+
+// callEach gives the nodes whose call failed.
+func callEach(
+	ctx context.Context, nodes []*api.Node, limit time.Duration, call func(ctx context.Context, addr string) (*api.Empty, error),
+) (failed []*api.Node) {
 	errs := peers.Survey(nodes, func(node *api.Node) error {
-		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		_, err := call(ctx, node.Addr)
 		return err
 	})
 	for i, err := range errs {
 		if err != nil {
-			failed = append(failed, nodes[i].Addr)
+			failed = append(failed, nodes[i])
 		}
 	}
 	return failed
