@@ -1140,6 +1140,9 @@ A transaction's reads are guesses, which is safe only because the log judges the
 There is now [one rule](../docs/protocol.md#5-transactions): such an attempt's conditions are first sent alone (`driver/confirm.go`), and a conflict runs the function again. That costs a failing attempt one more commit, and one that succeeds no request.
 A `retry` could not simply carry the conditions, since it goes to the run's home and the keys may be elsewhere. `TestAnOutcomeThatRestsOnAStaleReadDoesNotCount`, `TestAFailureOnAStalePrefetchedKeyUsesUpNoAttempt` and `confirm.test.ts`.
 
+One refusal outlives its worker: a site that has no room for an attempt tells the run's home, where the next worker may record it. So the site now judges that attempt's conditions first.
+`TestAnAttemptThatIsTooLargeForItsVisitIsJudgedByItsReadsFirst`.
+
 ## A review of early answers, forks and direct links
 
 All four were found by reading, and each test failed before its fix.

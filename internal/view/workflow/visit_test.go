@@ -181,3 +181,26 @@ func TestBranchesThatAreOutTogetherAndEndLargeDoNotOverfillTheHistory(t *testing
 		})
 	}
 }
+
+// The refusal goes home, where another worker may record it without knowing what the attempt had read.
+func TestAnAttemptThatIsTooLargeForItsVisitIsJudgedByItsReadsFirst(t *testing.T) {
+	c, _, h := story(t)
+	key, large := in(site, "n"), bytes.Repeat([]byte{1}, api.MaxValueBytes)
+	c.do(&api.Put{Key: key, Value: []byte("2")})
+	steps := 0
+	for ; steps < api.MaxHistoryBytes/api.MaxValueBytes-1; steps++ {
+		filling := commit("fill")
+		filling.Step.Result = large
+		h.step(fmt.Sprint(steps), filling)
+	}
+	last := fmt.Sprint(steps)
+	h.step(last, swap(key, "1", "lost"))
+	c.settle()
+
+	stale := atSite(swap(key, "1", "lost again"))
+	stale.Step.Result = large
+	c.refused(h.try(last, stale), api.Code_CODE_CONFLICT)
+	h.step(last, atSite(swap(key, "2", "3")))
+	c.settle()
+	want(t, "effect", c.value(key), "3")
+}
