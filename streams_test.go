@@ -102,10 +102,15 @@ func TestAGroupSharesItsStreamsAndHandsThemOverWithoutRepeats(t *testing.T) {
 	roundsUntil(2, 2)
 	leaveOne()
 	roundsUntil(0, 4)
+	stopped := time.Now()
 	leaveTwo()
+	mayHaveGivenUp := time.Since(stopped) >= time.Second
 	var want []keelson.GroupStream
 	for _, stream := range streams {
 		want = append(want, keelson.GroupStream{Stream: stream, Next: uint64(rounds)})
+	}
+	if !mayHaveGivenUp {
+		f.gives(want)(readings.DescribeGroup(f.ctx, f.client, "group"))
 	}
 	f.awaitGroup("group", want)
 }

@@ -201,7 +201,7 @@ since a slow moment would also keep a user's streams from the other members for 
 - **`TestLeavingGivesBackWhatWasOnlyPrepared`** failed once in 20 runs. It measures the whole process's memory, and needs a heap without holes, as a starting node has. We infer that a new test before it, which
   uses over a gigabyte, left one. It now runs in a process of its own, with the same limit.
 - **Simulator seed 169** ended with a watch that was refused as truncated. A burst of runs stood behind a concurrency limit of 8, and took nine minutes to get through it, which the test allows. The audit then read a key's
-  changes from the first on, and the default window of ten minutes had rightly dropped them. The simulated cluster now keeps changes for a day, so the audit still sees every one.
+  changes from the first on, and the default window of ten minutes had rightly dropped them. The simulated cluster now keeps changes for 50 minutes, so the audit still sees every one.
 - **`TestAStepThatKillsItsPartitionFailsInItsRun`** failed once, when a node said that it had rebooted, which nothing in the test does. Its witness must have vanished. The lab named a witness's folder in shared memory
   after the node's address, and two suites with networks of their own can draw the same port. We infer that one removed the other's. The name now has the test's process id.
 
@@ -214,3 +214,6 @@ Two more failed once each on a machine with a load average of nearly 500, and in
 **`TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported`** failed once in the first minute of a whole `make test`, when the disk is busiest: a node that was reachable did not confirm a revocation. It passed 96 runs by itself.
 A node had two seconds to sync the layout and answer, and we infer that it took longer. An operator with slow disks would be told the same, so such a node is now asked once more, with four seconds. The test is unchanged, and
 `TestANodeThatIsSlowToConfirmARevocationIsAskedAgain` fails without the change.
+
+A second reader found four of these last changes looser than the tests that they replaced, and each was tightened as proposed: the watch window was a day, which is more than a wrong clock's error; the group's test and the
+story no longer showed that a consumer waits for its last report; and a test of postponed steps no longer went through the code that uses the bound.

@@ -85,8 +85,9 @@ func TestAFirstStepIsPutOffByHowLongItsRunHasBeenDueAndNotByItsAge(t *testing.T)
 		now := time.Now()
 		old := &api.Activation{CreatedAtMs: now.Add(-time.Hour).UnixMilli(), DueSinceMs: now.Add(-4 * time.Second).UnixMilli()}
 		s := &step{Branch: &Branch{run: &run{Activation: old, worker: new(worker)}}}
-		if ms := s.longestPostponement().Milliseconds(); ms < 1000 || ms > 2000 {
-			t.Errorf("it is put off by up to %d ms", ms)
+		s.run.worker.postponements.next = map[string]time.Time{"k": now.Add(time.Minute)} // so that only the bound counts
+		if ms := s.postponed("k", "why").Step.Retry.AfterMs; ms < 1000 || ms > 2000 {
+			t.Errorf("it is put off by %d ms", ms)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package conformance
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -21,7 +22,12 @@ func TestAConsumerStopsThoughItsLastReportGetsNoAnswer(t *testing.T) {
 				return slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetAck() != nil || e.GetSyncGroup().GetLeave() })
 			}))
 			own := client{startSubject(t, sdk), t, with(newPlace(c), "addr", p.addr)}
+			began := time.Now()
 			play(t, "testdata/unanswered", own, own)
+			// Each of the two consumers waits a second for its answer. A slow machine can only add to that.
+			if time.Since(began) < 1900*time.Millisecond {
+				t.Error("a consumer did not wait for its report")
+			}
 		})
 	}
 }

@@ -103,7 +103,8 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	c.layout, err = directory.Plan(init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
 	// The audit reads every key's changes from the first on, and a backlog behind a limit can outlast the default window.
-	c.layout.Settings.WatchWindowMs = (24 * time.Hour).Milliseconds()
+	// This one is still shorter than a wrong clock's error, so changes that are dropped early would show.
+	c.layout.Settings.WatchWindowMs = (50 * time.Minute).Milliseconds()
 	for _, n := range c.layout.Nodes {
 		n.Zone = zoneOf(n.Id)
 	}
