@@ -217,3 +217,16 @@ A node had two seconds to sync the layout and answer, and we infer that it took 
 
 A second reader found four of these last changes looser than the tests that they replaced, and each was tightened as proposed: the watch window was a day, which is more than a wrong clock's error; the group's test and the
 story no longer showed that a consumer waits for its last report; and a test of postponed steps no longer went through the code that uses the bound.
+
+## The round at `0103aaa`
+
+Three tests failed once each under `make stress`. In all three the test was wrong, and the system is unchanged.
+
+- **`TestABusyHeapIsNotGivenBackBetweenCycles`** found 102 MiB kept of 256. It also counted what the runtime gives back *during* the cycles, which `collect` does not prevent, and which is up to the scheduler.
+  In 32 runs, the cycles lost up to 105 MiB, and the time after them at most 2 MiB. We infer that the failed run lost more during its cycles. The test now allows a loss of only 16 MiB after the last cycle, and keeps its floor of 128 MiB.
+  If the cycles leave less than 144 MiB, it makes the burst again, and fails if that happens ten times. With the lower goal taken out of `collect`, it failed 10 runs of 10.
+- **`TestWhoIsLetInAsWhatAndWhatTheOthersAreTold`** compares the error of a request with that of an upgrade. For an expired certificate both name the current time, and a second had ended between them.
+  That time is now left out of the comparison, and the test passes with a pause of a second between the two.
+- **`TestANodeThatMissesARevocationIsNoWayIntoTheOthers`** failed while it was setting up, before any fault. It used a new token on a node that had just joined, and the node could not read the directory within its second.
+  The answer was `unavailable, not applied`, which is right. With that second cut to a microsecond, this test and `TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers` failed in the same way in 5 runs of 6.
+  Both now wait until the node accepts the token, and then passed 6 of 6. All that follows is unchanged. `TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported` still requires that a new token works at the first try.

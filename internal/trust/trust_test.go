@@ -62,10 +62,15 @@ func ask(t *testing.T, c Client, addr string) string {
 		defer response.Body.Close()
 		return string(must(io.ReadAll(response.Body)))
 	}
-	if err == nil || dialErr == nil || !strings.Contains(err.Error(), dialErr.Error()) {
+	if err == nil || dialErr == nil || !strings.Contains(withoutClock(err), withoutClock(dialErr)) {
 		t.Fatalf("a request met %v, and an upgrade %v", err, dialErr)
 	}
 	return dialErr.Error()
+}
+
+// withoutClock leaves out the second at which a certificate was checked, which two attempts need not share.
+func withoutClock(err error) string {
+	return regexp.MustCompile(`current time \S+`).ReplaceAllString(err.Error(), "current time")
 }
 
 // showing is a holder who has not checked its own certificate, as Load would.

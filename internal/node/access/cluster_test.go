@@ -83,6 +83,14 @@ func (c cluster) judged(holder trust.Client, node int) api.Code {
 	return driver.WireRefusal(err).GetCode()
 }
 
+// awaitAccepted waits until a node has heard of a new token. Until then it may answer unavailable, if the directory is slow, and nothing else.
+func (c cluster) awaitAccepted(holder trust.Client, node int) {
+	c.t.Helper()
+	var code api.Code
+	c.Await("the node to hear of the token", func() bool { code = c.judged(holder, node); return code != api.Code_CODE_UNAVAILABLE })
+	c.want("a new token", code, accepted)
+}
+
 func (c cluster) must(err error) {
 	c.t.Helper()
 	if err != nil {
@@ -411,6 +419,7 @@ func TestANodeThatMissesARevocationIsNoWayIntoTheOthers(t *testing.T) {
 	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
 	far := c.AddNode()
 	thief := c.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: "*"})
+	c.awaitAccepted(thief, far)
 	keys, tokens := apiconnect.NewKeysClient(thief.At(c.Addrs[far])), apiconnect.NewTokensClient(thief.At(c.Addrs[far]))
 	steal := func(ctx context.Context, name string) (put, create error) {
 		var both sync.WaitGroup
@@ -437,7 +446,9 @@ func TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers(t *testing.T) {
 	var m moat
 	c := start(t, nodetest.Options{Nodes: 3, Configure: m.configure})
 	far := c.AddNode()
-	keys := apiconnect.NewKeysClient(c.token("stolen", api.Right_RIGHT_WRITE).At(c.Addrs[far]))
+	thief := c.token("stolen", api.Right_RIGHT_WRITE)
+	c.awaitAccepted(thief, far)
+	keys := apiconnect.NewKeysClient(thief.At(c.Addrs[far]))
 	_, err := keys.Put(c.ctx, &api.Put{Key: "before"})
 	c.must(err)
 	m.deafen()

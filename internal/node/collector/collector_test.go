@@ -64,24 +64,34 @@ func TestCollectsBeforeTheRuntimeWould(t *testing.T) {
 
 // The heap has been a quarter larger for one cycle, as it is around a flush.
 func TestABusyHeapIsNotGivenBackBetweenCycles(t *testing.T) {
-	const live, burst = 1 << 30, 256 << 20
+	const live, burst, slack = 1 << 30, 256 << 20, 16 << 20
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(backstopPercent))
 	defer setPercent(0)
 	defer runtime.KeepAlive(make([]byte, live))
-	debug.FreeOSMemory()
-	sink = bytes.Repeat([]byte{1}, burst) // Pages that were never touched would all go in an instant.
-	sink = nil
-	for range 3 { // The runtime leaves alone what was in use a cycle ago.
-		collect()
-	}
-	// It gives memory back in the background and tells nobody, so there is no event to wait for.
-	for range time.Second / lookEvery {
-		time.Sleep(lookEvery)
-		if kept := read("/memory/classes/heap/free:bytes"); kept < burst/2 {
-			t.Fatalf("only %d MiB are kept of the %d that the next flush will need", kept>>20, burst>>20)
+	// While a cycle lasts, the runtime does give memory back, and how much is up to the scheduler. That can leave
+	// too little to show anything, so the burst is then made again.
+	for range 10 {
+		debug.FreeOSMemory()
+		sink = bytes.Repeat([]byte{1}, burst) // Pages that were never touched would all go in an instant.
+		sink = nil
+		for range 3 { // The runtime leaves alone what was in use a cycle ago.
+			collect()
 		}
+		afterCycles := read("/memory/classes/heap/free:bytes")
+		if afterCycles < burst/2+slack {
+			continue
+		}
+		// It gives memory back in the background and tells nobody, so there is no event to wait for.
+		for range time.Second / lookEvery {
+			time.Sleep(lookEvery)
+			if kept := read("/memory/classes/heap/free:bytes"); kept < afterCycles-slack {
+				t.Fatalf("only %d MiB are kept of the %d that the last cycle left for the next flush", kept>>20, afterCycles>>20)
+			}
+		}
+		return
 	}
+	t.Fatalf("the cycles never left half of the %d MiB that the next flush will need", burst>>20)
 }
 
 func TestTheEnvironmentHasTheLastWord(t *testing.T) {
