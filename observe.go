@@ -55,6 +55,8 @@ const (
 
 // StepEvent is what [WorkerOptions.Observe] hears. Every recorded step is seen at least once as
 // StepAcknowledged or StepFound, unless it is a version marker or its run is terminated first.
+// A Call that is a run's last step is recorded with the run's end, so only the worker that made it can
+// see it. It is missed if that worker dies or stops before the answer comes, or has none a minute after its lease has ended.
 type StepEvent struct {
 	Phase    StepPhase
 	Workflow string

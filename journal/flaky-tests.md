@@ -230,3 +230,9 @@ Three tests failed once each under `make stress`. In all three the test was wron
 - **`TestANodeThatMissesARevocationIsNoWayIntoTheOthers`** failed while it was setting up, before any fault. It used a new token on a node that had just joined, and the node could not read the directory within its second.
   The answer was `unavailable, not applied`, which is right. With that second cut to a microsecond, this test and `TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers` failed in the same way in 5 runs of 6.
   Both now wait until the node accepts the token, and then passed 6 of 6. All that follows is unchanged. `TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported` still requires that a new token works at the first try.
+
+**`TestEveryKindOfFault/processes`** and **`TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice`** each failed once on a slow machine, once the audit excused only the steps
+that a killed worker took with it: nobody had reported one booking's `charge`. The Go worker records a run's last call and its end in one command, and stopped waiting for the answer when its lease ended. If the command
+was applied all the same, the run was never replayed, so no observer heard of the call. Nothing was lost or repeated. `TestLastCallIsObservedThoughTheLeaseEndsBeforeItsAnswer` forces that order, with an answer that is late
+and with one that is lost, and failed in five runs of five. We infer that the two failures had this cause: no log ties either booking to a lost lease.
+The worker now waits for that one answer for up to a minute after the lease has ended. The audit and both tests are unchanged. The TypeScript worker sends a run's end only after it has reported the last step, so it had no such gap.

@@ -40,6 +40,9 @@ type lease struct {
 	// ctx ends with the lease, and takes its runs along.
 	ctx context.Context
 	end context.CancelCauseFunc
+	// answers ends some time after ctx. It is for the requests whose answers matter even when the lease has ended.
+	answers     context.Context
+	dropAnswers context.CancelFunc
 
 	opened time.Time
 	// liveUntil is how long after opened the lease is sure to be live.
@@ -79,6 +82,7 @@ func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.R
 	l.slotEnd = result.GetSlotEnd()
 	l.aheadOfSplit = l.slot != p.Slot
 	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
+	l.answers, l.dropAnswers = context.WithCancel(context.WithoutCancel(ctx))
 	return l, result.GetShortHanded(), nil
 }
 
@@ -114,9 +118,13 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 		l.giveUp()
 	}
 	loops.Wait()
-	if l.isStopping() {
+	select {
+	case <-l.runs.none():
+	case <-time.After(lateAnswerTime):
+	case <-ctx.Done():
 		l.runs.awaitNone(stopGrace)
 	}
+	l.dropAnswers()
 }
 
 // cause is why the lease has ended. A waiting claim may hear that it was spare before the renewal does.

@@ -199,14 +199,14 @@ func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 // do makes one request. If nothing is known of its outcome, it leaves the run.
 func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	r := s.run
-	reply, err := r.worker.Driver.DoStep(r.ctx, cmd, s.turn, &s.reply)
+	reply, err := r.worker.Driver.DoStep(s.contextFor(cmd), cmd, s.turn, &s.reply)
 	var pause driver.Backoff
 	for again := false; reply.GetStep().GetTooEarly(); again = true {
 		_ = pause.Wait(r.ctx) // the next request looks at the context
 		if again && s.isTooEarly(&api.Query{WaitMs: uint32(api.MaxWait.Milliseconds())}, &api.AwaitStep{Early: true}) {
 			continue
 		}
-		reply, err = r.worker.Driver.Do(r.ctx, cmd)
+		reply, err = r.worker.Driver.Do(s.contextFor(cmd), cmd)
 	}
 	if err == nil {
 		return reply.GetStep()
@@ -217,6 +217,17 @@ func (s *step) do(cmd *api.Command) *api.StepOutcome {
 		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
 	}
 	return &api.StepOutcome{Refusal: refusal}
+}
+
+// contextFor says how long to wait for the answer to a command that is about to be sent. Usually that is until the run stops,
+// since the next holder finds the step in the history. But a command that also ends the run leaves no next holder, so its answer
+// is awaited past the end of the lease: the observer would otherwise never hear of the step. The driver may repeat the command
+// meanwhile, which is safe, because the partition applies it at most once, and only while the hold is good.
+func (s *step) contextFor(cmd *api.Command) context.Context {
+	if r := s.run; cmd.Step.Finish != nil && r.ctx.Err() == nil {
+		return r.lease.answers
+	}
+	return s.run.ctx
 }
 
 // isTooEarly asks whether the step is still ahead of a message that it has overtaken. After an error, only sending it will tell.

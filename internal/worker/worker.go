@@ -58,6 +58,8 @@ const (
 	// stopGrace is how long a stopping worker waits for each of: steps in progress, the cluster to
 	// take its lease back, and code that has been told to stop.
 	stopGrace = time.Second
+	// lateAnswerTime is how long after the end of a lease the worker still waits to hear whether a call has ended its run.
+	lateAnswerTime = time.Minute
 )
 
 // Handler is a workflow's code. The engine fills in the Hold of what it returns.
