@@ -231,8 +231,11 @@ Three tests failed once each under `make stress`. In all three the test was wron
   The answer was `unavailable, not applied`, which is right. With that second cut to a microsecond, this test and `TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers` failed in the same way in 5 runs of 6.
   Both now wait until the node accepts the token, and then passed 6 of 6. All that follows is unchanged. `TestANodeThatHasNotHeardAsksAndOneThatCannotIsReported` still requires that a new token works at the first try.
 
-**`TestEveryKindOfFault/processes`** and **`TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice`** each failed once on a slow machine, once the audit excused only the steps
-that a killed worker took with it: nobody had reported one booking's `charge`. The Go worker records a run's last call and its end in one command, and stopped waiting for the answer when its lease ended. If the command
-was applied all the same, the run was never replayed, so no observer heard of the call. Nothing was lost or repeated. `TestLastCallIsObservedThoughTheLeaseEndsBeforeItsAnswer` forces that order, with an answer that is late
-and with one that is lost, and failed in five runs of five. We infer that the two failures had this cause: no log ties either booking to a lost lease.
-The worker now waits for that one answer for up to a minute after the lease has ended. The audit and both tests are unchanged. The TypeScript worker sends a run's end only after it has reported the last step, so it had no such gap.
+Two tests each failed once on a slow machine, once the audit excused only the steps that a killed worker took with it: nobody had reported one booking's `charge`. The Go worker records a run's last call and its end
+in one command, and a run that has ended is never replayed, so only that worker can report the call. We first guessed one cause for both, and there were two. Nothing was lost or repeated, and the audit is unchanged.
+
+- **`TestEveryKindOfFault/processes`** failed around a leader's death, when commits took seconds. A worker stopped waiting for the answer to that command when its lease ended, and the command could be applied all the same.
+  `TestLastCallIsObservedThoughTheLeaseEndsBeforeItsAnswer` forces that order, with an answer that is late and with one that is lost, and failed five runs of five. We infer that this was the cause, since the workers' logs
+  were gone. The worker now waits for that one answer for up to a minute after the lease has ended. The TypeScript worker sends a run's end only after it has reported the last step, so it had no such gap.
+- **`TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice`** has no lost lease in its log. It took the workers' reports as soon as it had read the last run's end, which can be before
+  the worker has its answer. With the report of each charge delayed by 300 ms, it fails in the same way. It now stops the workers first, as the benchmark does, and passes with that delay.

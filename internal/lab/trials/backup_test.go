@@ -69,9 +69,11 @@ func (b *business) timeline(before time.Time) *timeline.Timeline {
 }
 
 // open runs two workers, and sends at its time each order and signal that is not known to have arrived.
-func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(booking int)) (closeDown func()) {
+// closeDown ends all that at once. stopWorkers lets them finish their steps, and returns when they have reported those.
+func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(booking int)) (closeDown, stopWorkers func()) {
 	ctx, cancel := context.WithCancel(b.ctx)
-	var all sync.WaitGroup
+	working, stopWorking := context.WithCancel(ctx)
+	var all, workers sync.WaitGroup
 	for range 2 {
 		worker := keelson.NewWorker(client, keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
 			if o, matters, _ := part.ObserveStep(e); matters {
@@ -85,7 +87,7 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 			}
 		}
 		service.Register(worker)
-		all.Go(func() { _ = worker.Run(ctx) }) // the audit finds what it leaves undone
+		workers.Go(func() { _ = worker.Run(working) }) // the audit finds what it leaves undone
 	}
 	send := func(kind timeline.Kind, booking int, at time.Duration, request func() error) {
 		all.Go(func() {
@@ -115,9 +117,13 @@ func (b *business) open(client *keelson.Client, gatewayAddr string, placed func(
 		cancel()
 		_ = client.Close()
 		all.Wait()
+		workers.Wait()
 	})
 	b.Cleanup(closeDown)
-	return closeDown
+	return closeDown, func() {
+		stopWorking()
+		workers.Wait()
+	}
 }
 
 // screen stands before a gateway, and is unavailable for the bookings that it does not admit.
@@ -159,7 +165,7 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	var early sync.Map
 	var placed atomic.Int64
 	half := int64(b.Len() / 2)
-	closeDown := b.open(client, t.screen(payments, func(booking int) bool { _, ok := early.Load(booking); return ok }), func(booking int) {
+	closeDown, _ := b.open(client, t.screen(payments, func(booking int) bool { _, ok := early.Load(booking); return ok }), func(booking int) {
 		if placed.Add(1) < half {
 			early.Store(booking, true)
 		}
@@ -186,10 +192,11 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	source.Driver, err = driver.Connect(t.ctx, driver.Options{Addrs: addrs})
 	t.check(err)
 	defer source.Driver.Close()
-	b.open(source.Client, payments, func(int) {})
+	_, stopWorkers := b.open(source.Client, payments, func(int) {})
 
 	books := audit.New(b.Schedule)
 	t.check(books.AwaitEnds(t.ctx, source, time.Now().Add(giveUp/2)))
+	stopWorkers() // A run's end can be read before its worker has heard that the last step is recorded.
 	observed := audit.Observed{Timeline: b.timeline(time.Now()), Deaths: []audit.Death{forgotten}}
 	t.check(books.Judge(t.ctx, source, observed), cluster.CheckLogs(restored.Nodes))
 	if verdict := books.Verdict(); verdict != "ok" {
