@@ -239,3 +239,11 @@ in one command, and a run that has ended is never replayed, so only that worker 
   were gone. The worker now waits for that one answer for up to a minute after the lease has ended. The TypeScript worker sends a run's end only after it has reported the last step, so it had no such gap.
 - **`TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrAppliedTwice`** has no lost lease in its log. It took the workers' reports as soon as it had read the last run's end, which can be before
   the worker has its answer. With the report of each charge delayed by 300 ms, it fails in the same way. It now stops the workers first, as the benchmark does, and passes with that delay.
+
+## Not yet explained, at `9d394bd`
+
+20 runs of `make stress` ended, and 17 passed. One failure was the test of a missed revocation, which is mended above. The other two are open, so 20 runs in a row have not yet been seen to pass.
+
+- **`TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother`** was told that no node which answers has partition 1. Either the drain had put the directory and the partition on one node, which the test does not check, or the
+  partition's node was too slow to answer. Just before, the starved first node had taken detours to both others, though no link was cut. A direct ping gets as little as 100 ms, which is probably too short.
+- **The kernel killed the simulator's tests** on a machine with 32 GiB that ran two suites. Each suite's simulator held about 7 GiB in its first process, and the replica's tests 4 GiB. We have not looked at why.
