@@ -247,3 +247,15 @@ in one command, and a run that has ended is never replayed, so only that worker 
 - **`TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother`** was told that no node which answers has partition 1. Either the drain had put the directory and the partition on one node, which the test does not check, or the
   partition's node was too slow to answer. Just before, the starved first node had taken detours to both others, though no link was cut. A direct ping gets as little as 100 ms, which is probably too short.
 - **The kernel killed the simulator's tests** on a machine with 32 GiB that ran two suites. Each suite's simulator held about 7 GiB in its first process, and the replica's tests 4 GiB. We have not looked at why.
+
+## Lost replies on a slow machine
+
+**`TestLostRepliesCauseNoDoubleEffect`** once used up its four minutes at `0103aaa`, and said that partition 1 had no leader, while the nodes logged nothing. We suspected a deadlock in the scrub, the detours or the
+local links, which were new. The mistake was the test's. Its fault drops pings and greetings as well as replies, so the client hangs up after 0.6 to 0.8 s, and cannot connect again until the fault ends. The test
+ended the fault only once an add had applied, so it waited for ever if none had got through by then. The message came from the question that it happened to be asking when its time ran out.
+
+With 32 copies on two cores, 13 of 320 runs got stuck. In each, the leader still led and answered reads, and imposing the fault had taken 0.56 to 2.1 s. A run also gets stuck if the leader is slow to greet the client,
+which then connects to a follower. The first failure left no such details, so we infer that it was one of these two.
+
+If no add has applied after three seconds, the test now ends the fault, checks those adds as it would any others, and begins again with another key. It passes only after a round in which the leader was killed with an add
+applied and unanswered. Under the same crowding it passed 384 of 384 runs, of which 45 needed a second round. With the lookup of stored replies taken out of the product, it failed three times of three.

@@ -3,6 +3,7 @@ package trials
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -55,6 +56,18 @@ func TestAMinorityRefusesWritesWhileTheMajorityGoesOn(tt *testing.T) {
 
 func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 	t := newTrial(tt)
+	for round := 1; !t.addWithoutReplies(fmt.Sprint("count-", round)); round++ {
+		t.Logf("no add got through in round %d, so the leader was not killed", round)
+	}
+}
+
+// addWithoutReplies adds to a counter while all replies are lost, kills the leader once an add has applied, and checks
+// that each add counts once.
+//
+// The fault also drops pings and greetings, so the client soon hangs up, and cannot connect again while it lasts. On a slow
+// machine that may happen before any add has reached the leader. The adds are then checked all the same, but it reports
+// false, since nothing has been shown about lost replies.
+func (t *trial) addWithoutReplies(key string) (applied bool) {
 	const adds = 100
 	counter := keelson.NewCounters("")
 	leader, _, _ := t.roles()
@@ -69,14 +82,18 @@ func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 	failures := make([]error, adds)
 	var adders sync.WaitGroup
 	for i := range sums {
-		adders.Go(func() { sums[i], failures[i] = counter.Add(t.ctx, client, "count", 1) })
+		adders.Go(func() { sums[i], failures[i] = counter.Add(t.ctx, client, key, 1) })
 	}
+	began := time.Now()
 	t.await("adds have applied without an answer", func() bool {
 		leader, _, _ = t.roles()
-		return !slices.Contains([]string{"", "absent"}, t.ask(leader, "count", true))
+		applied = !slices.Contains([]string{"", "absent"}, t.ask(leader, key, true))
+		return applied || time.Since(began) > chance
 	})
-	// The retries then meet a leader that knows of the first attempts only from its log.
-	t.check(leader.Kill())
+	if applied {
+		// The retries then meet a leader that knows of the first attempts only from its log.
+		t.check(leader.Kill())
+	}
 	missed := 0
 	for _, heal := range heals {
 		if err := heal(t.ctx); errors.Is(err, cluster.ErrMissed) {
@@ -86,12 +103,13 @@ func TestLostRepliesCauseNoDoubleEffect(tt *testing.T) {
 		}
 	}
 	adders.Wait()
-	total, err := counter.Get(t.ctx, client, "count")
+	total, err := counter.Get(t.ctx, client, key)
 	t.check(append(failures, err)...)
 	slices.Sort(sums)
 	if missed == len(heals) || total != adds || sums[adds-1] != adds || len(slices.Compact(sums)) != adds {
 		t.Errorf("%d nodes dropped no reply, and %d adds left %d with the answers %v", missed, adds, total, sums)
 	}
+	return applied
 }
 
 func TestTwoOfThreeAreKilledAndOneReturns(tt *testing.T) {
