@@ -259,3 +259,9 @@ which then connects to a follower. The first failure left no such details, so we
 
 If no add has applied after three seconds, the test now ends the fault, checks those adds as it would any others, and begins again with another key. It passes only after a round in which the leader was killed with an add
 applied and unanswered. Under the same crowding it passed 384 of 384 runs, of which 45 needed a second round. With the lookup of stored replies taken out of the product, it failed three times of three.
+
+## A test that can destroy two disks of three
+
+**`TestEveryKindOfFault/files`** hung once at `c60f893`, while the mutants ran beside the tests. It rewinds the leader's disk at 2 s and wipes a follower's at 8 s, by the clock. Here the rewind ended late, and the wipe followed
+within about two seconds, while the third replica was still behind. So both disks that had some acknowledged entries were gone. The cluster did as it should: it said that writes were lost, and waited. The benchmark should not destroy a second
+disk before the first has been repaired, and its audit should give up on a partition that does not answer. Neither is mended yet.
