@@ -127,7 +127,9 @@ func offer[T any](to chan<- T, item T) {
 
 // Run returns when ctx ends.
 func (g *Gossip) Run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer g.running.Wait()
+	defer cancel() // Otherwise a panic would wait for ever, and never end the process.
 	g.running.Go(func() { g.fetch(ctx) })
 	g.Spread()
 	changed, chat := g.changed, time.After(rand.N(chatEvery))

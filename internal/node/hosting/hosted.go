@@ -106,6 +106,7 @@ func (h *Hosted) run(ctx context.Context) {
 	defer h.cfg.Replica.Newborn.Close()
 	var watching sync.WaitGroup
 	defer watching.Wait()
+	defer h.stop() // Otherwise a panic would wait for the watch for ever, and never end the process.
 	if h.cfg.Network != nil {
 		watching.Go(func() { h.Fitness.Run(ctx) })
 	}
