@@ -57,7 +57,8 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 )
 
-// Error is why a request failed. If its context ended, it matches the context's error as well.
+// Error is why a request failed. If its context ended, it matches the context's error as well. Of the context's
+// cause, which may be another request's error, it has only the text.
 type Error struct {
 	// Code is stable, such as "conflict".
 	Code    string

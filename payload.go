@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -74,7 +75,14 @@ func (u unreplayedCodec) Digest(plain []byte) (digest []byte) {
 
 func isSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(sealedPrefix)) }
 
-func codecError(err error) error { return fmt.Errorf("%w: %w (%w)", ErrCodec, err, ErrNotApplied) }
+// codecError keeps only the text of an error that the codec has from a request of its own. Otherwise the caller would
+// take that request's code and outcome for those of the one that needed the codec.
+func codecError(err error) error {
+	if _, ofRequest := errors.AsType[*Error](err); ofRequest {
+		return fmt.Errorf("%w: %s", ErrCodec, err.Error())
+	}
+	return fmt.Errorf("%w: %w", ErrCodec, err)
+}
 
 func (s sealer) seal(plain []byte) ([]byte, error) {
 	if isSealed(plain) {
@@ -85,7 +93,7 @@ func (s sealer) seal(plain []byte) ([]byte, error) {
 	}
 	encoded, err := s.codec.Encode(plain)
 	if err != nil {
-		return nil, codecError(err)
+		return nil, fmt.Errorf("%w (%w)", codecError(err), ErrNotApplied)
 	}
 	return append([]byte(sealedPrefix), encoded...), nil
 }
@@ -99,7 +107,7 @@ func (s sealer) open(stored []byte) ([]byte, error) {
 	}
 	plain, err := s.codec.Decode(stored[len(sealedPrefix):])
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCodec, err)
+		return nil, codecError(err)
 	}
 	return plain, nil
 }

@@ -36,10 +36,11 @@ func giveUp(cause error, last *api.Error, outcomeUnknown bool) error {
 	return &givenUpError{known, cause}
 }
 
-// withCause adds the reason that ctx was given when it was canceled, if there is one.
+// withCause adds the reason that ctx was given when it was canceled, if there is one. It adds only the text.
+// The reason is often another request's error, whose code and outcome say nothing about this request.
 func withCause(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
-		return fmt.Errorf("%w: %w", err, cause)
+		return fmt.Errorf("%w: %s", err, cause.Error())
 	}
 	return err
 }

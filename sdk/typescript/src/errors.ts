@@ -63,11 +63,16 @@ export function isRetryable(code: Code): boolean {
   return code === Code.OVERLOADED || code === Code.UNAVAILABLE || code === Code.MOVED;
 }
 
-/** @internal The error of a request that `cause` has ended. `last` is its latest refusal. */
+/** @internal The error of a request that its own client or one of its own parts has ended with `cause`. `last` is its latest refusal. */
 export function giveUp(cause: unknown, outcomeUnknown: boolean, last?: Refusal): KeelsonError {
-  let [code, message] = [last?.code ?? Code.UNAVAILABLE, messageOf(cause) + (last ? `, after: ${last.message}` : "")];
-  if (cause instanceof KeelsonError && cause.code === "unauthenticated") ({ code, message } = cause.refusal);
-  return new KeelsonError(create(ErrorSchema, { code, message, outcomeUnknown }), { cause });
+  if (!(cause instanceof KeelsonError && cause.code === "unauthenticated")) return interrupted(cause, outcomeUnknown, last);
+  return new KeelsonError(create(ErrorSchema, { code: cause.refusal.code, message: cause.refusal.message, outcomeUnknown }), { cause });
+}
+
+/** @internal The error of a request that a signal has ended. The reason may be another client's error, so it never decides the code. */
+export function interrupted(reason: unknown, outcomeUnknown: boolean, last?: Refusal): KeelsonError {
+  const [code, message] = [last?.code ?? Code.UNAVAILABLE, messageOf(reason) + (last ? `, after: ${last.message}` : "")];
+  return new KeelsonError(create(ErrorSchema, { code, message, outcomeUnknown }), { cause: reason });
 }
 
 /** @internal */

@@ -159,12 +159,16 @@ export function recordOf(thrown: unknown): Recorded {
   return create(FailureSchema, { message: storable(messageOf(thrown)), causes: firstOfEach });
 }
 
-/** An error and all that lie behind it. Causes may go round in a circle. */
+/**
+ * An error and all that lie behind it. Causes may go round in a circle. Behind a request's error lies the reason of its signal, which
+ * may be another request's error. So that counts only if it is a plain abort or time-out.
+ */
 function chainOf(thrown: unknown): unknown[] {
   const chain = new Set([thrown]);
   for (const error of chain) {
     if (error instanceof AggregateError) error.errors.forEach((each) => chain.add(each));
-    if (error instanceof Error && error.cause !== undefined) chain.add(error.cause);
+    if (!(error instanceof Error) || error.cause === undefined) continue;
+    if (!(error instanceof KeelsonError) || error.cause instanceof DOMException) chain.add(error.cause);
   }
   return [...chain];
 }

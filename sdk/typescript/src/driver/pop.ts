@@ -1,5 +1,5 @@
 import { onAbort, within } from "../async.js";
-import { codeOf, giveUp } from "../errors.js";
+import { codeOf, giveUp, interrupted } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import { Consistency } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
@@ -98,7 +98,7 @@ export class Popper {
       signal?.throwIfAborted();
     } catch (error) {
       await this.#driver.giveBack(jobs);
-      throw giveUp(signal?.aborted ? signal.reason : error, true);
+      throw signal?.aborted ? interrupted(signal.reason, true) : giveUp(error, true);
     }
     return { jobs, since };
   }
@@ -165,7 +165,7 @@ class JobFinder {
     return new Promise((resolve, reject) => {
       const caller: Caller = { jobs, resolve: (part) => (forget(), resolve(part)), reject: (error) => (forget(), reject(error)) };
       this.#callers.add(caller);
-      const forget = onAbort(signal, () => (this.#callers.delete(caller), reject(giveUp(signal?.reason, false))));
+      const forget = onAbort(signal, () => (this.#callers.delete(caller), reject(interrupted(signal?.reason, false))));
       this.#serve();
     });
   }

@@ -1,5 +1,5 @@
 import { Backoff, type Abort, type Room } from "../async.js";
-import { giveUp, isRetryable, KeelsonError } from "../errors.js";
+import { giveUp, interrupted, isRetryable, KeelsonError } from "../errors.js";
 import type { Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Answered, Sendable, Unanswered } from "./connection.js";
@@ -64,13 +64,13 @@ export class Request implements Sendable {
       if (entering !== true) return this.#attemptAfter(entering);
       this.#entered = true;
     }
-    const ended = signal?.aborted ? signal : connection.life;
-    if (ended.aborted) throw giveUp(ended.reason, this.doubt, connection.barred?.refusal ?? this.#refusal);
+    if (signal?.aborted) throw interrupted(signal.reason, this.doubt, connection.barred?.refusal ?? this.#refusal);
+    if (connection.life.aborted) throw giveUp(connection.life.reason, this.doubt, connection.barred?.refusal ?? this.#refusal);
     return connection.attempt(this, signal);
   }
 
   async #attemptAfter(entering: Promise<boolean>): Promise<Answered | Unanswered> {
-    if (!(this.#entered = await entering)) throw giveUp(this.signal?.reason, false);
+    if (!(this.#entered = await entering)) throw interrupted(this.signal?.reason, false);
     return this.attempt();
   }
 
