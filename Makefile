@@ -50,7 +50,7 @@ mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 typescript: ## Install what sdk/typescript needs, and compile it
 	tools/typescript
 
-save-format: ## Save logs and snapshots of the newest format for the tests: once, when it is released
+save-format: ## Save logs and snapshots of the newest format for the tests: once for each format
 	go test ./internal/format -count=1 -run='^TestTheScript' -save
 
 lint: ## Run the linters

@@ -36,7 +36,7 @@ We built only the last. The same walk gives the newest format that a command use
 2. Put the change under `if tx.Format >= N`, and keep the old way for good. That goes for new rows, new fields in rows, their order, the text of refusals, and the rows that are only read, which count against an entry's budget. A field that an old build
    does not know is kept by it, but not in the same place, so even that changes the digest.
 3. List new fields of commands, and new values of their enums, in `format.Since`.
-4. Add any new kind of command to `internal/format/script_test.go`, and at the release run `make save-format`. Never run it for a format that has been released.
+4. Add any new kind of command to `internal/format/script_test.go`, and run `make save-format`, which works [only once for each format](bug-O3-data-of-an-earlier-build.md).
 
 The tests replay each saved log and compare the digest after every entry, compare the saved snapshots with what the logs make, and start a node on the saved folder and from
 the saved backup. They catch only a change on a path that the script takes: it has every effect, condition and kind of step, a split and a backup, and not every refusal.

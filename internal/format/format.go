@@ -1,7 +1,7 @@
 // Package format numbers what Keelson writes to disks and sends between nodes.
 //
 // One number covers the meaning of entries, the rows that they write, the files and the messages. A
-// program reads and writes every format up to its Newest, and keeps to the cluster's until an operator
+// program reads and writes every format from its Oldest to its Newest, and keeps to the cluster's until an operator
 // raises that. So a change of any of them begins with raising Newest, and acts only where the format at
 // hand allows it. docs/upgrades.md is for operators, and journal/formats.md for whoever makes such a change.
 package format
@@ -13,20 +13,29 @@ import (
 )
 
 const (
-	// Oldest is the format in which every group begins.
-	Oldest = 1
+	// Oldest is the first that this program knows, and the one in which every group begins.
+	Oldest = 2
 	// Newest is the last that this program knows.
-	Newest = 1
+	Newest = 2
 )
 
-// ErrNewer is never damage: what it is about must be left as it is.
-var ErrNewer = errors.New("upgrade this program")
+// Neither of these is damage: what it is about must be left as it is.
+var (
+	ErrNewer = errors.New("upgrade this program")
+	ErrOlder = errors.New("use the build that wrote it, since this one would misread it")
+)
 
-// Check refuses something that has a format above Newest.
+// IsUnknown tells whether an error is a refusal by Check.
+func IsUnknown(err error) bool { return errors.Is(err, ErrNewer) || errors.Is(err, ErrOlder) }
+
+// Check refuses something that has a format below Oldest or above Newest.
 func Check(what string, format uint32) error { return CheckUpTo(Newest, what, format) }
 
 // CheckUpTo is Check for a part of the program that is told what it knows.
 func CheckUpTo(newest uint32, what string, format uint32) error {
+	if format < Oldest {
+		return fmt.Errorf("%s has format %d, and this build knows only those from %d on: %w", what, format, Oldest, ErrOlder)
+	}
 	if format > newest {
 		return fmt.Errorf("%s has format %d, and this build knows only up to %d: %w", what, format, newest, ErrNewer)
 	}

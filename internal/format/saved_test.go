@@ -30,7 +30,7 @@ import (
 	"keelson.dev/keelson/internal/view"
 )
 
-// testdata has a folder for each format, made by `make save-format`, and never again once that is released:
+// testdata has a folder for each format, made once by `make save-format`, and never again:
 //
 //	data.zip     a node's folder after the script, and a backup from just before its end
 //	digests.txt  the digest of all writes after each entry of its logs, and the entry's work
@@ -74,7 +74,7 @@ func eachFormat(t *testing.T, test func(t *testing.T, f uint32, dir string)) {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Cleanup(func() {
 				if t.Failed() {
-					t.Log("A change of rows or of what entries mean needs a new format, or `make save-format` if this one is not released: see docs/upgrades.md")
+					t.Log("A change of rows or of what entries mean needs a new format: see docs/upgrades.md")
 				}
 			})
 			test(t, f, unpack(t, f))
@@ -124,9 +124,12 @@ func TestTheScriptHasEveryKindOfCommand(t *testing.T) {
 		}
 	}
 	if *save && !t.Failed() {
+		if err := os.Mkdir(savedFile(format.Newest, ""), 0o755); err != nil {
+			t.Fatalf("a format is saved only once, so raise format.Newest: %v", err)
+		}
 		var packed bytes.Buffer
 		archive := zip.NewWriter(&packed)
-		check(t, archive.AddFS(os.DirFS(dir)), archive.Close(), os.MkdirAll(savedFile(format.Newest, ""), 0o755))
+		check(t, archive.AddFS(os.DirFS(dir)), archive.Close())
 		for name, text := range map[string]string{
 			"data.zip": packed.String(), "digests.txt": digests(t, dir), "facts.txt": said + "\n", "fields.txt": strings.Join(commandFields(), "\n") + "\n",
 		} {
@@ -177,7 +180,7 @@ func TestEveryFieldOfACommandKnowsItsFormat(t *testing.T) {
 		for _, line := range now {
 			name, _, _ := strings.Cut(line, " ")
 			if format.Since[protoreflect.FullName(name)] <= f && !slices.Contains(then, line) {
-				t.Errorf("format %d had no %q: raise format.Newest and list it in format.Since, or `make save-format` if that is not released", f, line)
+				t.Errorf("format %d had no %q: raise format.Newest and list it in format.Since", f, line)
 			}
 		}
 		for _, line := range then {

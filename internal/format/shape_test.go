@@ -44,7 +44,7 @@ func TestWhatThisProgramDoesNotKnowIsRefusedAtAnyDepth(t *testing.T) {
 }
 
 func TestACommandNeedsTheFormatOfTheNewestThingThatItUses(t *testing.T) {
-	format.Since["keelson.v1.Put.ttl_ms"], format.Since["keelson.v1.STEP_KIND_CALL"] = 2, 3
+	format.Since["keelson.v1.Put.ttl_ms"], format.Since["keelson.v1.STEP_KIND_CALL"] = format.Oldest+1, format.Oldest+2
 	defer delete(format.Since, "keelson.v1.Put.ttl_ms")
 	defer delete(format.Since, "keelson.v1.STEP_KIND_CALL")
 	cmd := reservation()
@@ -54,8 +54,8 @@ func TestACommandNeedsTheFormatOfTheNewestThingThatItUses(t *testing.T) {
 		func() { cmd.Step.Kind = api.StepKind_STEP_KIND_CALL },
 	} {
 		change()
-		if got, err := commandShape().Needs(api.Encode(cmd)); got.Format != uint32(i+1) {
-			t.Errorf("%v needs format %d, not %d: %v", cmd, i+1, got, err)
+		if got, err := commandShape().Needs(api.Encode(cmd)); got.Format != uint32(format.Oldest+i) {
+			t.Errorf("%v needs format %d, not %d: %v", cmd, format.Oldest+i, got, err)
 		}
 	}
 }

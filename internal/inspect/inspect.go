@@ -41,7 +41,7 @@ func walk(out io.Writer, fs vfs.FS, path string, opts Options, what string, hold
 	}
 	p := &printer{Options: opts, fs: fs, out: bufio.NewWriter(out)}
 	for _, dir := range dirs {
-		if err := show(p, dir); errors.Is(err, format.ErrNewer) {
+		if err := show(p, dir); format.IsUnknown(err) {
 			return errors.Join(fmt.Errorf("%s: %w", dir, err), p.out.Flush())
 		} else if err != nil {
 			p.damage(fmt.Errorf("%s: %w", dir, err))

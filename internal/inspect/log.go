@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -38,7 +37,7 @@ func (p *printer) log(dir string) error {
 		if err == nil {
 			err = p.entry(e)
 		}
-		if errors.Is(err, format.ErrNewer) || p.err != nil {
+		if format.IsUnknown(err) || p.err != nil {
 			return err
 		} else if err != nil {
 			p.damage(err)

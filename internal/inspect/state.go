@@ -49,7 +49,7 @@ func (p *printer) state(dir string) error {
 	}
 	defer s.Close()
 	own, err := replica.ReadState(s)
-	if errors.Is(err, format.ErrNewer) {
+	if format.IsUnknown(err) {
 		return err
 	}
 	digest, unread := s.Digest()

@@ -1,14 +1,18 @@
 package replica_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 )
 
-// builds is a group whose nodes know format 1, or else 2, from their next start.
+const oldFormat, newFormat = format.Oldest, format.Oldest + 1
+
+// builds is a group whose nodes know the oldest format, or else the next too, from their next start.
 type builds struct {
 	*group
 	old map[uint32]bool
@@ -21,9 +25,9 @@ func newBuilds(t *testing.T, old ...uint32) builds {
 	}
 	b.group = newGroup(t, 1, 3, func(cfg *replica.Config) {
 		cfg.FlushBytes, cfg.KeepLogBytes = 16<<10, 256<<10
-		cfg.Knows = 2
+		cfg.Knows = newFormat
 		if b.old[cfg.Node] {
-			cfg.Knows = 1
+			cfg.Knows = oldFormat
 		}
 	})
 	b.write(5)
@@ -40,7 +44,7 @@ func (b builds) restart(id uint32, old bool) {
 func (b builds) raise() {
 	for _, id := range b.running() {
 		if p := b.procs[id]; p.r != nil {
-			p.Do(func() { p.r.Raise(2) })
+			p.Do(func() { p.r.Raise(newFormat) })
 		}
 	}
 	b.Run(3 * time.Second)
@@ -57,16 +61,16 @@ func (b builds) requireFormat(want uint32) {
 func TestARaiseWaitsForEveryVoterAndOutlivesARestart(t *testing.T) {
 	b := newBuilds(t, 3)
 	b.raise()
-	b.requireFormat(1)
+	b.requireFormat(oldFormat)
 	b.settle()
 	b.restart(3, false)
 	b.raise()
-	b.requireFormat(2)
+	b.requireFormat(newFormat)
 	b.write(200)
 	b.powerCut(b.ids...)
 	b.start(b.ids...)
 	b.write(1)
-	b.requireFormat(2)
+	b.requireFormat(newFormat)
 }
 
 func TestARaiseWaitsForALearner(t *testing.T) {
@@ -75,19 +79,19 @@ func TestARaiseWaitsForALearner(t *testing.T) {
 	b.kill(5) // so that node 4 gets no seat
 	b.await("node 4 to be a learner", func() bool { return b.status(4).Role == replica.RoleLearner })
 	b.raise()
-	b.requireFormat(1)
+	b.requireFormat(oldFormat)
 	b.restart(4, false)
 	b.raise()
-	b.requireFormat(2)
+	b.requireFormat(newFormat)
 }
 
 func TestARaiseDoesNotWaitLongForADeadMember(t *testing.T) {
 	b := newBuilds(t, 3)
 	b.kill(3)
 	b.raise()
-	b.requireFormat(1)
+	b.requireFormat(oldFormat)
 	b.Run(15 * time.Second)
-	b.requireFormat(2)
+	b.requireFormat(newFormat)
 }
 
 func TestAnOlderProgramStopsAtANewerFormatAndHarmsNothing(t *testing.T) {
@@ -105,7 +109,7 @@ func TestAnOlderProgramStopsAtANewerFormatAndHarmsNothing(t *testing.T) {
 			meet(b)
 			b.restart(3, true)
 			b.await("node 3 to stop", func() bool { return b.status(3).Role == replica.RoleStopped })
-			b.requireWaiting(3, what+" has format 2, and this build knows only up to 1")
+			b.requireWaiting(3, fmt.Sprintf("%s has format %d, and this build knows only up to %d", what, newFormat, oldFormat))
 			b.restart(3, false)
 			b.settle()
 			b.requireFounder(3)

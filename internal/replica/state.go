@@ -35,10 +35,11 @@ func getState(s *store.Store, knows uint32) (*replicapb.State, error) {
 func decodeState(value []byte, knows uint32) (*replicapb.State, error) {
 	state := new(replicapb.State)
 	err := state.UnmarshalVT(value)
-	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil {
+	// Every build has written a format, so a row without one is damaged.
+	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil && state.Format != 0 {
 		return nil, err
 	}
-	if err != nil || len(state.Members.GetList()) == 0 {
+	if err != nil || state.Format == 0 || len(state.Members.GetList()) == 0 {
 		return nil, fmt.Errorf("%w: the state has no applied index", errDamaged)
 	}
 	return state, nil
