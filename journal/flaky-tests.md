@@ -264,4 +264,8 @@ applied and unanswered. Under the same crowding it passed 384 of 384 runs, of wh
 
 **`TestEveryKindOfFault/files`** hung once at `c60f893`, while the mutants ran beside the tests. It rewinds the leader's disk at 2 s and wipes a follower's at 8 s, by the clock. Here the rewind ended late, and the wipe followed
 within about two seconds, while the third replica was still behind. So both disks that had some acknowledged entries were gone. The cluster did as it should: it said that writes were lost, and waited. The benchmark should not destroy a second
-disk before the first has been repaired, and its audit should give up on a partition that does not answer. Neither is mended yet.
+disk before the first has been repaired, and its audit should give up on a partition that does not answer.
+
+A fault that destroys a disk now waits until the targets of earlier ones have caught up, and fails the run if they do not. It then lasts as long as it would have. **`TestEveryKindOfFault/restarts`** already waited for each node,
+but its ten seconds of load could end before the second node's turn. In both, a fault that comes too late is now still carried out, and the run is still audited. A run that passes so has not shown what it should,
+so the test plays it again with twice the length of load, up to 80 s. It passes only with a run in which every fault met the load, and any failed audit fails it. The audit still waits a quarter of an hour for a partition that does not answer.

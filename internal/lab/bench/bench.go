@@ -86,8 +86,9 @@ type run struct {
 	slow       figures.SlowEntries
 	drained    time.Time
 
-	mu     sync.Mutex // for Progress and faults
+	mu     sync.Mutex // for Progress, faults and late
 	faults []figures.Fault
+	late   error // of a fault that met no load
 }
 
 // Run returns a Result also for a failed audit. An error means that the run could not be carried out.
@@ -106,7 +107,10 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 	if err := r.play(ctx); err != nil {
 		return nil, err
 	}
-	return r.conclude(ctx)
+	if result, err = r.conclude(ctx); err == nil && result.Passed() && r.late != nil {
+		return nil, r.late
+	}
+	return result, err
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {

@@ -42,6 +42,13 @@ func options(t *testing.T, file string) Options {
 func pass(t *testing.T, opts Options) *figures.Result {
 	t.Helper()
 	result, err := Run(t.Context(), opts)
+	// A fault that waits for the cluster can outlast the load on a slow machine. Such a run has passed its audit, but
+	// has not shown what it should, so the load is made longer until every fault meets it.
+	for errors.Is(err, errLoadEnded) && opts.Workload.Length() < time.Minute {
+		t.Log(err)
+		opts.Workload.Phases[len(opts.Workload.Phases)-1].Seconds *= 2
+		result, err = Run(t.Context(), opts)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -31,6 +32,12 @@ const (
 // faultsFromOutside can be done to the keelson program itself.
 var faultsFromOutside = []string{"split", "kill", "pause", "corrupt", "wipe", "rewind", "rolling_restart"}
 
+// faultsThatDestroy leave a node without some of what it has acknowledged.
+var faultsThatDestroy = []string{"corrupt", "wipe", "rewind"}
+
+// errLoadEnded says that a fault had to wait for the cluster until the phases were over.
+var errLoadEnded = fmt.Errorf("%w: the phases ended", cluster.ErrMissed)
+
 func needsFaultyNodes(w *workload.Workload) bool {
 	return slices.ContainsFunc(w.Faults, func(f workload.Fault) bool {
 		return f.OnNodes() && !slices.Contains(faultsFromOutside, f.Do)
@@ -52,15 +59,23 @@ type injection struct {
 	workload.Fault
 	number  int
 	backups sync.Map // *cluster.Node -> path
+	// over is closed when the fault has been undone, and its targets have had their time to catch up.
+	over     chan struct{}
+	caughtUp bool
 }
 
 // undo ends a fault.
 type undo = func(context.Context) error
 
 func (r *run) injectFaults(ctx context.Context) error {
-	return parallel.Count(len(r.Workload.Faults), len(r.Workload.Faults), func(i int) error {
-		f := &injection{run: r, Fault: r.Workload.Faults[i], number: i}
-		if err := f.play(ctx); err != nil {
+	var all []*injection
+	for i, f := range r.Workload.Faults {
+		all = append(all, &injection{run: r, Fault: f, number: i, over: make(chan struct{})})
+	}
+	return parallel.Count(len(all), len(all), func(i int) error {
+		f := all[i]
+		defer close(f.over)
+		if err := f.play(ctx, all); err != nil {
 			err = fmt.Errorf("fault %d, %s %s at %v s: %w", i+1, f.Do, f.Who, f.At, err)
 			r.abort(err)
 			return err
@@ -69,11 +84,15 @@ func (r *run) injectFaults(ctx context.Context) error {
 	})
 }
 
-func (f *injection) play(ctx context.Context) error {
+func (f *injection) play(ctx context.Context, all []*injection) error {
 	if err := f.prepare(ctx); err != nil {
 		return err
 	}
 	if err := f.sleepUntil(ctx, f.At.Duration()); err != nil {
+		return err
+	}
+	delay, err := f.awaitRepairs(ctx, all)
+	if err != nil {
 		return err
 	}
 	record := figures.Fault{Do: f.Do}
@@ -86,29 +105,64 @@ func (f *injection) play(ctx context.Context) error {
 		record.On = append(record.On, t.name)
 	}
 	f.say("   >>> %s: %s%s", f.Do, strings.Join(record.On, ", "), f.explain())
-	inflict := f.atOnce
 	if f.Do == "rolling_restart" {
-		inflict = f.restartInTurn
+		record.Undone, err = f.restartInTurn(ctx, targets)
+	} else {
+		record.Undone, err = f.atOnce(ctx, targets, (f.At+f.For).Duration()+delay)
 	}
-	if record.Undone, err = inflict(ctx, targets); err != nil {
+	if err != nil {
 		return err
 	}
 	f.say("   <<< back from %s: %s", f.Do, strings.Join(record.On, ", "))
 	record.CaughtUp = f.awaitCatchUp(ctx, targets)
+	f.caughtUp = record.CaughtUp != nil
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.faults = append(f.faults, record)
 	return nil
 }
 
+// awaitRepairs keeps a fault from destroying a disk until those are repaired that the workload had destroyed and
+// given back before. On a slow machine, the clock alone would destroy a majority. It returns how long it waited.
+func (f *injection) awaitRepairs(ctx context.Context, all []*injection) (delay time.Duration, err error) {
+	if !slices.Contains(faultsThatDestroy, f.Do) {
+		return 0, nil
+	}
+	for _, earlier := range all {
+		if !slices.Contains(faultsThatDestroy, earlier.Do) || earlier.At+earlier.For >= f.At {
+			continue
+		}
+		select {
+		case <-earlier.over:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
+		if !earlier.caughtUp {
+			return 0, fmt.Errorf("the target of fault %d has not caught up", earlier.number+1)
+		}
+		delay = f.now() - f.At.Duration()
+		f.checkLoad("fault " + strconv.Itoa(f.number+1))
+	}
+	return delay, nil
+}
+
+// checkLoad notes that something comes too late to meet any load. The run goes on, so that it is still audited.
+func (f *injection) checkLoad(what string) {
+	if f.now() > f.Workload.Length() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.late = fmt.Errorf("%w before the turn of %s", errLoadEnded, what)
+	}
+}
+
 // atOnce harms all targets together, and returns the second at which it began to undo that.
-func (f *injection) atOnce(ctx context.Context, targets []target) (undone float64, err error) {
+func (f *injection) atOnce(ctx context.Context, targets []target, until time.Duration) (undone float64, err error) {
 	undos := make([]undo, len(targets))
 	err = parallel.Count(len(targets), len(targets), func(i int) (err error) {
 		undos[i], err = targets[i].harm(ctx)
 		return err
 	})
-	if err := errors.Join(err, f.sleepUntil(ctx, (f.At+f.For).Duration())); err != nil {
+	if err := errors.Join(err, f.sleepUntil(ctx, until)); err != nil {
 		return 0, err
 	}
 	undone = f.now().Seconds()
@@ -120,9 +174,7 @@ func (f *injection) atOnce(ctx context.Context, targets []target) (undone float6
 func (f *injection) restartInTurn(ctx context.Context, targets []target) (undone float64, err error) {
 	for _, t := range targets {
 		began := f.now()
-		if began > f.Workload.Length() {
-			return 0, fmt.Errorf("%w: the phases ended before the turn of %s", cluster.ErrMissed, t.name)
-		}
+		f.checkLoad(t.name)
 		if err := t.node.Terminate(); err != nil {
 			return 0, err
 		}
