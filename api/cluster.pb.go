@@ -419,6 +419,10 @@ type Partition struct {
 	BytesAtSplit uint64 `protobuf:"varint,12,opt,name=bytes_at_split,json=bytesAtSplit,proto3" json:"bytes_at_split,omitempty"`
 	// The move that is under way changes its number of replicas.
 	Resizing bool `protobuf:"varint,13,opt,name=resizing,proto3" json:"resizing,omitempty"`
+	// From when it first gets ready to split until it is divided: the id that the new partition will have.
+	SplitInto uint32 `protobuf:"varint,14,opt,name=split_into,json=splitInto,proto3" json:"split_into,omitempty"`
+	// While it is splitting: the version of the layout in which it began to get ready.
+	Readied uint64 `protobuf:"varint,15,opt,name=readied,proto3" json:"readied,omitempty"`
 	// How often its group has been made anew from one survivor. A replica from before the last time takes no part.
 	Recoveries uint32 `protobuf:"varint,30,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
 	// What an operator has told its replicas not to apply, oldest first.
@@ -548,6 +552,20 @@ func (x *Partition) GetResizing() bool {
 		return x.Resizing
 	}
 	return false
+}
+
+func (x *Partition) GetSplitInto() uint32 {
+	if x != nil {
+		return x.SplitInto
+	}
+	return 0
+}
+
+func (x *Partition) GetReadied() uint64 {
+	if x != nil {
+		return x.Readied
+	}
+	return 0
 }
 
 func (x *Partition) GetRecoveries() uint32 {
@@ -1246,6 +1264,8 @@ type NodeStatus struct {
 	// It has been told to stop, and is handing over what it leads.
 	Stopping      bool   `protobuf:"varint,5,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	LayoutVersion uint64 `protobuf:"varint,6,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// The version of the layout that it would have after a power cut.
+	SavedLayoutVersion uint64 `protobuf:"varint,7,opt,name=saved_layout_version,json=savedLayoutVersion,proto3" json:"saved_layout_version,omitempty"`
 	// Why it cannot write to its disk, unless that is merely full.
 	DiskFailure    string `protobuf:"bytes,70,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
 	Build          *Build `protobuf:"bytes,30,opt,name=build,proto3" json:"build,omitempty"`
@@ -1326,6 +1346,13 @@ func (x *NodeStatus) GetStopping() bool {
 func (x *NodeStatus) GetLayoutVersion() uint64 {
 	if x != nil {
 		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSavedLayoutVersion() uint64 {
+	if x != nil {
+		return x.SavedLayoutVersion
 	}
 	return 0
 }
@@ -2510,7 +2537,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\xd1\x03\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x8a\x04\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2526,7 +2553,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"other_half\x18\v \x01(\rR\totherHalf\x12$\n" +
 	"\x0ebytes_at_split\x18\f \x01(\x04R\fbytesAtSplit\x12\x1a\n" +
-	"\bresizing\x18\r \x01(\bR\bresizing\x12\x1e\n" +
+	"\bresizing\x18\r \x01(\bR\bresizing\x12\x1d\n" +
+	"\n" +
+	"split_into\x18\x0e \x01(\rR\tsplitInto\x12\x18\n" +
+	"\areadied\x18\x0f \x01(\x04R\areadied\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x1e \x01(\rR\n" +
 	"recoveries\x12/\n" +
@@ -2601,7 +2631,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xa4\x03\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd6\x03\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -2610,7 +2640,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x03(\v2\x19.keelson.v1.ReplicaStatusR\breplicas\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1a\n" +
 	"\bstopping\x18\x05 \x01(\bR\bstopping\x12%\n" +
-	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x12!\n" +
+	"\x0elayout_version\x18\x06 \x01(\x04R\rlayoutVersion\x120\n" +
+	"\x14saved_layout_version\x18\a \x01(\x04R\x12savedLayoutVersion\x12!\n" +
 	"\fdisk_failure\x18F \x01(\tR\vdiskFailure\x12'\n" +
 	"\x05build\x18\x1e \x01(\v2\x11.keelson.v1.BuildR\x05build\x12'\n" +
 	"\x0flayout_timeline\x18P \x01(\x06R\x0elayoutTimeline\x12\x1e\n" +

@@ -360,6 +360,16 @@ func (m *Partition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Readied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readied))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.SplitInto != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitInto))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Resizing {
 		i--
 		if m.Resizing {
@@ -1171,6 +1181,11 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.SavedLayoutVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedLayoutVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LayoutVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutVersion))
@@ -2405,6 +2420,12 @@ func (m *Partition) SizeVT() (n int) {
 	if m.Resizing {
 		n += 2
 	}
+	if m.SplitInto != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitInto))
+	}
+	if m.Readied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Readied))
+	}
 	if m.Recoveries != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recoveries))
 	}
@@ -2697,6 +2718,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.LayoutVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
+	}
+	if m.SavedLayoutVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SavedLayoutVersion))
 	}
 	if m.Build != nil {
 		l = m.Build.SizeVT()
@@ -4253,6 +4277,44 @@ func (m *Partition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resizing = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitInto", wireType)
+			}
+			m.SplitInto = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitInto |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readied", wireType)
+			}
+			m.Readied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
@@ -6250,6 +6312,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LayoutVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedLayoutVersion", wireType)
+			}
+			m.SavedLayoutVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedLayoutVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9934,6 +10015,44 @@ func (m *Partition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Resizing = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitInto", wireType)
+			}
+			m.SplitInto = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitInto |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readied", wireType)
+			}
+			m.Readied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
@@ -11967,6 +12086,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LayoutVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedLayoutVersion", wireType)
+			}
+			m.SavedLayoutVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedLayoutVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

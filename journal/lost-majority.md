@@ -13,7 +13,7 @@ and it tells nobody that the old members are void. So `cluster recover` asks eve
 
 Without a directory there is no compare-and-swap. The newest layout that any node has is then raised by a million versions, and spread by gossip. The directory
 already took a newer layout than its own for the truth. Every silent node must then be given up, since any might have a newer one. A split that was
-getting ready is decided too, because the lost directory may have done so, and a log may hold its fork.
+getting ready is decided too, because the lost directory may have done so, and a log may hold its fork. It gets [the same id](bug-K15-a-recovery-renumbers-splits.md).
 
 **The layout does not name the heir.** That was our first plan, and it fails on paper: a month later the heir's disk is restored from before the recovery, reads the
 order again, and founds a second group. So the order is a call, and lives in memory. If it is lost the group is still stricken, and the command is repeated.
@@ -90,5 +90,4 @@ operator itself, and has no recovery that loses writes, since its checks would h
 ## Limits
 
 - Two recoveries from the two sides of a cut network make [two histories](two-histories.md), which the nodes report when they meet.
-- If the directory is lost while several splits are being decided at once, their new halves may be numbered otherwise than it did.
 - A counter that gained more than 10¹² in the lost time, about a year at full speed, would repeat.

@@ -105,8 +105,9 @@ func (g *globals) clusterSplit() *cobra.Command {
 			if layout, err = administer(s, apiconnect.ClusterClient.Split, &wish); err != nil {
 				return err
 			}
-			done := fmt.Sprintf("partition %d is split at slot %d", wish.Partition, layout.Partition(wish.Partition).SplitAt)
-			return s.follow(layout, "split", wish.Partition, done, func(*api.Layout) bool { return true })
+			at := layout.Partition(wish.Partition).SplitAt
+			done := fmt.Sprintf("partition %d is split at slot %d", wish.Partition, at)
+			return s.follow(layout, "split", wish.Partition, done, func(end *api.Layout) bool { return end.Owner(at).GetSlot() == at })
 		})
 	cmd.Flags().Uint32Var(&wish.At, "at", 0, "the first slot of the new partition (default: the one that halves the load, or else the range)")
 	return cmd

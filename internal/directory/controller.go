@@ -60,7 +60,7 @@ func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logge
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.asks.Wait()
-	defer cancel() // A panic must not wait for the nodes to answer.
+	defer cancel()    // A panic must not wait for the nodes to answer.
 	informed := false // once every node has answered, or failed to
 	for ; ; c.rounds++ {
 		round := max(shortestRound, time.Duration(len(cluster.Layout().Nodes))*roundPerNode)

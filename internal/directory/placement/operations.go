@@ -60,7 +60,7 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 		}
 		switch {
 		case g.Splitting:
-			list("split", g.Id, fmt.Sprint("2 of 3: getting ready to split at slot ", g.SplitAt), cmp.Or(g.unwell(), "its replicas to flush"))
+			list("split", g.Id, fmt.Sprint("2 of 3: getting ready to split at slot ", g.SplitAt), g.unready())
 		case g.SplitAt != 0:
 			list("split", g.Id, fmt.Sprint("1 of 3: to be split at slot ", g.SplitAt), cmp.Or(g.obstacle(), ownTurn))
 		case g.OtherHalf > g.Id:

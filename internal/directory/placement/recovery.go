@@ -18,11 +18,8 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 	directory := r.groups[len(r.groups)-1]
 	headless := !directory.hasQuorum(r.survey)
 	if headless {
-		// The lost directory may have divided these, and their logs may hold the fork.
-		for _, g := range r.groups {
-			if g.Splitting {
-				r.divide(g)
-			}
+		if refusal := r.repeatDivisions(); refusal != nil {
+			return nil, refusal
 		}
 	}
 	s := newSurvey(layout, statuses)
@@ -40,6 +37,27 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 		s.giveUp(wish.GiveUp, headless)
 	}
 	return recovery, nil
+}
+
+// repeatDivisions divides the partitions that the lost directory may have divided, since their logs may hold the fork.
+// journal/bug-K15-a-recovery-renumbers-splits.md shows that there are no others, and that the halves get the same ids.
+func (r *round) repeatDivisions() *api.Error {
+	for _, g := range r.groups {
+		if g.Splitting {
+			if n := g.unaware(); n != nil {
+				return api.Errorf(api.Code_CODE_CONFLICT, "node %d has yet to save the layout in which %v is about to be split: "+
+					"try again, or stop the node and give it up too if its disk has failed", n.Id, g)
+			}
+			r.divide(g)
+		}
+		for _, id := range g.Hosts() {
+			if end := r.nodes[id].replica(g.Id).GetSlotEnd(); end != 0 && end < g.SlotEnd {
+				return api.Errorf(api.Code_CODE_CONFLICT, "on node %d, %v has given slots %d-%d away in a split that no node's layout has: "+
+					"bring back a node that knows of it, or restore a backup into a new cluster", id, g, end, g.SlotEnd-1)
+			}
+		}
+	}
+	return nil
 }
 
 // assess lists the stricken groups, and the silent nodes that would have to be given up. headless says that the directory is stricken.

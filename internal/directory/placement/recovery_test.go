@@ -39,6 +39,14 @@ func (r *ruin) replica(node uint32) *api.ReplicaStatus { return r.statuses[node]
 
 func (r *ruin) loseDirectory() { r.statuses[5].Replicas[1].Holding.Voters = []uint64{1, 2, 5} }
 
+// getReady has partition 1 about to split, as both survivors have saved, when the directory is lost.
+func (r *ruin) getReady() {
+	r.loseDirectory()
+	p := r.layout.Partitions[0]
+	p.Splitting, p.SplitAt, p.SplitInto, p.Readied = true, 100, 4, r.layout.Version
+	r.statuses[4].SavedLayoutVersion, r.statuses[5].SavedLayoutVersion = p.Readied, p.Readied
+}
+
 func (r *ruin) divide() {
 	lower := r.layout.Partitions[0]
 	upper := &api.Partition{Id: 2, Slot: 100, SlotEnd: api.Slots, Nodes: lower.Nodes, Parent: 1, OtherHalf: 1}
@@ -81,6 +89,9 @@ func TestWhatIsRecoveredFromWhere(t *testing.T) {
 			r.loseDirectory()
 			r.layout.Partitions[0].Splitting, r.layout.Partitions[0].SplitAt = true, 100
 		}, "2 from 5, time 2,"},
+		"the new half has the id that was chosen for it": {func(r *ruin) { r.getReady() }, "4 from 5, time 2,"},
+		"a survivor has not saved the split":             {func(r *ruin) { r.getReady(); r.statuses[4].SavedLayoutVersion-- }, "node 4 has yet to save"},
+		"a survivor has a fork that no layout has":       {func(r *ruin) { r.loseDirectory(); r.replica(4).SlotEnd = 100 }, "a split that no node's layout has"},
 
 		"a half is just being born": {func(r *ruin) { r.divide(); r.replica(5).SlotEnd = 100 }, "partition 2 has yet to be opened"},
 		"no copy":                   {func(r *ruin) { r.replica(4).Holding, r.replica(5).Holding = nil, nil }, "restore a backup"},
@@ -121,5 +132,24 @@ func TestARecoveryThatIsRepeatedKeepsItsHeir(t *testing.T) {
 	r.replica(5).Holding.LastIndex = r.replica(4).Holding.LastIndex
 	if first, second := r.outcome(), r.outcome(); !strings.Contains(first, "1 from 4, time 1") || !strings.Contains(second, "1 from 4, time 2") {
 		t.Errorf("%s And then: %s", first, second)
+	}
+}
+
+func TestASplitWaitsUntilItsNodesHaveSavedIt(t *testing.T) {
+	w := newWorld(t, 2, 3, inZones(3, 0)...)
+	w.unsaved = map[uint32]bool{3: true}
+	for _, id := range []uint32{2, 1} {
+		w.must(placement.Split(w.layout, w.statuses, &api.Split{Partition: id}))
+		w.run(20)
+	}
+	operations := fmt.Sprint(placement.Operations(w.layout, w.statuses))
+	if len(w.layout.DataPartitions()) != 2 || !strings.Contains(operations, "node 3 (it has not saved the layout)") {
+		t.Fatalf("the layout has %v, and the operations are %s", w.layout.Partitions, operations)
+	}
+	w.unsaved = nil
+	w.settle(patient)
+	w.requireDone()
+	if third, fourth := w.layout.Partition(3), w.layout.Partition(4); third.GetParent() != 2 || fourth.GetParent() != 1 {
+		t.Errorf("the new halves are %v and %v", third, fourth)
 	}
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -33,32 +34,63 @@ func (r *round) advanceSplits() {
 				r.change("the split into %v and %v is over", g, other)
 			}
 		case g.Splitting && g.unwell() != "":
-			g.Splitting = false
+			g.Splitting, g.Readied = false, 0
 			r.change("the split of %v is put off, and waits for %s", g, g.unwell())
 		case g.Splitting:
-			if r.lasted(finding{what: "getting ready", partition: g.Id}, readyingMs) {
+			if r.lasted(finding{what: "getting ready", partition: g.Id}, readyingMs) && g.unaware() == nil {
 				r.divide(g)
 			}
 		case g.SplitAt != 0 && g.obstacle() == "" && readying < splitsPerCluster:
-			g.Splitting = true
+			g.Splitting, g.Readied = true, r.layout.Version
+			r.reserveID(g)
 			readying++
 			r.change("%v gets ready to split at slot %d", g, g.SplitAt)
 		}
 	}
 }
 
-// divide is the split's commit point. Partitions are never removed, so the next id is a new one.
+// reserveID chooses the id of the new half, unless it has one. Partitions are never removed, so the next id is a new one.
+func (r *round) reserveID(g *group) {
+	if g.SplitInto != 0 {
+		return
+	}
+	var last uint32
+	for _, p := range r.layout.Partitions {
+		last = max(last, p.Id, p.SplitInto)
+	}
+	g.SplitInto = last + 1
+}
+
+// unaware is a node of g that answers, and has yet to save a layout in which g is getting ready. It is nil if there is none.
+// A fork must reach no such node, since a recovery that had only its layout to go by could not repeat the division.
+func (g *group) unaware() *node {
+	for _, n := range g.members {
+		if n.answers() && n.status.SavedLayoutVersion < g.Readied {
+			return n
+		}
+	}
+	return nil
+}
+
+// divide is the split's commit point.
 func (r *round) divide(g *group) {
+	r.reserveID(g)
 	upper := &api.Partition{
-		Slot: g.SplitAt, SlotEnd: g.SlotEnd, Nodes: slices.Clone(g.Nodes), Placed: g.Placed,
+		Id: g.SplitInto, Slot: g.SplitAt, SlotEnd: g.SlotEnd, Nodes: slices.Clone(g.Nodes), Placed: g.Placed,
 		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.report.GetBytes(), Recoveries: g.Recoveries,
 	}
-	for _, p := range r.layout.Partitions {
-		upper.Id = max(upper.Id, p.Id+1)
-	}
-	g.SlotEnd, g.SplitAt, g.Splitting, g.OtherHalf, g.BytesAtSplit = upper.Slot, 0, false, upper.Id, upper.BytesAtSplit
+	g.SlotEnd, g.OtherHalf, g.BytesAtSplit = upper.Slot, upper.Id, upper.BytesAtSplit
+	g.SplitAt, g.SplitInto, g.Splitting, g.Readied = 0, 0, false, 0
 	r.layout.Partitions = slices.Insert(r.layout.Partitions, slices.Index(r.layout.Partitions, g.Partition)+1, upper)
 	r.change("%v gives slots %d-%d to partition %d", g, upper.Slot, upper.SlotEnd-1, upper.Id)
+}
+
+// unready is what a partition that is getting ready waits for.
+func (g *group) unready() string {
+	if n := g.unaware(); n != nil && g.unwell() == "" {
+		return fmt.Sprintf("node %d (it has not saved the layout)", n.Id)
+	}
+	return cmp.Or(g.unwell(), "its replicas to flush")
 }
 
 // unsplit is what a half of a split waits for.

@@ -30,6 +30,8 @@ type world struct {
 	down    map[uint32]bool
 	// unheard nodes are up, but out of the controller's reach.
 	unheard map[uint32]bool
+	// unsaved nodes answer, but cannot save the layout.
+	unsaved map[uint32]bool
 	// rate and size give what the slots [from, to) carry.
 	rate, size func(from, to uint32) uint64
 	// Statuses are renewed with this chance in each round.
@@ -201,6 +203,9 @@ func (w *world) report() {
 	for _, n := range w.layout.Nodes {
 		if w.statuses[n.Id] == nil || w.random.Float64() < w.freshness {
 			fresh[n.Id] = new(api.NodeStatus)
+			if !w.unsaved[n.Id] {
+				fresh[n.Id].SavedLayoutVersion = w.layout.Version
+			}
 			w.statuses[n.Id] = fresh[n.Id]
 			if w.down[n.Id] || w.unheard[n.Id] {
 				fresh[n.Id].Error = "silent"
@@ -267,6 +272,10 @@ func (w *world) check(next *api.Layout) {
 		switch old, whole := w.layout.Partition(p.Id), w.layout.Owner(p.Slot); {
 		case old == nil || old.SlotEnd != p.SlotEnd:
 			require(whole.Splitting && len(whole.Arriving)+len(whole.Leaving) == 0 && slices.Equal(whole.Nodes, p.Nodes), "%v was not ready to split", whole)
+			require(old != nil || p.Id == whole.SplitInto, "%v has another id than %v has announced", p, whole)
+			for _, id := range p.Nodes {
+				require(w.statuses[id].GetSavedLayoutVersion() >= whole.Readied, "node %d has not saved that %v is about to split", id, whole)
+			}
 		case slices.Equal(old.Nodes, p.Nodes):
 			require(p.Placed == old.Placed, "%v says that its nodes changed", p)
 		default:

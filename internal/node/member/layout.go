@@ -142,6 +142,7 @@ func (m *Member) SaveLayout() error {
 		return err
 	}
 	m.saved = identity
+	m.savedVersion.Store(identity.Layout.Version)
 	return nil
 }
 
@@ -149,8 +150,8 @@ func (m *Member) SaveLayout() error {
 func (m *Member) keepDisk(ctx context.Context) {
 	defer m.saveIfNewer()
 	for m.awaitLayout(ctx, func(layout *api.Layout) bool { return layout != m.kept }) {
+		urgent := m.urgentPart(m.Layout())
 		m.saveIfNewer()
-		urgent := m.urgentPart(m.kept)
 		rest, cancel := context.WithTimeout(ctx, saveEvery)
 		m.awaitLayout(rest, func(layout *api.Layout) bool { return !proto.Equal(m.urgentPart(layout), urgent) })
 		cancel()
@@ -163,7 +164,8 @@ func (m *Member) saveIfNewer() {
 		return
 	}
 	if err := m.SaveLayout(); err != nil {
-		m.cfg.Logger.Warn("cannot save the layout, and will fetch it again after a restart", "error", err)
+		m.cfg.Logger.Warn("cannot save the layout, and will try again", "error", err)
+		return
 	}
 	m.kept = layout
 }

@@ -87,7 +87,9 @@ type Member struct {
 	// saving is held while the layout is written to the disk, and saved is the last that was.
 	saving sync.Mutex
 	saved  *nodepb.Identity
-	// kept is the last that keepDisk has dealt with, and belongs to that.
+	// savedVersion is that of the layout on the disk, and can be read while a save hangs.
+	savedVersion atomic.Uint64
+	// kept is the last that keepDisk has saved, and belongs to that.
 	kept *api.Layout
 }
 
@@ -101,6 +103,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	}
 	m.disk.wanted = make(chan struct{}, 1)
 	m.layout.Store(identity.Layout)
+	m.savedVersion.Store(identity.Layout.Version)
 	m.halted.Store(&identity.Halted)
 	m.lone.current.Store(cfg.Founded)
 	if identity.Halted != "" {

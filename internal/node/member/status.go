@@ -22,6 +22,7 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	status, layout := m.cfg.Describe(), m.Layout()
 	status.Node.Id, status.ClusterId, status.LayoutVersion = m.ID, layout.ClusterId, layout.Version
 	status.LayoutTimeline, status.Divergence = layout.Timeline, m.Divergence()
+	status.SavedLayoutVersion = m.savedVersion.Load()
 	status.Detours = m.listDetours()
 	status.Error = m.Halted() // so that nobody counts on the node, or takes it to have no copies
 	for _, hosted := range m.Replicas.All() {
