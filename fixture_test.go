@@ -114,3 +114,12 @@ func (f fixture) background(fn func(context.Context) error) (stop func()) {
 	f.Cleanup(stop)
 	return stop
 }
+
+// blockedOrEnded describes a run once it shows an error or has ended.
+func (f fixture) blockedOrEnded(id string) (info keelson.RunInfo) {
+	f.cluster.Await("the run to end or be blocked", func() bool {
+		info, _ = f.client.DescribeRun(f.ctx, id)
+		return info.Err != nil || !info.EndedAt.IsZero()
+	})
+	return info
+}

@@ -188,6 +188,18 @@ func (tx *Tx) judge(use *clientUse) error {
 				"read it with GetTx, so that the commit checks it", tx.describe(), key)
 		}
 	}
+	return tx.checkSent(func(key string) bool { return use.readMore || use.hasRead(tx.client.namespace, key) })
+}
+
+// checkSent refuses an outbox that overwrites a key which the step may have read. It is written some time after the
+// commit, so no check of the read can keep it from undoing a write in between.
+func (tx *Tx) checkSent(mayHaveRead func(key string) bool) error {
+	for _, effect := range tx.sent {
+		if key := overwrittenBy(effect); key != "" && mayHaveRead(key) {
+			return invalidf("%s overwrites the key %q through its outbox, and may have read it, so it could undo another's write: "+
+				"send an add, or read and write the key through the Tx, in a step of its own if it has another route", tx.describe(), key)
+		}
+	}
 	return nil
 }
 

@@ -10,7 +10,8 @@ type Writer interface {
 
 // Outbox takes a workflow step's writes to other routes. They are decided with the step, and arrive
 // exactly once, but later. So they can have no condition, bound or answer. One that fails all the
-// same goes to [Undelivered].
+// same goes to [Undelivered]. A put or a delete of a key that the step has read, in whichever way,
+// could undo another's write, and so blocks the run.
 func (tx *Tx) Outbox() Writer { return outbox{tx} }
 
 type outbox struct{ tx *Tx }

@@ -153,6 +153,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, _ error) {
 		return nil, failure
 	}
 	switch refusal := driver.Refusal(err); {
+	case refusal.GetOutcomeUnknown(): // An earlier copy may have applied, and itself have made the reads stale.
 	case refusal.GetCode() == api.Code_CODE_CONFLICT:
 		return refusal, nil
 	case driver.SkipsConditions(refusal):
@@ -232,7 +233,7 @@ func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 	}()
 	failure = callTxFunc(fn, tx)
 	returned = true
-	tx.err = cmp.Or(tx.checkClientUse(), tx.err)
+	tx.err = cmp.Or(tx.checkClientUse(), tx.err, tx.checkSent(func(key string) bool { return tx.keys.get(key) != nil }))
 	if tx.err != nil {
 		return false, tx.err
 	}

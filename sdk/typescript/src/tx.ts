@@ -121,6 +121,7 @@ export class Tx {
   /**
    * The scope for a workflow step's writes to other routes. They are decided with the step, and arrive exactly once, but later.
    * So they can have no condition, bound or answer. One that fails all the same is a dead letter of `keelson.undelivered`.
+   * A put or a delete of a key that the step has read, in whichever way, could undo another's write, and so blocks the run.
    */
   get outbox(): Outbox {
     if (!this.#step) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
@@ -181,14 +182,28 @@ export class Tx {
     for (const { kind } of this.#effects) {
       if ((kind.case !== "put" && kind.case !== "delete") || this.#keys.has(kind.value.key)) continue;
       const { key } = kind.value;
-      const read =
-        this.#unchecked?.has(key) || this.#scans?.some(({ prefix, after }) => key.startsWith(prefix) && compareNames(key, after) > 0);
+      const read = this.#hasReadUnchecked(key);
       if (!read && !this.#readMore) continue;
       const what = read ? "read" : `made more than ${MAX_NOTED_READS} reads, so it may have read`;
       const problem = `${this.#where} ${what} the key "${key}" through the client and then overwrote it`;
       return invalid(`${problem}, which could undo another's write: read it through the Tx, so that the commit checks it`);
     }
+    // The outbox is written some time after the commit, so no check of a read can keep it from undoing a write in between.
+    for (const { kind } of this.#sent) {
+      if (kind.case !== "put" && kind.case !== "delete") continue;
+      const { key } = kind.value;
+      if (!this.#keys.has(key) && !this.#hasReadUnchecked(key) && !this.#readMore) continue;
+      const problem = `${this.#where} overwrites the key "${key}" through its outbox, and may have read it`;
+      const advice = "send an add, or read and write the key through the Tx, in a step of its own if it has another route";
+      return invalid(`${problem}, so it could undo another's write: ${advice}`);
+    }
     return undefined;
+  }
+
+  #hasReadUnchecked(key: string): boolean {
+    return !!(
+      this.#unchecked?.has(key) || this.#scans?.some(({ prefix, after }) => key.startsWith(prefix) && compareNames(key, after) > 0)
+    );
   }
 
   /** @internal */
@@ -204,6 +219,8 @@ export class Tx {
           tx.#commit.results = (await client.apply({ conditions, effects }, signal, turn)).results;
         }
       } catch (error) {
+        // An earlier copy may have applied, and itself have made the reads stale.
+        if (error instanceof KeelsonError && error.outcomeUnknown) throw error;
         if (codeOf(error) === Code.CONFLICT) conflict = (error as KeelsonError).refusal;
         else if (skipsConditions(codeOf(error))) conflict = await confirm(client.driver, conditions, signal);
         if (!conflict) throw error;
