@@ -41,11 +41,11 @@ func (l *leader) gather() (*batch, time.Duration) {
 	l.takePolls(b, fed)
 	l.chooseFavorites(b.polls)
 	if len(b.relayed)+len(b.commands)+len(b.polls) == 0 {
-		// An empty entry is made only for what is due, to begin a term, or to bring a new config.
+		// An empty entry is made only for what is due, to begin a term, to bring a new config, or for reads.
 		if len(l.inFlight) > 0 {
 			return nil, replica.TickInterval
 		}
-		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil {
+		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil && len(l.riders) == 0 {
 			if len(l.unseen) > 0 {
 				wait = 0
 			}
@@ -115,11 +115,15 @@ func (l *leader) newConfig() *viewpb.Config {
 
 // untilDue is how long the partition can do without an entry, if no request comes.
 func (l *leader) untilDue() time.Duration {
-	deadline, chore := l.views.NextDue()
-	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
-	wait := due.Sub(time.UnixMicro(l.Now().Time))
+	wait := l.untilAgendaDue()
 	if len(l.courier.delivered) > 0 {
 		wait = min(wait, l.pacer.lastAt+housekeepingDelay-l.host.Mono())
 	}
 	return wait
+}
+
+func (l *leader) untilAgendaDue() time.Duration {
+	deadline, chore := l.views.NextDue()
+	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
+	return due.Sub(time.UnixMicro(l.Now().Time))
 }

@@ -29,9 +29,12 @@ type leader struct {
 	next *batch
 	// lastIndex is 0 until the term's first entry, which tells the views that there is a new leader.
 	lastIndex uint64
+	// termBegun is set once that has been applied.
+	termBegun bool
 	pacer     pacer
 
 	// For a backup: no entry is made before pausedUntil, except that of cut, which goes ahead of all others.
+	// AwaitLayout pauses too, before any backup can.
 	pausedUntil time.Duration
 	cut         *Request
 
@@ -176,6 +179,7 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		l.work.Commits.Add(now - b.proposedAt)
 		l.TimeEntry(cmp.Or(b.arrivedAt, b.proposedAt), b.proposedAt, now)
 	}
+	l.termBegun = true
 	l.work.add(applied)
 	if b.cut != nil {
 		l.out.add(b.cut, &api.Answer{Index: index})

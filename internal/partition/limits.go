@@ -93,6 +93,9 @@ const (
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
 
+	// A new leader asks for the layout before its first entry if the last one is at least longOutage old.
+	longOutage = 5 * time.Second
+
 	// MaxPause bounds how long a leader makes no entry for the sake of a backup's cut.
 	MaxPause = 800 * time.Millisecond
 

@@ -7,13 +7,19 @@ import "keelson.dev/keelson/api"
 
 // takeRider has the next entry confirm the leader for a read that is willing to wait, in place of a
 // round of heartbeats. That entry is made after the read came, and only a leader can commit it.
-func (l *leader) takeRider(r *Request) bool {
-	rides := r.query.WaitMs > 0 && l.queue.len > 0 && len(l.riders) < entryRequests
+//
+// While the state is outdated, every read rides, since only an entry can bring it the present time.
+func (l *leader) takeRider(r *Request, outdated bool) bool {
+	rides := outdated || r.query.WaitMs > 0 && l.queue.len > 0 && len(l.riders) < entryRequests
 	if rides {
 		l.riders = append(l.riders, r)
 	}
 	return rides
 }
+
+// isOutdated tells whether something may have expired since the last applied entry, by whose time queries are judged.
+// The leader's own time will not do for them: the next leader's may be earlier, and a key would then come back.
+func (l *leader) isOutdated() bool { return !l.termBegun || l.untilAgendaDue() <= 0 }
 
 // holdReceipt answers a relay batch. A refusal leaves at once, since it stops the sender's channel. A
 // success, the receipt, only lets the sender tidy its outbox, and can wait for others.

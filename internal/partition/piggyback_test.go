@@ -61,3 +61,19 @@ func TestABusyLeaderHoldsBackReceiptsForAWhileButNotRefusals(t *testing.T) {
 	p.site.commit()
 	want(t, "the receipt has left once the leader was idle", p.site.reply(again) != nil && p.site.now-began < 10*time.Millisecond, true)
 }
+
+// The leader has made no entry since the key's time came, as after a pause or an outage.
+func TestALinearizableReadFindsNoKeyWhoseTimeCameAfterTheLastEntry(t *testing.T) {
+	d := newDesk(t)
+	d.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "login", TtlMs: time.Minute.Milliseconds()}}})
+	get := func() uint64 {
+		tag := d.ask(&api.Query{Namespace: "test", Kind: &api.Query_Get{Get: &api.Get{Key: "login"}}})
+		d.commit()
+		return d.reply(tag).GetKey().Version
+	}
+	applied := d.p.Applied()
+	want(t, "the key is found in its time", get() != 0, true)
+	want(t, "entries that this read has cost", d.p.Applied()-applied, 0)
+	d.now += time.Hour
+	want(t, "its version an hour later", get(), 0)
+}

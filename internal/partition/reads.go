@@ -48,6 +48,10 @@ func (p *Partition) admitReads() {
 	if rs.midRound {
 		waiting += len(rs.woken)
 	}
+	outdated := false
+	if l := p.leader; l != nil && len(rs.arrived) > 0 {
+		outdated, waiting = l.isOutdated(), waiting+len(l.riders)
+	}
 	for _, r := range rs.arrived {
 		r.since = now
 		if p.leader != nil {
@@ -67,8 +71,8 @@ func (p *Partition) admitReads() {
 		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.Applied():
 			// A leader that is behind its caller may have been deposed, and must find out.
 			rs.admit(r)
-		case p.leader.takeRider(r):
-			// The next entry confirms the leader for it.
+		case p.leader.takeRider(r, outdated):
+			waiting++ // The next entry confirms the leader for it.
 		default:
 			linearizable = append(linearizable, r)
 		}

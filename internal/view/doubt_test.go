@@ -77,3 +77,22 @@ func TestRetentionCountsOnlyTimeThatHasPassed(t *testing.T) {
 		})
 	}
 }
+
+// The first entry after an outage brings both the time that has passed and a setting that was made meanwhile.
+func TestARetentionThatIsLiftedBetweenTwoEntriesDropsOnlyWhatReadersHaveSeenDropped(t *testing.T) {
+	const age = 1000
+	p := emptyPartition(t)
+	p.settings.StreamRetentionMs = age
+	p.apply(&viewpb.Entry{Config: p.config()})
+	for range 2 {
+		p.pass(age + 1)
+		p.do(effect(&api.Append{Stream: "s", Records: [][]byte{{1}}}))
+	}
+	p.pass(10 * age)
+	p.settings.StreamRetentionMs = 0
+	p.apply(&viewpb.Entry{Config: p.config()})
+	p.settle()
+	if info, _ := p.ask(query(&api.DescribeStream{Stream: "s"})); info.GetStream().GetFirstOffset() != 1 {
+		t.Fatalf("only the first of two records was dropped before the outage, and the stream is now %v", info)
+	}
+}

@@ -96,6 +96,9 @@ func New(s *store.Store) *Machine {
 // Config is the newest that the log has carried. It must not be changed.
 func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 
+// Now is the log time of the last entry.
+func (m *Machine) Now() int64 { return m.tx.Now }
+
 // NextDue gives the times before which no deadline and no chore needs an entry.
 func (m *Machine) NextDue() (deadline, chore int64) {
 	if m.tx.Sweeping() {

@@ -79,13 +79,12 @@ func (r *run) entry() {
 		// A new leader cannot count the time without one as steady.
 		r.term, r.at.Now = r.term+1, r.at.Now+pick(r, int64(0), 500, 500, 500, api.RetryWindow.Milliseconds())
 	}
-	r.model.begin(r.at)
 	entry := new(viewpb.Entry)
 	if r.oneIn(15) {
 		r.settings.StreamRetentionMs = pick(r, int64(0), 100, 3000)
 		entry.Config, r.model.defaultRetention = r.config(), r.settings.StreamRetentionMs
-		r.model.retain()
 	}
+	r.model.begin(r.at)
 	var commands, polls []*api.Command
 	for range pick(r, 0, 1, 2, 4, 8) {
 		commands = append(commands, r.request(r.drawCommand))

@@ -34,6 +34,9 @@ const turnPatience = 50 * time.Millisecond
 // handOverTime is how long a leader tries to pass the lead on.
 const handOverTime = 2 * time.Second
 
+// layoutPatience is how long a new leader waits for the directory after an outage. It must be able to serve without that.
+const layoutPatience = time.Second
+
 var errStarting = errors.New("starting")
 
 // Config is what a hosted replica needs from its node.
@@ -46,6 +49,8 @@ type Config struct {
 	Gateway *gateway.Gateway
 	// Ask reads from any partition, as the node's own client.
 	Ask func(context.Context, *api.Query) (*api.Reply, error)
+	// FetchLayout reads the directory, and has called SetLayout when it succeeds. It may be nil.
+	FetchLayout func(context.Context) (*api.Layout, error)
 	// Waiting is shared by all of the node's replicas.
 	Waiting *WaitingBudget
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.

@@ -67,3 +67,43 @@ func TestACallThatTimesOutAsTheReplicaIsClosedLeavesItsProgressAlone(t *testing.
 		}
 	}
 }
+
+// Its first entry would otherwise apply a retention that may have been lifted during the outage.
+func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+			t.Fatal(err)
+		}
+		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
+		for _, outage := range []time.Duration{0, time.Hour, 0} {
+			time.Sleep(outage)
+			asked, answer := make(chan struct{}), make(chan struct{})
+			h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), FetchLayout: func(context.Context) (*api.Layout, error) {
+				close(asked)
+				<-answer
+				return layout, nil
+			}}, layout)
+			applied := func() (index uint64) {
+				time.Sleep(layoutPatience / 4)
+				_ = h.call(t.Context(), func(l *loop) { index = l.partition.Applied() })
+				return index
+			}
+			h.await(t.Context(), func(l *loop) bool { return l != nil && l.leading })
+			before := applied()
+			close(answer)
+			after := applied()
+			h.Close()
+			select {
+			case <-asked:
+				if outage == 0 || after == before {
+					t.Errorf("after an outage of %v it has asked, and was at entry %d before the answer and at %d after it", outage, before, after)
+				}
+			default:
+				if outage > 0 {
+					t.Errorf("after an outage of %v it has not asked", outage)
+				}
+			}
+		}
+	})
+}

@@ -252,6 +252,13 @@ func (l *loop) Leading(leading bool) {
 		l.leading = leading
 		l.closeUnfitLinks()
 	})
+	if leading && l.cfg.FetchLayout != nil && l.partition.AwaitLayout(layoutPatience) {
+		l.Go(func() {
+			ctx, cancel := context.WithTimeout(l.ctx, layoutPatience)
+			defer cancel()
+			_, _ = l.cfg.FetchLayout(ctx) // Without it, the layout that gossip has brought must do.
+		}, l.partition.LayoutFetched)
+	}
 }
 
 func (l *loop) Relay(slot uint32, batch []byte, done func(*api.Error)) {

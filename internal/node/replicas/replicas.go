@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
@@ -192,6 +193,9 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 		},
 	}
 	cfg.Replica.Newborn = born
+	if partition != directory.ID {
+		cfg.FetchLayout = s.cfg.Layouts.FetchLayout
+	}
 	if file := s.witnesses[partition]; file != nil {
 		cfg.Progress = file.Progress()
 	}

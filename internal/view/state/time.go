@@ -52,12 +52,16 @@ func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady 
 // was written while it trailed would grow older by the jump. This one gains only what has surely passed.
 func (tx *Tx) Aging() int64 { return tx.head.AgingMs }
 
+// AgingBefore is the aging clock as of the entry before the present one. No reader has seen a later time.
+func (tx *Tx) AgingBefore() int64 { return tx.head.AgingMs - tx.agedMs }
+
 // Aged is the first time on the aging clock at which what is written now is surely of some age.
 func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
 
 // age advances the aging clock to an entry. It takes the same two proofs as a doubt does: what the
 // steady clock has counted, or how far log time has passed the last entry's ceiling.
 func (tx *Tx) age(at Time) {
-	tx.head.AgingMs += max(at.Steady-tx.head.SteadyMs, at.Now-tx.head.CeilingMs, 0)
+	tx.agedMs = max(at.Steady-tx.head.SteadyMs, at.Now-tx.head.CeilingMs, 0)
+	tx.head.AgingMs += tx.agedMs
 	tx.head.CeilingMs = max(at.Ceiling+1, at.After(0))
 }

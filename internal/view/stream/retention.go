@@ -104,12 +104,13 @@ func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
 
 var defaultsKey = state.Key{byte(Defaults)}.Name("").In(state.WholePartition)
 
-// DefaultChanged follows a change of the cluster's default retention from an earlier one.
+// DefaultChanged follows a change of the cluster's default retention from an earlier one. The change was made at some time
+// since the last entry, which may be a whole outage ago. So the earlier one drops only what it had dropped by that entry.
 func DefaultChanged(tx *state.Tx, earlierMs int64) {
 	var defaults viewpb.StreamDefaults
 	tx.Load(defaultsKey, &defaults)
 	if earlierMs > 0 {
-		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.Aging()-earlierMs)
+		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.AgingBefore()-earlierMs)
 	}
 	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Aging())
 	defaults.SweepFrom = state.Key{byte(Heads)}
