@@ -217,8 +217,6 @@ type QueueInfo struct {
 	Dead uint64
 	// Held jobs wait for a [Limit]. [Client.LimitUsage] says whose they are.
 	Held uint64
-	// Dropped counts the dead letters of [Undelivered] that were deleted to keep within its limits.
-	Dropped uint64
 }
 
 // Describe adds up the counts of all partitions.
@@ -226,7 +224,6 @@ func (q Queue[T]) Describe(ctx context.Context, c *Client) (QueueInfo, error) {
 	info, err := c.cluster().DescribeQueue(ctx, c.namespace, q.name)
 	return QueueInfo{
 		Ready: info.GetReady(), Waiting: info.GetWaiting(), Leased: info.GetLeased(), Dead: info.GetDead(), Held: info.GetHeld(),
-		Dropped: info.GetDropped(),
 	}, publicError(err)
 }
 

@@ -181,7 +181,7 @@ func (tx *Tx) next() *Tx {
 }
 
 // onceKeys remember which idempotency keys of transactions have been used.
-var onceKeys = NewKeys[[]byte]("keelson.once/")
+var onceKeys = NewKeys[[]byte](api.OncePrefix)
 
 // TransactOnce is Transact for a request that must apply once even if another process, or this one
 // after a restart, makes it again. If a transaction with this idempotency key has committed, it does

@@ -138,7 +138,7 @@ type Command struct {
 	Namespace string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// Fixed before the first send, so that a retry meets the record of the first attempt.
 	Slot uint32 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
-	// Makes the command apply once across processes. It is looked up in the command's slot.
+	// Makes the command apply once across processes. It is kept for each route, or for the whole namespace if that has only one.
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// How long a lone Pop or Claim may wait for work.
 	WaitMs     uint32       `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`

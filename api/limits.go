@@ -79,12 +79,9 @@ const (
 	// MaxUnreadSignals and MaxUnreadSignalBytes bound what waits for one run to ask for it.
 	MaxUnreadSignals     = 1000
 	MaxUnreadSignalBytes = 2 << 20
-	// SignalKeysKept is how many of its latest signals' keys a run remembers, to drop duplicates.
+	// SignalKeysKept is how many of its latest signals' keys a run remembers however old they are, to drop duplicates.
+	// Earlier ones stay for the retention of idempotency keys.
 	SignalKeysKept = 16384
-	// MaxUndelivered and MaxUndeliveredBytes bound the dead letters of a namespace's UndeliveredQueue in one
-	// partition. Beyond them the oldest are deleted, and counted.
-	MaxUndelivered      = 100_000
-	MaxUndeliveredBytes = 256 << 20
 	// MaxDigestBytes bounds the digest of a start's input, or of a request.
 	MaxDigestBytes = 64
 	// CrewSize is how many workers of one kind a partition keeps while it has no work for them.

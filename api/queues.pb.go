@@ -1078,10 +1078,7 @@ type QueueInfo struct {
 	// The counts may include jobs of other slots, as they do for a while around a split. Ask again.
 	Overcounted bool `protobuf:"varint,5,opt,name=overcounted,proto3" json:"overcounted,omitempty"`
 	// Held back by a limit. ListUsage says whose they are, and why.
-	Held uint64 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
-	// Only for "keelson.undelivered": the oldest dead letters that were deleted to keep within its limits, since the
-	// partition last had none. Both halves of a split count those from before it.
-	Dropped       uint64 `protobuf:"varint,50,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Held          uint64 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,13 +1151,6 @@ func (x *QueueInfo) GetOvercounted() bool {
 func (x *QueueInfo) GetHeld() uint64 {
 	if x != nil {
 		return x.Held
-	}
-	return 0
-}
-
-func (x *QueueInfo) GetDropped() uint64 {
-	if x != nil {
-		return x.Dropped
 	}
 	return 0
 }
@@ -1685,15 +1675,14 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12#\n" +
 	"\rfencing_token\x18\x03 \x01(\x04R\ffencingToken\"%\n" +
 	"\rDescribeQueue\x12\x14\n" +
-	"\x05queue\x18\x01 \x01(\tR\x05queue\"\xb7\x01\n" +
+	"\x05queue\x18\x01 \x01(\tR\x05queue\"\xa3\x01\n" +
 	"\tQueueInfo\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x04R\x05ready\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x04R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\x04R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x04 \x01(\x04R\x04dead\x12 \n" +
 	"\vovercounted\x18\x05 \x01(\bR\vovercounted\x12\x12\n" +
-	"\x04held\x18\x06 \x01(\x04R\x04held\x12\x18\n" +
-	"\adropped\x182 \x01(\x04R\adropped\"P\n" +
+	"\x04held\x18\x06 \x01(\x04R\x04heldJ\x04\b2\x103\"P\n" +
 	"\n" +
 	"ListQueues\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +

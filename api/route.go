@@ -22,6 +22,9 @@ const (
 	DefaultAddr = "localhost:7420"
 	// UndeliveredQueue gets a dead letter for everything that was accepted and could not be delivered. See Undelivered.
 	UndeliveredQueue = "keelson.undelivered"
+	// OncePrefix begins the keys by which SDKs apply a transaction once. If such a key is put with a TTL,
+	// it also stays for the retention of idempotency keys, as that is set when the TTL is over.
+	OncePrefix = "keelson.once/"
 
 	// CallsPath is where a client upgrades an HTTP request to the batched connection.
 	CallsPath = "/keelson.v1/calls"

@@ -279,10 +279,3 @@ groups:
         annotations:
           summary: "{{ $labels.namespace }}/{{ $labels.queue }} has {{ $value }} dead letters"
           runbook: docs/monitoring.md#keelsondeadletters
-
-      - alert: KeelsonUndeliveredDropped
-        expr: sum by (job) (increase(keelson_undelivered_dropped_total[15m])) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "Undelivered messages are over their limit, and the oldest are being deleted"
-          runbook: docs/monitoring.md#keelsonundelivereddropped

@@ -353,12 +353,3 @@ tests:
       - expr: count by (alertname, queue) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="KeelsonDeadLetters",queue="bad"}', value: 1}]
-
-  - interval: 1m
-    input_series:
-      - {series: 'keelson_undelivered_dropped_total{job="bad"}', values: 0+5x30}
-      - {series: 'keelson_undelivered_dropped_total{job="good"}', values: 5x30}
-    promql_expr_test:
-      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
-        eval_time: 20m
-        exp_samples: [{labels: '{alertname="KeelsonUndeliveredDropped",job="bad"}', value: 1}]

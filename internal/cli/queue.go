@@ -134,7 +134,7 @@ func (g *globals) queueInfo() *cobra.Command {
 			return err
 		}
 		return s.printFields(info, field{"ready", info.Ready}, field{"waiting", info.Waiting}, field{"held by a limit", unlessZero(info.Held)},
-			field{"leased", info.Leased}, field{"dead", info.Dead}, field{"dropped for lack of room", unlessZero(info.Dropped)})
+			field{"leased", info.Leased}, field{"dead", info.Dead})
 	})
 }
 

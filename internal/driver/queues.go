@@ -38,7 +38,6 @@ func addJobs(sum, part *api.QueueInfo) {
 	sum.Held += part.GetHeld()
 	sum.Leased += part.GetLeased()
 	sum.Dead += part.GetDead()
-	sum.Dropped += part.GetDropped()
 	sum.Overcounted = sum.Overcounted || part.GetOvercounted()
 }
 

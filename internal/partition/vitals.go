@@ -15,9 +15,8 @@ type Work struct {
 	Commands, Steps, Started uint64
 	// Ended counts runs by their api.RunStatus.
 	Ended [len(state.Tally{}.Ended)]uint64
-	// Undelivered counts messages by their api.Undelivered_Reason, and Dropped those of them that were deleted for lack of room.
+	// Undelivered counts messages by their api.Undelivered_Reason.
 	Undelivered [len(state.Tally{}.Undelivered)]uint64
-	Dropped     uint64
 	// Commits has each entry's time from proposed to applied.
 	Commits latency.Histogram
 	Slow    slow.Totals
@@ -33,7 +32,6 @@ func (w *Work) add(applied *view.Applied) {
 	for reason, messages := range applied.Tally.Undelivered {
 		w.Undelivered[reason] += uint64(messages)
 	}
-	w.Dropped += uint64(applied.Tally.Dropped)
 }
 
 // Work is as of the last entry.

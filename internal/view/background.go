@@ -103,12 +103,10 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.Sweep(tx, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
-	case queue.Counts:
-		return queue.TrimUndelivered(tx, at)
 	case limit.Gates, limit.Reviews, limit.Reminders:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,
-		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings:
+		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings, workflow.OldSignalKeys:
 		return workflow.Due(tx, row, at, m.executor)
 	}
 	return 1

@@ -39,8 +39,10 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 	}
 	results := make([]*api.Result, len(effects))
 	var failed *api.Effect
+	origin := tx.Origin
 	err := tx.Atomically(func() *api.Error {
 		for i, effect := range effects {
+			tx.Origin = workflow.OriginOf(origin, effects, i)
 			if err := tx.CheckBudget(); err != nil {
 				return err
 			}
@@ -52,6 +54,7 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 		}
 		return nil
 	})
+	tx.Origin = origin
 	if err == nil {
 		return results, nil
 	}

@@ -22,7 +22,7 @@ func Schemas() state.Schemas {
 		state.Chores:          {Name: "chores", Parts: "uk"},
 		state.Sessions:        {Name: "sessions", Parts: "ns", Value: new(viewpb.Session)},
 		state.Replies:         {Name: "replies", Parts: "nsu", Value: new(api.Reply)},
-		state.IdempotencyKeys: {Name: "idempotency-keys", Parts: "nn", Value: new(viewpb.IdempotencyRecord)},
+		state.IdempotencyKeys: {Name: "idempotency-keys", Parts: "nnn", Value: new(viewpb.IdempotencyRecord)},
 		state.Outbox:          {Name: "outbox", Parts: "u", Value: new(viewpb.RelayMessage)},
 		state.Inbox:           {Name: "inbox", Parts: "uu"},
 		state.Backlogs:        {Name: "backlogs", Parts: "n"},

@@ -88,7 +88,6 @@ func (s series) replica(v *hosting.Vitals) {
 			s.with("reason", reason.Name()).counter("undelivered_total", messages, "Signals, starts and writes that became dead letters while it led.")
 		}
 	}
-	s.counter("undelivered_dropped_total", v.Dropped, "Those that were deleted, while it led, to make room for newer ones.")
 	if v.Backlog == nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -42,8 +43,10 @@ func (e *entry) loadForWrite(tx *state.Tx, name string) {
 	}
 }
 
+// expired is never true of a key that stands for an idempotency key. Only Expire ends such a key, so that
+// a raised retention cannot bring back one that has been read as absent.
 func expired(tx *state.Tx, row *viewpb.KeyWrite) bool {
-	return row.ExpiresAtMs != 0 && row.ExpiresAtMs <= tx.Now && tx.Proven(row.Doubt) <= tx.Now
+	return !row.Once && row.ExpiresAtMs != 0 && row.ExpiresAtMs <= tx.Now && tx.Proven(row.Doubt) <= tx.Now
 }
 
 func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.Doubt) (version uint64) {
@@ -53,6 +56,7 @@ func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.D
 	write.ExpiresAtMs = expiresAt
 	write.Value = value
 	write.Doubt = doubt
+	write.Once = expiresAt != 0 && strings.HasPrefix(e.name, api.OncePrefix)
 	data := tx.Encode(write)
 	if e.row.Version == 0 {
 		tx.Insert(e.key, data)
@@ -164,7 +168,11 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 	e := entry{name: parts.Name(), key: key}
 	switch {
 	case !tx.Load(key, &e.row) || e.row.ExpiresAtMs != at:
-	case expired(tx, &e.row):
+	case e.row.Once && e.keptUntil(tx) != 0:
+		e.row.ExpiresAtMs = tx.Now + e.keptUntil(tx) - tx.Aging()
+		tx.Reschedule(state.Deadlines, key, 0, e.row.ExpiresAtMs)
+		tx.Save(key, &e.row)
+	case e.row.Once, expired(tx, &e.row):
 		e.row.ExpiresAtMs = 0 // It is already off the agenda.
 		e.remove(tx)
 	default: // Log time has jumped, and less has really passed.
@@ -173,6 +181,10 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 		tx.Save(key, &e.row)
 	}
 	return 1
+}
+
+func (e *entry) keptUntil(tx *state.Tx) int64 {
+	return tx.KeptUntil(e.row.AgingMs, tx.Settings().IdempotencyRetentionMs)
 }
 
 // expect compares the key with a version and a value, either of which may be left out.

@@ -128,7 +128,6 @@ func (j *job) count(tx *state.Tx, delta int64) {
 			counts.DeadFrom = j.number
 		}
 		counts.Dead += delta
-		counts.DeadBytes += delta * int64(j.PayloadBytes)
 	default:
 		counts.Waiting += delta
 	}

@@ -37,7 +37,7 @@ func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.
 	tx.Load(countsKey(tx, q.Queue), &counts)
 	info = &api.QueueInfo{
 		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
-		Held: uint64(counts.Held), Dropped: counts.Dropped, Overcounted: tx.Overcounts(state.WorkflowTables-1, slots),
+		Held: uint64(counts.Held), Overcounted: tx.Overcounts(state.WorkflowTables-1, slots),
 	}
 	if info.Ready == 0 {
 		wait = Topic(tx.Namespace, q.Queue)

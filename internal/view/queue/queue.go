@@ -18,7 +18,7 @@ import (
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// The view's tables. Rows of Jobs and Counts come due.
+// The view's tables. Rows of Jobs come due.
 const (
 	Jobs = state.QueueTables + iota
 	payloads
@@ -83,7 +83,7 @@ type Taken struct {
 	// RunID is empty if the push named none.
 	RunID, FairnessKey   string
 	Payload, InputDigest []byte
-	// Origin is the Tx.Origin of the push, which all the pushes of one command share.
+	// Origin is the Tx.Origin of the push. Pushes of one command share it, unless they have the same run id.
 	Origin []byte
 	Trace  *api.Trace
 	// Permits are now the taker's to return.

@@ -29,18 +29,29 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	reply := run()
 	if reply != nil {
-		tx.Create(key, &viewpb.IdempotencyRecord{Fingerprint: fingerprint, Reply: reply})
+		tx.Create(key, &viewpb.IdempotencyRecord{Fingerprint: fingerprint, Reply: reply, AgingMs: tx.Aging()})
 		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply
 }
 
-// ExpireKey forgets an idempotency key.
+// ExpireKey forgets an idempotency key, unless the retention has been raised.
 func ExpireKey(tx *state.Tx, key state.Key, _ int64) int {
-	tx.Delete(key)
+	var record viewpb.IdempotencyRecord
+	tx.Load(key, &record)
+	if until := tx.KeptUntil(record.AgingMs, tx.Settings().IdempotencyRetentionMs); until != 0 {
+		tx.Reschedule(state.Chores, key, 0, until)
+	} else {
+		tx.Delete(key)
+	}
 	return 1
 }
 
+// idempotencyKey names a record by its route as well, since many routes share a slot.
 func idempotencyKey(tx *state.Tx, cmd *api.Command) state.Key {
-	return tx.Key(state.IdempotencyKeys).Name(cmd.IdempotencyKey).In(cmd.Slot)
+	var route string
+	if !api.SingleRoute(tx.Namespace) {
+		route, _ = cmd.Site() // The command has passed its check.
+	}
+	return tx.Key(state.IdempotencyKeys).Name(cmd.IdempotencyKey).Name(route).In(cmd.Slot)
 }

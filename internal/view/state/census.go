@@ -11,9 +11,8 @@ import (
 type Tally struct {
 	Steps, Started uint32
 	Ended          [api.RunStatus_RUN_STATUS_TERMINATED + 1]uint32
-	// Undelivered counts, by their reasons, the messages that have become dead letters. Dropped counts the old ones that made room.
+	// Undelivered counts, by their reasons, the messages that have become dead letters.
 	Undelivered [api.Undelivered_REASON_IN_DOUBT + 1]uint32
-	Dropped     uint32
 }
 
 // Subject is a workflow or a queue, as the census knows it.

@@ -58,6 +58,15 @@ func (tx *Tx) AgingBefore() int64 { return tx.head.AgingMs - tx.agedMs }
 // Aged is the first time on the aging clock at which what is written now is surely of some age.
 func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
 
+// KeptUntil is the time on the aging clock at which a retention that began at since is over, or 0 if that time has come.
+// A chore asks before it removes anything, since the retention may have been raised after the chore was scheduled.
+func (tx *Tx) KeptUntil(since, retentionMs int64) int64 {
+	if until := since + retentionMs + 1; until > tx.Aging() {
+		return until
+	}
+	return 0
+}
+
 // age advances the aging clock to an entry. It takes the same two proofs as a doubt does: what the
 // steady clock has counted, or how far log time has passed the last entry's ceiling.
 func (tx *Tx) age(at Time) {

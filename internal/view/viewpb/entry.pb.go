@@ -762,8 +762,10 @@ func (x *Session) GetScheduledMs() int64 {
 type IdempotencyRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the conditions and effects.
-	Fingerprint   uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Reply         []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Reply       []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	// When it was written, on the aging clock.
+	AgingMs       int64 `protobuf:"varint,3,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *IdempotencyRecord) GetReply() []byte {
 		return x.Reply
 	}
 	return nil
+}
+
+func (x *IdempotencyRecord) GetAgingMs() int64 {
+	if x != nil {
+		return x.AgingMs
+	}
+	return 0
 }
 
 type RelayMessage struct {
@@ -1074,10 +1083,11 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"done_below\x18\x01 \x01(\x04R\tdoneBelow\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x12\"\n" +
 	"\rkeep_until_ms\x18\x03 \x01(\x03R\vkeepUntilMs\x12!\n" +
-	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"K\n" +
+	"\fscheduled_ms\x18\x04 \x01(\x03R\vscheduledMs\"f\n" +
 	"\x11IdempotencyRecord\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x14\n" +
-	"\x05reply\x18\x02 \x01(\fR\x05reply\"\xf4\x01\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x19\n" +
+	"\baging_ms\x18\x03 \x01(\x03R\aagingMs\"\xf4\x01\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +

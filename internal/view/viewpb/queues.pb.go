@@ -366,14 +366,8 @@ type QueueCounts struct {
 	Leased  int64                  `protobuf:"varint,2,opt,name=leased,proto3" json:"leased,omitempty"`
 	Dead    int64                  `protobuf:"varint,3,opt,name=dead,proto3" json:"dead,omitempty"`
 	// No dead letter has a lower number, so a scan need not walk over those that were redriven.
-	DeadFrom uint64 `protobuf:"varint,4,opt,name=dead_from,json=deadFrom,proto3" json:"dead_from,omitempty"`
-	Held     int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
-	// The payloads of the dead letters.
-	DeadBytes int64 `protobuf:"varint,6,opt,name=dead_bytes,json=deadBytes,proto3" json:"dead_bytes,omitempty"`
-	// Dead letters that were deleted to keep within the limits of undelivered messages.
-	Dropped uint64 `protobuf:"varint,7,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// When the next of those are to go, on the aging clock, or 0.
-	TrimAtMs      int64 `protobuf:"varint,8,opt,name=trim_at_ms,json=trimAtMs,proto3" json:"trim_at_ms,omitempty"`
+	DeadFrom      uint64 `protobuf:"varint,4,opt,name=dead_from,json=deadFrom,proto3" json:"dead_from,omitempty"`
+	Held          int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,27 +437,6 @@ func (x *QueueCounts) GetHeld() int64 {
 	return 0
 }
 
-func (x *QueueCounts) GetDeadBytes() int64 {
-	if x != nil {
-		return x.DeadBytes
-	}
-	return 0
-}
-
-func (x *QueueCounts) GetDropped() uint64 {
-	if x != nil {
-		return x.Dropped
-	}
-	return 0
-}
-
-func (x *QueueCounts) GetTrimAtMs() int64 {
-	if x != nil {
-		return x.TrimAtMs
-	}
-	return 0
-}
-
 var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
@@ -512,18 +485,13 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DEAD\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STATE_HELD\x10\x06\"\xdb\x01\n" +
+	"STATE_HELD\x10\x06\"\x84\x01\n" +
 	"\vQueueCounts\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\x03R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
 	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x03R\x04held\x12\x1d\n" +
-	"\n" +
-	"dead_bytes\x18\x06 \x01(\x03R\tdeadBytes\x12\x18\n" +
-	"\adropped\x18\a \x01(\x04R\adropped\x12\x1c\n" +
-	"\n" +
-	"trim_at_ms\x18\b \x01(\x03R\btrimAtMsB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\x04held\x18\x05 \x01(\x03R\x04heldB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_queues_proto_rawDescOnce sync.Once

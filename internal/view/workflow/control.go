@@ -65,11 +65,12 @@ func (r *run) resume() {
 	r.unblock()
 }
 
+// cancel ends a pause only the first time. A repeat needs no more than the right to write, and must not undo an admin's pause.
 func (r *run) cancel(why *api.Failure) {
-	r.resume()
 	if r.Cancel != nil {
 		return
 	}
+	r.resume()
 	r.fireTimers()
 	r.Cancel, r.WakeAtMs = why, 0
 	for _, o := range slices.Clone(r.Open) {

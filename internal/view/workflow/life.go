@@ -111,7 +111,7 @@ func (r *run) conclude() {
 	}
 	r.Wanted = false
 	r.EndedAtMs = r.tx.Now
-	r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
+	r.beginRetention()
 	r.tx.Tally.Ended[r.Ending.Status]++
 	r.giveUpOnFirstSignal()
 	r.tellFollowers()

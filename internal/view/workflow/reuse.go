@@ -2,6 +2,8 @@ package workflow
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 
@@ -26,6 +28,39 @@ func (r *run) uid() string {
 
 // uidFor is the uid of a run that this origin starts, unless that has started one with the same id before.
 func uidFor(origin []byte, id string) string { return hex.EncodeToString(hash(origin, id)) }
+
+// An origin is followed by one of these where it would otherwise name two starts. No branch's name has such a byte.
+const (
+	laterStartMark = iota
+	sentMark
+)
+
+// OriginOf gives each effect of a list that may start a run an origin from which no other in the list gets the same uid.
+// Only those with the same run id count, so a step that is repeated after a restore with other writes starts the same runs.
+func OriginOf(origin []byte, effects []*api.Effect, i int) []byte {
+	id := idToStart(effects[i])
+	if id == "" {
+		return origin
+	}
+	var earlier uint32
+	for _, effect := range effects[:i] {
+		if idToStart(effect) == id {
+			earlier++
+		}
+	}
+	if earlier == 0 {
+		return origin
+	}
+	return binary.BigEndian.AppendUint32(slices.Concat(origin, []byte{laterStartMark}), earlier)
+}
+
+// idToStart is the id of the run that an effect may start, now or later, if it names one.
+func idToStart(effect *api.Effect) string {
+	if signal := effect.GetSignal(); signal.GetStart() != nil {
+		return signal.RunId
+	}
+	return cmp.Or(effect.GetStart().GetRunId(), effect.GetPush().GetRunId())
+}
 
 // replaced tells whether a new run waits for this one's remote step to come back. It is false of nil.
 func (r *run) replaced() bool { return r != nil && r.Successor != nil }
@@ -155,7 +190,8 @@ func (r *run) takeID(next *pb.PendingStart) {
 	r.Successor = next
 }
 
-// unusedOrigin gives an origin from which no earlier run of the id has its uid. One command may start several.
+// unusedOrigin gives an origin from which no earlier run of the id has its uid. A step that is repeated
+// after a recovery has the origin that it had before.
 func (r *run) unusedOrigin(origin []byte) []byte {
 	uid := uidFor(origin, r.id)
 	if _, used := r.tx.Get(r.pastKey(uid)); used || uid == r.uid() {
@@ -216,6 +252,10 @@ func removePast(tx *state.Tx, row state.Key) (rows int) {
 	parts := row.Parts()
 	r := borrowRun(tx, parts.Name())
 	tx.Load(row, &r.Run)
+	if until := tx.KeptUntil(r.KeptSinceMs, tx.Settings().RunRetentionMs); until != 0 {
+		tx.Reschedule(state.Chores, row, 0, until)
+		return 1
+	}
 	tx.Delete(row)
 	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History)
 }

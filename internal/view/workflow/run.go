@@ -258,9 +258,10 @@ func (r *run) moveOnAgenda(s indexState, to int64) {
 	r.ScheduledMs = to
 }
 
+// dueRow is what stands for the run on its agenda. One that goes by its listing adds when its retention began.
 func (r *run) dueRow(s indexState) state.Key {
 	if s.byListing {
-		return r.listing(Listed)
+		return listKey(r.tx, Listed, r.CreatedAtMs).Name(r.id).Uint(uint64(r.KeptSinceMs)).In(r.slot)
 	}
 	return r.key
 }
@@ -270,7 +271,7 @@ func (r *run) due(at int64) (rows int) {
 		return 1
 	}
 	if r.ExpiresAtMs != 0 {
-		return r.remove()
+		return r.expire()
 	}
 	r.ScheduledMs = 0
 	waited := !r.claimable()
@@ -278,6 +279,21 @@ func (r *run) due(at int64) (rows int) {
 	if waited && r.claimable() {
 		r.FromBacklog = r.tx.HasLateFlows() && r.tx.IsLate(r.was.flow.in(r.tx))
 	}
+	r.save()
+	return 1
+}
+
+func (r *run) beginRetention() {
+	r.KeptSinceMs, r.ExpiresAtMs = r.tx.Aging(), r.tx.Aged(r.tx.Settings().RunRetentionMs)
+}
+
+// expire removes a run whose chore has come, or puts that off if the retention has been raised.
+func (r *run) expire() (rows int) {
+	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.Settings().RunRetentionMs)
+	if until == 0 {
+		return r.remove()
+	}
+	r.ScheduledMs, r.ExpiresAtMs = 0, until
 	r.save()
 	return 1
 }
@@ -290,14 +306,16 @@ func (r *run) remove() (rows int) {
 	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.eraseTape(r.SignalKeys)
 }
 
-// removeListed is remove for the usual run, which has left only its own row and that in the list. The
-// key of the one gives that of the other, which spares a read from disk. Nothing moves the time at
-// which an ended run goes, so there is no need to check it.
-func removeListed(tx *state.Tx, listing state.Key) (rows int) {
-	parts := listing.Parts()
-	parts.Uint() // indexedRunID would allocate
-	tx.Delete(tx.Key(Runs).Name(parts.Name()).In(listing.Slot()))
-	tx.Delete(listing)
+// expireListed is expire for the usual run, which has left only its own row and that in the list. The
+// chore gives the keys of both, and when the retention began, which spares a read from disk.
+func expireListed(tx *state.Tx, chore state.Key) (rows int) {
+	parts := chore.Parts()
+	created, id, since := parts.Uint(), parts.Name(), int64(parts.Uint())
+	if tx.KeptUntil(since, tx.Settings().RunRetentionMs) != 0 {
+		return load(tx, id).expire()
+	}
+	tx.Delete(tx.Key(Runs).Name(id).In(chore.Slot()))
+	tx.Delete(tx.Key(Listed).Uint(created).Name(id).In(chore.Slot()))
 	return 1
 }
 

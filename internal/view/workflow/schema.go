@@ -25,4 +25,5 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},
 	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
 	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
+	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},
 })

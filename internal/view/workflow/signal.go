@@ -21,7 +21,8 @@ import (
 
 const (
 	hashBytes = 16
-	// A tape remembers at least api.SignalKeysKept keys, and forgets them a chunk at a time.
+	// A tape holds at least api.SignalKeysKept keys. Older ones move to rows of their own, a chunk at a time,
+	// and stay there for the retention of idempotency keys.
 	maxSignalKeyBytes = api.SignalKeysKept*hashBytes + tailBytes + hashBytes
 )
 
@@ -60,7 +61,7 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 		}
 	}
 	if !r.started() {
-		r.ExpiresAtMs = r.tx.Aged(r.tx.Settings().RunRetentionMs)
+		r.beginRetention()
 	}
 	r.save()
 	return result, nil
@@ -197,6 +198,9 @@ func (r *run) isDuplicate(name, key string) bool {
 				return true
 			}
 		}
+		if r.oldKey(tape, sum) != nil {
+			return true
+		}
 	}
 	return false
 }
@@ -216,8 +220,50 @@ func (r *run) rememberKey(tape *pb.Tape, name, key string) {
 	}
 	r.extendTape(tape, hashKey(name, key))
 	if tapeSize(tape) > maxSignalKeyBytes {
+		for sum := range slices.Chunk(r.chunk(tape, tape.First), hashBytes) {
+			r.keepOldKey(tape, sum)
+		}
 		r.dropOldestChunk(tape)
 	}
+}
+
+// forgottenKey takes the place of a key on a tape.
+var forgottenKey = make([]byte, hashBytes)
+
+func (r *run) oldKeyRow(tape *pb.Tape, sum []byte) state.Key {
+	return r.tx.Key(OldSignalKeys).Uint(tape.Number).Bytes(sum...).In(r.slot)
+}
+
+// oldKey gives nil unless the key has left the tape, and is still kept.
+func (r *run) oldKey(tape *pb.Tape, sum []byte) *pb.OldSignalKey {
+	if tape.First == 0 {
+		return nil
+	}
+	if old := new(pb.OldSignalKey); r.tx.Load(r.oldKeyRow(tape, sum), old) {
+		return old
+	}
+	return nil
+}
+
+func (r *run) keepOldKey(tape *pb.Tape, sum []byte) {
+	if bytes.Equal(sum, forgottenKey) || r.oldKey(tape, sum) != nil {
+		return
+	}
+	tx, row := r.tx, r.oldKeyRow(tape, sum)
+	old := &pb.OldSignalKey{SinceMs: tx.Aging(), ScheduledMs: tx.Aged(tx.Settings().IdempotencyRetentionMs)}
+	tx.Save(row, old)
+	tx.Reschedule(state.Chores, row, 0, old.ScheduledMs)
+}
+
+func expireOldKey(tx *state.Tx, row state.Key) {
+	var old pb.OldSignalKey
+	tx.Load(row, &old)
+	if old.ScheduledMs = tx.KeptUntil(old.SinceMs, tx.Settings().IdempotencyRetentionMs); old.ScheduledMs == 0 {
+		tx.Delete(row)
+		return
+	}
+	tx.Save(row, &old)
+	tx.Reschedule(state.Chores, row, 0, old.ScheduledMs)
 }
 
 // forgetKey lets a signal with this name and key be accepted again.
@@ -232,8 +278,12 @@ func (r *run) forgetKey(name, key string) {
 			if at < 0 {
 				return nil
 			}
-			return slices.Concat(piece[:at], make([]byte, hashBytes), piece[at+hashBytes:])
+			return slices.Concat(piece[:at], forgottenKey, piece[at+hashBytes:])
 		})
+		if old := r.oldKey(tape, sum); old != nil {
+			r.tx.Delete(r.oldKeyRow(tape, sum))
+			r.tx.Reschedule(state.Chores, r.oldKeyRow(tape, sum), old.ScheduledMs, 0)
+		}
 	}
 }
 

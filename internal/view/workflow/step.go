@@ -278,8 +278,9 @@ func (r *run) recordSuccess(event *api.Event, sent []*api.Effect, execute Execut
 		return
 	}
 	r.save()
-	for _, effect := range sent {
-		sendEffect(r.tx, effect, origin, execute)
+	origin = slices.Concat(origin, []byte{sentMark}) // The step's own effects have had the bare one.
+	for i, effect := range sent {
+		sendEffect(r.tx, effect, OriginOf(origin, sent, i), execute)
 	}
 }
 

@@ -212,24 +212,22 @@ func TestManyUnreadSignalsLeaveOverSeveralEntries(t *testing.T) {
 	want(t, "dead letters", len(c.undelivered()), api.MaxUnreadSignals)
 }
 
-func TestDeadLettersOfUndeliveredMessagesAreBounded(t *testing.T) {
+func TestUndeliveredMessagesAreKeptHoweverManyThereAre(t *testing.T) {
 	c, w, h := story(t)
-	const over, kept = 3, api.MaxUndeliveredBytes / api.MaxValueBytes
-	var tally state.Tally
+	const sent = 260
+	var counted uint32
 	c.partitions[home].follower = func(_ state.Time, _ uint64, _ []byte, applied *view.Applied) {
-		tally.Dropped += applied.Tally.Dropped
-		tally.Undelivered[api.Undelivered_REASON_ID_TAKEN] += applied.Tally.Undelivered[api.Undelivered_REASON_ID_TAKEN]
+		counted += applied.Tally.Undelivered[api.Undelivered_REASON_ID_TAKEN]
 	}
-	for i := range kept + over {
+	for i := range sent {
 		c.do(&api.Push{Queue: jobs, RunId: h.id(), Payload: fmt.Appendf(make([]byte, api.MaxValueBytes-4), "%4d", i)})
 		w.findsNothing()
 	}
 	c.pass(1)
-	info := c.ask(&api.DescribeQueue{Queue: api.UndeliveredQueue}).GetQueue()
-	want(t, "kept and dropped", fmt.Sprint(info.Dead, info.Dropped), fmt.Sprint(kept, over))
-	want(t, "counted", fmt.Sprint(tally.Undelivered[api.Undelivered_REASON_ID_TAKEN], tally.Dropped), fmt.Sprint(kept+over, over))
+	want(t, "kept", c.ask(&api.DescribeQueue{Queue: api.UndeliveredQueue}).GetQueue().Dead, sent)
+	want(t, "counted", counted, sent)
 	oldest := c.ask(&api.ListDead{Queue: api.UndeliveredQueue, Limit: 1}).GetListDead().Jobs[0]
-	want(t, "the oldest that is left", string(oldest.Payload[api.MaxValueBytes-4:]), fmt.Sprintf("%4d", over))
+	want(t, "the oldest", string(oldest.Payload[api.MaxValueBytes-4:]), "   0")
 
 	c.do(&api.Redrive{Queue: api.UndeliveredQueue, Discard: true, Limit: api.MaxPage})
 	want(t, "rows left after discarding them", c.rows(state.QueueTables, state.WorkflowTables), 0)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/workflow"
 )
 
 func TestATimerNeverFiresEarly(t *testing.T) {
@@ -159,8 +160,33 @@ func TestARunRemembersItsLatestSignalKeys(t *testing.T) {
 			h = w.take()
 		}
 	}
-	want(t, "the oldest key that is promised", send(sent-api.SignalKeysKept), false)
-	want(t, "a key long forgotten", send(0), true)
+	day := api.DefaultSettings().IdempotencyRetentionMs
+	want(t, "the first key", send(0), false)
+	c.pass(day)
+	want(t, "the first key at the end of the retention", send(0), false)
+	c.pass(1)
+	want(t, "the oldest key that is promised at any age", send(sent-api.SignalKeysKept), false)
+	want(t, "the first key after the retention", send(0), true)
+	want(t, "old keys left", c.rows(workflow.OldSignalKeys, workflow.OldSignalKeys+1), 0)
+}
+
+// One signal stays unread, so its mailbox outlasts a great many others.
+func TestAnUnreadSignalIsADuplicateHoweverManyHavePassedIt(t *testing.T) {
+	c, w, h := story(t)
+	unread := &api.Signal{RunId: h.id(), Name: "rare", Key: "k"}
+	c.send(unread)
+	const perGeneration = 1000
+	for i := range api.SignalKeysKept + 500 {
+		c.send(keyed(h.id(), strconv.Itoa(i)))
+		h.read(strconv.Itoa(i % perGeneration))
+		if (i+1)%perGeneration == 0 {
+			h.continueAsNew("")
+			h = w.take()
+		}
+	}
+	want(t, "a repeat", c.send(unread), "duplicate")
+	c.control(h.id(), terminate)
+	want(t, "a repeat once it is undelivered", c.send(unread), "run_ended")
 }
 
 func TestARetryIsADurableTimer(t *testing.T) {

@@ -55,6 +55,7 @@ const (
 	ClosedMailboxes                                   // mailbox
 	PastRuns                                          // run id, uid
 	Endings                                           // run id, a number
+	OldSignalKeys                                     // tape's number, the two halves of a key's hash
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
@@ -66,7 +67,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	parts := row.Parts()
 	switch row.Table() {
 	case Listed:
-		return removeListed(tx, row)
+		return expireListed(tx, row)
 	case Leases:
 		return leaseDue(tx, parts.Uint(), parts.Name(), at)
 	case HeldRuns:
@@ -82,6 +83,9 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return endingDue(tx, row)
 	case PastRuns:
 		return removePast(tx, row)
+	case OldSignalKeys:
+		expireOldKey(tx, row)
+		return 1
 	case Rechecks:
 		return recheckDue(tx, at)
 	case Schedules:

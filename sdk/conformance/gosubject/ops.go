@@ -63,7 +63,7 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "count":
 		info, err := jobs.Describe(ctx, c)
 		return object{
-			"ready": info.Ready, "waiting": info.Waiting, "leased": info.Leased, "dead": info.Dead, "held": info.Held, "dropped": info.Dropped,
+			"ready": info.Ready, "waiting": info.Waiting, "leased": info.Leased, "dead": info.Dead, "held": info.Held,
 		}, err
 	case "dead":
 		return collect(jobs.DeadLetters(ctx, c), 0, showJob)

@@ -61,8 +61,6 @@ export interface QueueInfo {
   dead: number;
   /** They wait for a limit. */
   held: number;
-  /** Only for `undelivered`: its dead letters that were deleted to keep within its limits. */
-  dropped: number;
 }
 
 /** One dead letter, or all. All must be asked for, so that a missing id cannot delete them. */
@@ -170,7 +168,6 @@ export class Queue<T> {
       leased: sum("leased"),
       dead: sum("dead"),
       held: sum("held"),
-      dropped: sum("dropped"),
     };
   }
 

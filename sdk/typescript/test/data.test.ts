@@ -330,7 +330,7 @@ describe("an ordinary slip", { concurrency: true }, () => {
       await assert.rejects(jobs.discard(client, which), { code: "invalid" });
       await assert.rejects(jobs.redrive(client, which), { code: "invalid" });
     }
-    assert.deepEqual(await jobs.describe(client), { ready: 0, waiting: 0, leased: 0, dead: 1, held: 0, dropped: 0 });
+    assert.deepEqual(await jobs.describe(client), { ready: 0, waiting: 0, leased: 0, dead: 1, held: 0 });
     assert.equal(await jobs.discard(client, { jobId: id }), 1);
   });
 

@@ -49,7 +49,7 @@ export function queue(page) {
   const draw = async () => {
     const { queues } = await page.call("Queues/List", { prefix: name, limit: 1 });
     const found = queues?.find((queue) => queue.queue === name) ?? { jobs: {} };
-    const { ready, leased, waiting, held, dead, dropped } = found.jobs;
+    const { ready, leased, waiting, held, dead } = found.jobs;
     samples.add({ ready: num(ready), leased: num(leased), age: ready ? Date.now() - num(found.oldestPushedAtMs) : 0 });
     return [
       tiles([
@@ -57,7 +57,6 @@ export function queue(page) {
         ["Held by a limit", count(held), held && "warn"], ["Dead letters", count(dead), dead && "bad"],
       ]),
       h("div.pair", plot("Jobs", samples, [["ready", "ready"], ["leased", "leased"]], count), plot("Oldest ready job", samples, [["age", "age"]], duration)),
-      dropped && h("p.quiet", `${plural(dropped, "older message")} had to be deleted to make room.`),
       held && (await heldBack(page, name)),
       found.jobs.overcounted && overcounted(),
     ];

@@ -94,6 +94,8 @@ type Run struct {
 	EndedAtMs int64   `protobuf:"varint,31,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
 	// When a run that has ended, or has not started, is removed, on the aging clock.
 	ExpiresAtMs int64 `protobuf:"varint,32,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// When its retention began, on the same clock.
+	KeptSinceMs int64 `protobuf:"varint,38,opt,name=kept_since_ms,json=keptSinceMs,proto3" json:"kept_since_ms,omitempty"`
 	// The fork that has taken over its effects.
 	Heir string `protobuf:"bytes,35,opt,name=heir,proto3" json:"heir,omitempty"`
 	// A compensation has been open, so it may have had its effect even if the history never shows it.
@@ -442,6 +444,13 @@ func (x *Run) GetExpiresAtMs() int64 {
 	return 0
 }
 
+func (x *Run) GetKeptSinceMs() int64 {
+	if x != nil {
+		return x.KeptSinceMs
+	}
+	return 0
+}
+
 func (x *Run) GetHeir() string {
 	if x != nil {
 		return x.Heir
@@ -721,6 +730,59 @@ func (x *Mailbox) GetKeys() *Tape {
 	return nil
 }
 
+// OldSignalKey is a signal's key that has left its tape. Its times are on the aging clock.
+type OldSignalKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceMs       int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	ScheduledMs   int64                  `protobuf:"varint,2,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OldSignalKey) Reset() {
+	*x = OldSignalKey{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OldSignalKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OldSignalKey) ProtoMessage() {}
+
+func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OldSignalKey.ProtoReflect.Descriptor instead.
+func (*OldSignalKey) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OldSignalKey) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *OldSignalKey) GetScheduledMs() int64 {
+	if x != nil {
+		return x.ScheduledMs
+	}
+	return 0
+}
+
 // ClosedMailbox is a mailbox that no run will read, and whose signals have yet to become dead letters.
 type ClosedMailbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -733,7 +795,7 @@ type ClosedMailbox struct {
 
 func (x *ClosedMailbox) Reset() {
 	*x = ClosedMailbox{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +807,7 @@ func (x *ClosedMailbox) String() string {
 func (*ClosedMailbox) ProtoMessage() {}
 
 func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +820,7 @@ func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
 func (*ClosedMailbox) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClosedMailbox) GetRunId() string {
@@ -790,7 +852,7 @@ type PendingStart struct {
 
 func (x *PendingStart) Reset() {
 	*x = PendingStart{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +864,7 @@ func (x *PendingStart) String() string {
 func (*PendingStart) ProtoMessage() {}
 
 func (x *PendingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +877,7 @@ func (x *PendingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
 func (*PendingStart) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingStart) GetStart() *api.Start {
@@ -868,7 +930,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +942,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +955,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -941,7 +1003,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1015,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1028,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Branch) GetName() string {
@@ -1015,7 +1077,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1089,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1102,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -1148,7 +1210,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1222,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1235,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -1219,7 +1281,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1293,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1306,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -1293,7 +1355,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1367,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1380,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -1350,7 +1412,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1424,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1437,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Follower) GetRunId() string {
@@ -1427,7 +1489,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1501,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1514,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetWorker() string {
@@ -1529,7 +1591,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1603,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1616,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -1581,7 +1643,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1655,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1668,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -1637,7 +1699,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1711,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1724,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -1690,7 +1752,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xf0\x10\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x94\x11\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1739,7 +1801,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +
 	"\x06ending\x18\x1e \x01(\v2\x1d.keelson.view.workflow.EndingR\x06ending\x12\x1e\n" +
 	"\vended_at_ms\x18\x1f \x01(\x03R\tendedAtMs\x12\"\n" +
-	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\x12\n" +
+	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\"\n" +
+	"\rkept_since_ms\x18& \x01(\x03R\vkeptSinceMs\x12\x12\n" +
 	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
 	"\aundoing\x18$ \x01(\bR\aundoing\x12.\n" +
 	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
@@ -1768,7 +1831,10 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\rR\x06unread\x12!\n" +
 	"\funread_bytes\x18\x03 \x01(\x04R\vunreadBytes\x12/\n" +
-	"\x04keys\x18\x04 \x01(\v2\x1b.keelson.view.workflow.TapeR\x04keys\"U\n" +
+	"\x04keys\x18\x04 \x01(\v2\x1b.keelson.view.workflow.TapeR\x04keys\"L\n" +
+	"\fOldSignalKey\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12!\n" +
+	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xc9\x01\n" +
@@ -1857,66 +1923,67 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),           // 0: keelson.view.workflow.Run
 	(*Losses)(nil),        // 1: keelson.view.workflow.Losses
 	(*Mailbox)(nil),       // 2: keelson.view.workflow.Mailbox
-	(*ClosedMailbox)(nil), // 3: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),  // 4: keelson.view.workflow.PendingStart
-	(*Tape)(nil),          // 5: keelson.view.workflow.Tape
-	(*Branch)(nil),        // 6: keelson.view.workflow.Branch
-	(*Open)(nil),          // 7: keelson.view.workflow.Open
-	(*Ending)(nil),        // 8: keelson.view.workflow.Ending
-	(*Arrival)(nil),       // 9: keelson.view.workflow.Arrival
-	(*Child)(nil),         // 10: keelson.view.workflow.Child
-	(*Follower)(nil),      // 11: keelson.view.workflow.Follower
-	(*Lease)(nil),         // 12: keelson.view.workflow.Lease
-	(*Cursor)(nil),        // 13: keelson.view.workflow.Cursor
-	(*Schedule)(nil),      // 14: keelson.view.workflow.Schedule
-	(*Recheck)(nil),       // 15: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),  // 16: keelson.view.Doubt
-	(*api.Failure)(nil),   // 17: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 18: keelson.view.Permit
-	(*api.Trace)(nil),     // 19: keelson.v1.Trace
-	(api.RunStatus)(0),    // 20: keelson.v1.RunStatus
-	(*api.Start)(nil),     // 21: keelson.v1.Start
-	(*api.OpenStep)(nil),  // 22: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 23: keelson.v1.Error
-	(*api.Schedule)(nil),  // 24: keelson.v1.Schedule
+	(*OldSignalKey)(nil),  // 3: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil), // 4: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),  // 5: keelson.view.workflow.PendingStart
+	(*Tape)(nil),          // 6: keelson.view.workflow.Tape
+	(*Branch)(nil),        // 7: keelson.view.workflow.Branch
+	(*Open)(nil),          // 8: keelson.view.workflow.Open
+	(*Ending)(nil),        // 9: keelson.view.workflow.Ending
+	(*Arrival)(nil),       // 10: keelson.view.workflow.Arrival
+	(*Child)(nil),         // 11: keelson.view.workflow.Child
+	(*Follower)(nil),      // 12: keelson.view.workflow.Follower
+	(*Lease)(nil),         // 13: keelson.view.workflow.Lease
+	(*Cursor)(nil),        // 14: keelson.view.workflow.Cursor
+	(*Schedule)(nil),      // 15: keelson.view.workflow.Schedule
+	(*Recheck)(nil),       // 16: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),  // 17: keelson.view.Doubt
+	(*api.Failure)(nil),   // 18: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 19: keelson.view.Permit
+	(*api.Trace)(nil),     // 20: keelson.v1.Trace
+	(api.RunStatus)(0),    // 21: keelson.v1.RunStatus
+	(*api.Start)(nil),     // 22: keelson.v1.Start
+	(*api.OpenStep)(nil),  // 23: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 24: keelson.v1.Error
+	(*api.Schedule)(nil),  // 25: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	5,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	5,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	7,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	5,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	6,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	6,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	8,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	6,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
 	2,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
 	2,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
-	6,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	11, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	16, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	17, // 9: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	17, // 10: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	8,  // 11: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	18, // 12: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	19, // 13: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	4,  // 14: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	7,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	12, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	17, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	18, // 9: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	18, // 10: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	9,  // 11: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	19, // 12: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	20, // 13: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	5,  // 14: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	1,  // 15: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	5,  // 16: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	20, // 17: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	21, // 18: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	19, // 19: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	11, // 20: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	22, // 21: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	23, // 22: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	16, // 23: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	20, // 24: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	17, // 25: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	17, // 26: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	19, // 27: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	9,  // 28: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	13, // 29: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	24, // 30: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	6,  // 16: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	21, // 17: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	22, // 18: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	20, // 19: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	12, // 20: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	23, // 21: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	24, // 22: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	17, // 23: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	21, // 24: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	18, // 25: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	18, // 26: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	20, // 27: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	10, // 28: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	14, // 29: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	25, // 30: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
@@ -1935,7 +2002,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

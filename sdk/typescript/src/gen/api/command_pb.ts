@@ -55,7 +55,7 @@ export type Command = Message<"keelson.v1.Command"> & {
   slot: number;
 
   /**
-   * Makes the command apply once across processes. It is looked up in the command's slot.
+   * Makes the command apply once across processes. It is kept for each route, or for the whole namespace if that has only one.
    *
    * @generated from field: string idempotency_key = 4;
    */

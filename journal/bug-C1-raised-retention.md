@@ -1,0 +1,26 @@
+# C1: a raised retention left out what was already there
+
+## How it showed
+
+Both retentions were raised from a day to a week. Two days later an earlier run was gone, a repeated start charged again, and a repeated add applied again.
+
+## Cause
+
+The time of removal was worked out once, when the row was written or the run ended, and the chore never looked at the present setting.
+
+## Fix
+
+Each row notes when its retention began, on the aging clock. Its chore asks `Tx.KeptUntil`, and puts itself off if the present setting says so. The chore of an ordinary run carries that time in its own key, so it still reads no row. A retention that is cut holds only for later rows, as before.
+
+## Test
+
+`TestARaisedRetentionHoldsForRunsAndKeysThatAreThere` and `TestARunThatWasKeptForLongerCanBeReplaced`.
+
+## Cost
+
+Format: one more number in an ended run's row, in its chore and in an idempotency record. The expiry of an idempotency key now reads its row. Speed was not measured.
+
+## Relatives
+
+- `TransactOnce`, in both SDKs: the partition knows its keys by their prefix, and keeps them by the same rule. Such a key ends when the agenda reaches it, which may be a moment after its TTL.
+- Replaced runs, signals that came before their run, and the keys of signals go with a run's row, and are kept with it.

@@ -1,0 +1,25 @@
+# G11: idempotency keys were kept by slot
+
+## How it showed
+
+Two writes under one key, on two routes with the same slot: the second failed with `idempotency_mismatch` at every repeat.
+
+## Cause
+
+The record's name had the key and the slot, but not the route.
+
+## Fix
+
+The name has the route too. A namespace with one route keeps one record for all names.
+
+## Test
+
+`TestAnIdempotencyKeyIsKeptForEachRouteEvenInOneSlot`.
+
+## Cost
+
+Format: the record's key is longer by the route. Speed was not measured.
+
+## Relatives
+
+The rule is the partition's, so this mends both SDKs, HTTP and the command line, and tenants that count their keys alike.

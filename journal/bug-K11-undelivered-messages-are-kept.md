@@ -1,0 +1,25 @@
+# K11: undelivered messages were deleted to make room
+
+## How it showed
+
+An accepted signal that its run had not read was in no list once 256 MiB of other undelivered messages had followed it.
+
+## Cause
+
+A chore deleted the oldest dead letters of `keelson.undelivered` beyond a bound.
+
+## Fix
+
+The chore is gone. The letters have the disk for a bound, as all other jobs and dead letters do, and their bytes were already stored as signals or jobs. `KeelsonDeadLetters` fires from the first one.
+
+## Test
+
+`TestUndeliveredMessagesAreKeptHoweverManyThereAre`. It replaces the test that demanded the deletion.
+
+## Cost
+
+Letters that nobody discards take disk without a limit. Protocol: a queue's count `dropped` is gone, and with it the SDKs' field, the metric `keelson_undelivered_dropped_total` and its alert.
+
+## Relatives
+
+Jobs, starts and writes from an outbox are in the same queue, and are kept too.

@@ -1,0 +1,25 @@
+# X6: a repeated cancel undid a pause
+
+## How it showed
+
+A run was canceled, and then paused by an admin. A second cancel, with a token that may not resume, made it ready.
+
+## Cause
+
+`cancel` resumed the run before it looked whether that was canceled already.
+
+## Fix
+
+Only the first cancel ends a pause. After that it takes a resume.
+
+## Test
+
+`TestAWritersRepeatedCancelDoesNotResumeARunThatAnAdminHasPausedSince`.
+
+## Cost
+
+None.
+
+## Relatives
+
+A parent's cancel goes through the same function.
