@@ -19,7 +19,7 @@ import (
 //
 // Its methods are looked for on the pointer to the type, and are used if a value is of that type or is
 // a pointer to one. JSON would not call them for a field or an element, so such a value is refused,
-// unless the type has a MarshalJSON method too.
+// unless the type has a MarshalJSON method too. So is a struct that has the methods from a type that it embeds, and data beside that.
 type CustomEncoding interface {
 	EncodeKeelson() ([]byte, error)
 	// DecodeKeelson must copy whatever it keeps of data.
@@ -85,8 +85,9 @@ func encodeCustom(value CustomEncoding) ([]byte, error) {
 	if err != nil {
 		return nil, invalidf("a %T cannot be stored: %v", value, err)
 	}
-	if data == nil {
-		data = []byte{}
+	data = append([]byte{}, data...) // A Tx keeps it, while the value may change it or use it again.
+	if lost := customForm.lostBesideEmbedded(reflect.ValueOf(value).Elem()); lost != "" {
+		return nil, invalidf("a %T would be stored without %s", value, lost)
 	}
 	return data, nil
 }

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"net/netip"
 	"reflect"
+	"sync"
 	"testing"
 	"time"
 )
@@ -179,5 +180,119 @@ func refusedBothWays[T any](t *testing.T, data string) {
 	}
 	if got, err := decodePlain[T]([]byte(data)); err == nil {
 		t.Errorf("%s was read as %+v", data, got)
+	}
+}
+
+type (
+	// optionalTime embeds a type with JSON of its own, and replaces that with JSON which keeps its other field.
+	optionalTime struct {
+		time.Time
+		Valid bool
+	}
+	// tier has its text on the value, and is a string, whose text encoding/json does not ask for in a map's key.
+	tier string
+)
+
+func (o optionalTime) MarshalJSON() ([]byte, error) {
+	if !o.Valid {
+		return []byte("null"), nil
+	}
+	return o.Time.MarshalJSON()
+}
+
+func (o *optionalTime) UnmarshalJSON(data []byte) error {
+	o.Valid = string(data) != "null"
+	return o.Time.UnmarshalJSON(data)
+}
+
+func (t tier) MarshalText() ([]byte, error) { return []byte("tier " + t), nil }
+
+func (t *tier) UnmarshalText(text []byte) error {
+	*t = tier(text[min(len("tier "), len(text)):])
+	return nil
+}
+
+func TestAValueComesBackWholeOrIsRefused(t *testing.T) {
+	type (
+		Base    struct{ ID int }
+		Stamped struct {
+			time.Time
+			Cents int
+		}
+		Chain struct {
+			*Chain
+			N int
+		}
+		Left  struct{ Base }
+		Right struct{ Base }
+		cache struct{ Seen sync.Map }
+	)
+	at, used := time.Unix(5, 0).UTC(), new(cache)
+	used.Seen.Store("a", 1)
+	comesBackOrIsRefused(t, []Stamped{{at, 1}})
+	comesBackOrIsRefused(t, map[string]any{"a": Stamped{at, 1}})
+	comesBackOrIsRefused(t, map[Stamped]int{{at, 1}: 1})
+	comesBackOrIsRefused(t, struct{ Stamped }{Stamped{at, 1}})
+	comesBackOrIsRefused(t, struct {
+		*big.Int
+		Unit string
+	}{big.NewInt(1), "kg"})
+	comesBackOrIsRefused(t, struct {
+		netip.Addr
+		port int
+	}{netip.IPv6Loopback(), 80})
+	comesBackOrIsRefused(t, struct { // Neither MarshalJSON is inherited.
+		time.Time
+		big.Int
+		N int
+	}{Time: at})
+	comesBackOrIsRefused(t, struct {
+		Pending[int64]
+		Note string
+	}{Note: "a"})
+	comesBackOrIsRefused(t, struct {
+		Base
+		ID int
+	}{Base{1}, 2})
+	comesBackOrIsRefused(t, struct {
+		Base
+		Other int `json:"ID"`
+	}{Base{1}, 2})
+	comesBackOrIsRefused(t, struct {
+		Left
+		Right
+	}{Left: Left{Base{1}}})
+	comesBackOrIsRefused(t, Chain{&Chain{N: 1}, 2})
+	comesBackOrIsRefused(t, map[tier]int{"platinum": 1})
+	comesBackOrIsRefused(t, used)
+
+	storedAsByEncodingJSON(t, []optionalTime{{at, true}, {}})
+	storedAsByEncodingJSON(t, Stamped{Time: at})
+	storedAsByEncodingJSON(t, Chain{N: 1})
+}
+
+func comesBackOrIsRefused[T any](t *testing.T, value T) {
+	t.Helper()
+	data, err := encode(value)
+	if errors.Is(err, ErrInvalid) {
+		return
+	}
+	if got, err := decodePlain[T](data); err != nil || !reflect.DeepEqual(got, value) {
+		t.Errorf("a %T was stored as %s, and does not come back the same (error: %v)", value, data, err)
+	}
+}
+
+func TestANullDoesNotPassForZeroInDisguise(t *testing.T) {
+	readsNull[struct{ time.Time }](t, false)
+	readsNull[optionalTime](t, true)
+	type quoted struct {
+		Cents int    `json:",string"`
+		Tip   *int   `json:",string"`
+		Note  string `json:",omitempty"`
+	}
+	for data, fits := range map[string]bool{`{"Cents":"null"}`: false, `{"Cents":"1","Tip":"null","Note":"null"}`: true} {
+		if got, err := decodePlain[quoted]([]byte(data)); (err == nil) != fits {
+			t.Errorf("%s was read as %v, with the error %v", data, got, err)
+		}
 	}
 }

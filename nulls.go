@@ -54,9 +54,11 @@ func lostNull(t reflect.Type, tree any) (path string, found bool) {
 		}
 	case reflect.Map, reflect.Struct:
 		members, _ := tree.(map[string]any)
-		typeOf := memberTypes(t)
 		for name, member := range members {
-			if inner := typeOf(name); inner != nil {
+			if inner, quoted := memberOf(t, name); inner != nil {
+				if quoted && member == "null" {
+					member = nil
+				}
 				if path, found := lostNull(inner, member); found {
 					return "." + name + path, true
 				}
@@ -68,58 +70,48 @@ func lostNull(t reflect.Type, tree any) (path string, found bool) {
 }
 
 // holdsNull tells whether a t that is decoded from null loses nothing. A type that decodes itself is trusted with
-// that, except for two of the standard library's, which are known to pass over it.
+// that, except for two of the standard library's, which are known to pass over it. A struct that embeds one of those may have
+// inherited that, and is trusted only if it writes back the null that it has read.
 func holdsNull(t reflect.Type) bool {
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice:
 		return true
 	}
-	return t.Size() == 0 || decodesItself(t) && t != reflect.TypeFor[time.Time]() && t != reflect.TypeFor[big.Int]()
+	if t.Size() == 0 || !decodesItself(t) || passesOverNull(t) {
+		return t.Size() == 0
+	}
+	if t.Kind() != reflect.Struct ||
+		!slices.ContainsFunc(reflect.VisibleFields(t), func(f reflect.StructField) bool { return f.Anonymous && passesOverNull(f.Type) }) {
+		return true
+	}
+	value := reflect.New(t).Interface()
+	_ = unmarshalJSON([]byte("null"), value) // It has just done so without an error.
+	written, _ := marshalJSON(value)
+	return string(written) == "null"
+}
+
+func passesOverNull(t reflect.Type) bool {
+	return t == reflect.TypeFor[time.Time]() || t == reflect.TypeFor[big.Int]()
 }
 
 func decodesItself(t reflect.Type) bool {
 	return reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]())
 }
 
-// memberTypes returns a function that gives the type into which JSON decodes an object's member of some name, or nil
-// if JSON ignores that member. t is a map or a struct. As in JSON, a name in another case matches if none matches exactly.
-func memberTypes(t reflect.Type) func(name string) reflect.Type {
+// memberOf returns the type into which JSON decodes an object's member of some name, or nil if JSON ignores that member.
+// t is a map or a struct. As in JSON, a name in another case matches if none matches exactly. quoted is set if the
+// member is read from within a string.
+func memberOf(t reflect.Type, name string) (_ reflect.Type, quoted bool) {
 	if t.Kind() == reflect.Map {
-		return func(string) reflect.Type { return t.Elem() }
+		return t.Elem(), false
 	}
-	fields := jsonFields(t)
-	return func(name string) reflect.Type {
-		i := slices.IndexFunc(fields, func(f reflect.StructField) bool { return f.Name == name })
-		if i < 0 {
-			i = slices.IndexFunc(fields, func(f reflect.StructField) bool { return strings.EqualFold(f.Name, name) })
-		}
-		if i < 0 {
-			return nil
-		}
-		return fields[i].Type
+	members := membersOf(t)
+	i := slices.IndexFunc(members, func(m jsonMember) bool { return m.isKept() && m.jsonName == name })
+	if i < 0 {
+		i = slices.IndexFunc(members, func(m jsonMember) bool { return m.isKept() && strings.EqualFold(m.jsonName, name) })
 	}
-}
-
-// jsonFields lists a struct's fields under their names in JSON. Those of embedded structs come after the fields that hide them.
-func jsonFields(t reflect.Type) (fields []reflect.StructField) {
-	structs := []reflect.Type{t}
-	for i := 0; i < len(structs); i++ {
-		for field := range structs[i].Fields() {
-			if isDropped(field) || field.Tag.Get("json") == "-" {
-				continue
-			}
-			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-			inner := field.Type
-			if inner.Kind() == reflect.Pointer {
-				inner = inner.Elem()
-			}
-			if !field.Anonymous || name != "" || inner.Kind() != reflect.Struct {
-				field.Name = cmp.Or(name, field.Name)
-				fields = append(fields, field)
-			} else if !slices.Contains(structs, inner) {
-				structs = append(structs, inner)
-			}
-		}
+	if i < 0 {
+		return nil, false
 	}
-	return fields
+	return members[i].Type, slices.Contains(strings.Split(members[i].Tag.Get("json"), ",")[1:], "string")
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
+	"strconv"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +15,7 @@ import (
 
 // JSON leaves out a struct's unexported fields without a word. This file finds one that holds something, so that
 // the value can be refused. Values are walked only if their type has such a field, or an interface, which may hold one.
-// It likewise finds a value whose own MarshalJSON would be skipped.
+// It likewise finds a value whose own MarshalJSON would be skipped, and with embedded.go a field that embedding loses.
 
 // lossyTypes remembers the answers of mayLoseFields. A program has only so many types.
 var lossyTypes sync.Map
@@ -30,43 +30,45 @@ func mayLoseFields(t reflect.Type) bool {
 }
 
 func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
-	if t == nil || seen[t] || choosesItsFields(t) {
+	if t == nil || seen[t] {
 		return false
 	}
+	if hasOwnJSON(reflect.PointerTo(t)) {
+		return len(jsonForm.besideEmbedded(t)) > 0
+	}
 	seen[t] = true
-	switch kind := t.Kind(); kind {
+	switch t.Kind() {
 	case reflect.Interface:
 		return true
-	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return kind == reflect.Map && skippedJSON(t.Elem()) != "" || hasDroppedField(t.Elem(), seen)
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return hasDroppedField(t.Elem(), seen)
+	case reflect.Map:
+		return skippedJSON(t.Elem()) != "" || isReadOtherwise(t.Key()) || hasDroppedField(t.Key(), seen) || hasDroppedField(t.Elem(), seen)
 	case reflect.Struct:
-		for field := range t.Fields() {
-			if !isNoData(field) && (isDropped(field) || hasDroppedField(field.Type, seen)) {
-				return true
-			}
-		}
+		return !isMessage(t) && slices.ContainsFunc(membersOf(t), func(m jsonMember) bool {
+			return m.isData() && (m.hidden || isDropped(m.StructField) || hasDroppedField(m.Type, seen))
+		})
 	}
 	return false
 }
 
-// choosesItsFields is true of a type with its own JSON, and of a Protocol Buffers message, which hides only its bookkeeping.
-func choosesItsFields(t reflect.Type) bool {
-	p := reflect.PointerTo(t)
-	return hasOwnJSON(p) || p.Implements(reflect.TypeFor[proto.Message]())
+// isMessage is true of a Protocol Buffers message, which hides only its bookkeeping, but not of a struct that embeds one.
+func isMessage(t reflect.Type) bool {
+	return reflect.PointerTo(t).Implements(reflect.TypeFor[proto.Message]()) &&
+		!slices.ContainsFunc(reflect.VisibleFields(t), func(field reflect.StructField) bool { return field.Anonymous })
 }
+
+func (m jsonMember) isData() bool { return !isNoData(m.StructField) && (m.hidden || !m.ofMessage) }
 
 // isNoData is true of a field that its author has left out on purpose, and of a lock.
 func isNoData(field reflect.StructField) bool {
-	return field.Tag.Get("json") == "-" || strings.HasPrefix(strings.TrimPrefix(field.Type.String(), "*"), "sync.")
+	t := pointee(field.Type)
+	return field.Tag.Get("json") == "-" || t.PkgPath() == "sync" && t != reflect.TypeFor[sync.Map]()
 }
 
 // isDropped is true of an unexported field, unless it is an embedded struct, whose exported fields JSON keeps.
 func isDropped(field reflect.StructField) bool {
-	t := field.Type
-	if t.Kind() == reflect.Pointer {
-		t = t.Elem()
-	}
-	return !field.IsExported() && (!field.Anonymous || t.Kind() != reflect.Struct)
+	return !field.IsExported() && (!field.Anonymous || pointee(field.Type).Kind() != reflect.Struct)
 }
 
 // lostField says what JSON would lose of v, and how to keep it, or is "". JSON has accepted v, so it has no cycle.
@@ -86,12 +88,19 @@ func lostField(v reflect.Value) string {
 		}
 		return cmp.Or(lostField(v.Elem()), skippedJSON(v.Elem().Type()), emptiedError(v.Elem().Type()))
 	case reflect.Struct:
-		for field, value := range v.Fields() {
-			if isNoData(field) || value.IsZero() {
+		if hasOwnJSON(reflect.PointerTo(v.Type())) {
+			return jsonForm.lostBesideEmbedded(v)
+		}
+		for _, m := range membersOf(v.Type()) {
+			value, err := v.FieldByIndexErr(m.Index)
+			if err != nil || !m.isData() || value.IsZero() { // The error is for an embedded pointer that is nil.
 				continue
 			}
-			if isDropped(field) {
-				return fmt.Sprintf("its unexported field %v.%s: export that, or tag it `json:\"-\"`", v.Type(), field.Name)
+			if isDropped(m.StructField) {
+				return fmt.Sprintf("its unexported field %v.%s: export that, or tag it `json:\"-\"`", m.owner, m.Name)
+			}
+			if m.hidden {
+				return fmt.Sprintf("its field %v.%s, whose name in JSON another field has too: tag it with another name, or `json:\"-\"`", m.owner, m.Name)
 			}
 			if lost := lostField(value); lost != "" {
 				return lost
@@ -103,8 +112,8 @@ func lostField(v reflect.Value) string {
 				return lost
 			}
 		}
-		for _, element := range v.Seq2() {
-			if lost := lostField(element); lost != "" {
+		for key, element := range v.Seq2() {
+			if lost := cmp.Or(changedKey(key), lostField(element)); lost != "" {
 				return lost
 			}
 		}
@@ -119,6 +128,31 @@ func emptiedError(t reflect.Type) string {
 		return ""
 	}
 	return fmt.Sprintf("the %v in it, which has no exported field: store its message", t)
+}
+
+// isReadOtherwise is true of a map's key that JSON writes as the string or the number that it is, and reads through UnmarshalText.
+// It skips a MarshalText that is declared on a pointer, and that of any string.
+func isReadOtherwise(key reflect.Type) bool {
+	return isTextUnmarshaler(key) && (key.Kind() == reflect.String || !isTextMarshaler(key))
+}
+
+// changedKey is lostField for a map's key.
+func changedKey(key reflect.Value) string {
+	if !isReadOtherwise(key.Type()) {
+		return lostField(key)
+	}
+	text := key.String()
+	if key.CanInt() {
+		text = strconv.FormatInt(key.Int(), 10)
+	} else if key.CanUint() {
+		text = strconv.FormatUint(key.Uint(), 10)
+	}
+	back := reflect.New(key.Type())
+	if back.Interface().(encoding.TextUnmarshaler).UnmarshalText([]byte(text)) == nil && back.Elem().Equal(key) {
+		return ""
+	}
+	return fmt.Sprintf("the key %.40q, which JSON writes without MarshalText, and the UnmarshalText of %v does not read back: "+
+		"use plain strings as keys", text, key.Type())
 }
 
 // skippedJSON is lostField for a t that has no address, as in a map or an interface. JSON then skips a method that is

@@ -136,6 +136,9 @@ function refuseLosses(value: unknown): void {
   if (typeof value === "function" || typeof value === "symbol") throw new Error(`JSON has no ${typeof value}`);
   if (typeof value !== "object" || value === null) return;
   if (value instanceof Date && Number.isNaN(value.getTime())) throw new Error("JSON would turn an invalid Date into null");
+  if (value instanceof Date && value.toJSON === Date.prototype.toJSON && Object.keys(value).length > 0) {
+    throw new Error(`JSON would keep only the time of a Date, and not its field "${Object.keys(value)[0]}"`);
+  }
   if ("toJSON" in value) return;
   if (Array.isArray(value)) return value.forEach(refuseLosses);
   if (value instanceof Promise) throw new Error("it holds a promise: await that first");
@@ -160,7 +163,9 @@ function isOfAClass(value: object): boolean {
 /** @internal */
 export function encode<T>(codec: Codec<T>, value: T): Uint8Array {
   try {
-    return codec.encode(value);
+    const data = codec.encode(value);
+    // A write keeps the bytes, while a codec of the user's may change them or use them again.
+    return [json, text, bytes].includes(codec) ? data : Buffer.from(data);
   } catch (cause) {
     throw invalid(`the value cannot be stored: ${messageOf(cause)}`, { cause });
   }
