@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -54,4 +55,21 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 		return err
 	}
 	return SyncDir(fs, fs.PathDir(path))
+}
+
+// Rewrite makes a file durable even if an earlier sync of it has failed. Linux then keeps the pages
+// in its cache but calls them clean, so they must be written again before a sync has any effect.
+func Rewrite(fs vfs.FS, path string) error {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, info.Size()))
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }

@@ -3,6 +3,7 @@ package durable
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,5 +46,39 @@ func TestABatchThatHasFailedTellsEveryLaterCaller(t *testing.T) {
 		if batch.Sync() == nil {
 			t.Errorf("caller %d takes the file for durable", caller+1)
 		}
+	}
+}
+
+// forgetfulFS is Linux after a failed sync: its files can be read, and a sync saves only what is written from now on.
+type forgetfulFS struct {
+	vfs.FS
+	saved *[]byte
+}
+
+func (fs forgetfulFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, category, opts...)
+	return &forgetfulFile{File: f, saved: fs.saved}, err
+}
+
+type forgetfulFile struct {
+	vfs.File
+	dirty []byte
+	saved *[]byte
+}
+
+func (f *forgetfulFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.dirty = append(f.dirty[:offset], p...)
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *forgetfulFile) Sync() error {
+	*f.saved = f.dirty
+	return nil
+}
+
+func TestARewriteSavesWhatAFailedSyncHasLeftInTheCache(t *testing.T) {
+	fs, data := forgetfulFS{vfs.NewMem(), new([]byte)}, strings.Repeat("0123456789", 10_000)
+	if err := errors.Join(WriteFile(fs, "file", []byte(data)), Rewrite(fs, "file")); err != nil || string(*fs.saved) != data {
+		t.Fatalf("%d of %d bytes were saved: %v", len(*fs.saved), len(data), err)
 	}
 }

@@ -155,3 +155,19 @@ func TestNewerEntryFormatStopsTheReplicaAndKeepsItsData(t *testing.T) {
 		t.Fatal("a newer format was taken for damage")
 	}
 }
+
+// Its only peers are learners, which can elect no leader to rebuild it from.
+func TestTheOnlyVoterKeepsADamagedDiskWhileItsGroupGrows(t *testing.T) {
+	g := newGroup(t, 1, 1)
+	g.write(5)
+	g.place(1, 2, 3)
+	g.kill(3)
+	g.await("a learner", func() bool { return g.status(2).Role == replica.RoleLearner })
+	g.kill(2)
+	g.procs[1].r.Fail(store.ErrDamaged)
+	g.Run(10 * time.Second)
+	if len(g.files(1, "damaged-")) > 0 {
+		t.Fatal("its only copy was set aside")
+	}
+	g.awaitLeader(1)
+}

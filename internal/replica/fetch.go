@@ -117,7 +117,8 @@ func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 			kept[name] = err == nil && have.Size == files[i].Size && have.Sum == files[i].Sum
 		}
 		if kept[name] {
-			err = writeAt(f.fs, f.path(incomingName, name), nil, 0) // a kill may have come before its last sync
+			// A kill may have come before its last sync, or just after one that failed.
+			err = durable.Rewrite(f.fs, f.path(incomingName, name))
 		} else {
 			err = f.fs.Remove(f.path(incomingName, name))
 		}

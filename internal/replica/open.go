@@ -12,6 +12,7 @@ import (
 	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
+	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
 )
 
@@ -189,6 +190,12 @@ func (r *Replica) hasPeers() bool {
 	return slices.ContainsFunc(r.knownNodes(), func(node NodeID) bool { return node != r.cfg.Node })
 }
 
+// votesAlone tells whether this member is the only voter. Its peers are then learners, which cannot rebuild it.
+func (r *Replica) votesAlone() bool {
+	otherVoter := func(m *replicapb.Member) bool { return m.Id != r.home.member && !m.Learner }
+	return r.isVoter() && !slices.ContainsFunc(r.newestTable.GetList(), otherVoter)
+}
+
 // setAside keeps the member's folder under another name: it may hold the only copy of something.
 func (r *Replica) setAside(prefix string) error {
 	f, name := r.folder(), r.home.name()
@@ -219,7 +226,7 @@ func (r *Replica) Close() error {
 	switch {
 	case errors.Is(r.err, errStrayed):
 		return r.setAside(divergedPrefix)
-	case damaged && r.log != nil && r.hasPeers():
+	case damaged && r.log != nil && r.hasPeers() && !r.votesAlone():
 		return r.setAside(damagedPrefix)
 	}
 	return err

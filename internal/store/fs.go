@@ -41,6 +41,9 @@ type lateSyncs struct {
 	checkpoint atomic.Pointer[string]
 	// clone is set while a Clone's checkpoint is being made, which may be at the same time. Its owner syncs it.
 	clone atomic.Pointer[cloneFolder]
+	// manifestWrites counts the writes to the manifest that have begun, and manifestSynced those that a sync has followed.
+	// While they differ, its last record may be incomplete.
+	manifestWrites, manifestSynced atomic.Uint64
 }
 
 type cloneFolder struct {
@@ -171,7 +174,13 @@ type manifestFile struct {
 
 func (f manifestFile) Write(p []byte) (int, error) {
 	_ = f.hide(f.late.Sync()) // After a failure, the guard keeps this write from the disk.
+	f.late.manifestWrites.Add(1)
 	return f.quietFile.Write(p)
+}
+
+func (f manifestFile) Sync() error {
+	defer f.late.manifestSynced.Store(f.late.manifestWrites.Load())
+	return f.quietFile.Sync()
 }
 
 // quietFile tells its errors to the guard alone. Pebble goes on as if all were well, but nothing more

@@ -59,8 +59,9 @@ func (d *disk) liveFiles() map[string]bool {
 	return names
 }
 
-// verifyManifest can fail by mistake if it meets a record that is being written, so a failure must be confirmed.
+// verifyManifest can fail by mistake if the manifest is replaced meanwhile, so a failure must be confirmed.
 func (d *disk) verifyManifest(fs vfs.FS) error {
+	synced := d.late.manifestSynced.Load()
 	name, err := atomicfs.ReadMarker(fs, d.dir, "manifest")
 	if err != nil {
 		return err
@@ -82,6 +83,8 @@ func (d *disk) verifyManifest(fs vfs.FS) error {
 	switch {
 	case errors.Is(err, io.EOF):
 		return nil
+	case errors.Is(err, pebblerecord.ErrUnexpectedEOF) && d.late.manifestWrites.Load() != synced:
+		return nil // The last record was being written, and a disk may stall in the middle of one.
 	case pebblerecord.IsInvalidRecord(err):
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

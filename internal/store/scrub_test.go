@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,4 +44,47 @@ func TestAScrubFindsAFlippedBitInATableOrABlobFile(t *testing.T) {
 	if len(found) != 2 {
 		t.Fatalf("only these kinds of file were checked: %v", found)
 	}
+}
+
+// haltingFS calls halt before each write to a manifest that begins at the end of its first block.
+type haltingFS struct {
+	vfs.FS
+	halt func()
+}
+
+func (fs haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
+		f = &haltingFile{File: f, halt: fs.halt}
+	}
+	return f, err
+}
+
+type haltingFile struct {
+	vfs.File
+	halt func()
+	size int
+}
+
+func (f *haltingFile) Write(p []byte) (int, error) {
+	if f.size == 32<<10 {
+		f.halt()
+	}
+	f.size += len(p)
+	return f.File.Write(p)
+}
+
+// Pebble writes a record that crosses a block in two parts, and the disk may stall between them for any time.
+func TestAManifestIsNotDamagedWhileItsLastRecordIsBeingWritten(t *testing.T) {
+	var manifest scrub.Part
+	disk, during := vfs.NewMem(), make(chan error, 1)
+	s, err := Open(haltingFS{disk, func() { during <- manifest.Check(disk) }}, "store", Options{})
+	succeed(t, err)
+	defer s.Close()
+	manifest = s.Parts()[0]
+	for round := 0; len(during) == 0; round++ {
+		s.Put([]byte{2, byte(round), byte(round >> 8)}, []byte("row"))
+		succeed(t, flush(s))
+	}
+	succeed(t, <-during)
 }

@@ -159,19 +159,51 @@ func Describe(disk vfs.FS, dir string) ([]*api.CopyFile, error) {
 
 // Tidy leaves only such files in a folder as belong to the copy and are sound, and lists those that it then lacks.
 func Tidy(disk vfs.FS, dir string, c *api.Copy) (lacking []*api.CopyFile, err error) {
-	found, err := Describe(disk, dir)
+	names, err := disk.List(dir)
+	if err != nil {
+		return nil, err
+	}
 	wanted := map[string]*api.CopyFile{}
 	for _, file := range c.Files {
 		wanted[file.Name] = file
 	}
-	for _, file := range found {
-		if file.Sha256 == wanted[file.Name].GetSha256() {
-			delete(wanted, file.Name)
-		} else {
-			err = errors.Join(err, disk.Remove(disk.PathJoin(dir, file.Name)))
+	// In this order, what a failed sync has left is deleted before its name is needed again.
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		kept, err := keepIfSound(disk, dir, name, wanted[name])
+		if err != nil {
+			return nil, err
+		}
+		if kept {
+			delete(wanted, name)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(c.Files), func(file *api.CopyFile) bool { return wanted[file.Name] == nil }), err
+	lacking = slices.DeleteFunc(slices.Clone(c.Files), func(file *api.CopyFile) bool { return wanted[file.Name] == nil })
+	return lacking, durable.SyncDir(disk, dir)
+}
+
+// keepIfSound makes a file durable if it is the one that is wanted, and otherwise deletes it.
+//
+// After a failed sync, Linux still gives the data from its cache, and no later sync writes it or fails. So a file is synced
+// under a name that no copy has, and gets its own back only after a success. Whatever fails in between, it is not trusted again.
+func keepIfSound(disk vfs.FS, dir, name string, want *api.CopyFile) (kept bool, err error) {
+	path, unsynced := disk.PathJoin(dir, name), disk.PathJoin(dir, ".unsynced-"+name)
+	if want == nil {
+		return false, disk.Remove(path)
+	}
+	got, err := describeFile(disk, dir, name, io.Discard)
+	if err != nil {
+		return false, err
+	}
+	if got.Sha256 != want.Sha256 {
+		return false, disk.Remove(path)
+	}
+	if err := disk.Rename(path, unsynced); err != nil {
+		return false, err
+	}
+	if err := syncFile(disk, unsynced); err != nil {
+		return false, err
+	}
+	return true, disk.Rename(unsynced, path)
 }
 
 // Check reads a copy's folder, which must hold just its files. All that it reads also goes to read.

@@ -8,7 +8,7 @@ import (
 
 // MayRebuild tells whether a node may give up its replica of a partition, in which it found damage foundMs ago.
 //
-// The others must all take part, so that the group keeps its majority. The new copy will come from the leader, and a
+// The others must all take part, and be a majority without it, which they are not in a group of two. The new copy will come from the leader, and a
 // leader that meets damage while it sends one stops too. So the leader must have passed a scrub since the damage was
 // found. If the damaged replica is the leader, successor is a node that could take its place, or 0.
 func MayRebuild(layout *api.Layout, statuses Statuses, partition, damaged uint32, foundMs int64) (may bool, successor uint32) {
@@ -32,5 +32,5 @@ func MayRebuild(layout *api.Layout, statuses Statuses, partition, damaged uint32
 			!n.status.Stopping && !slices.Contains(g.report.Behind, n.Id)
 		return n.Id != damaged && !g.well(n) && !onlyDamaged
 	}
-	return whole(g.leader) && !g.moving() && !slices.ContainsFunc(g.members, unfit), 0
+	return len(g.members) > 2 && whole(g.leader) && !g.moving() && !slices.ContainsFunc(g.members, unfit), 0
 }

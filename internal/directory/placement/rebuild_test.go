@@ -50,6 +50,16 @@ func TestADamagedReplicaIsGivenUpOnlyIfItsGroupCanRebuildIt(t *testing.T) {
 	}
 }
 
+func TestAGroupOfTwoGivesUpNoReplica(t *testing.T) {
+	layout, statuses := trio(func(uint32) *api.ReplicaStatus {
+		return &api.ReplicaStatus{Role: "follower", ScrubAgeMs: new(int64(500))}
+	})
+	statuses[1].Replicas[0].Role, layout.Partitions[0].Nodes = "leader", []uint32{1, 3}
+	if may, _ := placement.MayRebuild(layout, statuses, 1, 3, 1000); may {
+		t.Error("the leader would be left without a majority")
+	}
+}
+
 func TestAStandstillNeedsAMajorityOfDisksThatMayBeSound(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(placement.Statuses)

@@ -37,7 +37,7 @@ func (f Folder) Staged(backup uint64) ([]uint32, error) {
 func (f Folder) Stage(c *api.Copy) (lacking []*api.CopyFile, err error) {
 	whole := f.staging(c.Backup).ReplicaDir(c.Partition)
 	if _, err := f.FS.Stat(whole); err == nil {
-		return nil, nil
+		return nil, syncUpward(f.FS, whole) // That may be what an earlier call has failed at.
 	}
 	partial := whole + partialSuffix
 	if err := errors.Join(f.dropStaged(c.Backup), f.FS.MkdirAll(partial, 0o700)); err != nil {

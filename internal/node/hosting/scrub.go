@@ -31,6 +31,8 @@ const (
 	confirmDelay = 100 * time.Millisecond
 	// askToRebuild is the mean time between a damaged replica's looks at its group.
 	askToRebuild = time.Second
+	// A damaged part is checked again after a pause that doubles up to maxRecheckPause, since it may be large.
+	maxRecheckPause = time.Minute
 )
 
 // scrubs is what one life of a replica knows of its files.
@@ -150,7 +152,7 @@ func (l *loop) do(fn func()) bool {
 	}
 }
 
-// repair returns when the replica has stopped in order to be rebuilt, or no longer needs the damaged part.
+// repair returns when the replica has stopped in order to be rebuilt, or the part is no longer needed, or can be read after all.
 //
 // It says in its status that it is about to stop, and only then looks at its group for the last time. So of
 // two replicas that come this far together, at least one sees the other, and waits for a random time.
@@ -159,8 +161,17 @@ func (l *loop) repair(part *scrub.Part, damage error) {
 	found, s := time.Now(), &l.scrubs
 	s.locked(func() { s.damage = damage })
 	mayRebuild := func() bool { return l.cfg.MayRebuild(l.ctx, l.Hosted, found) }
+	fs, checked := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS), found
 	for l.needs(*part) {
-		if mayRebuild() {
+		may := mayRebuild()
+		if may || time.Since(checked) > min(checked.Sub(found), maxRecheckPause) {
+			if part.Check(fs) == nil {
+				l.logger.Warn("what seemed damaged can be read after all", "part", part.Name)
+				break
+			}
+			checked = time.Now()
+		}
+		if may {
 			s.locked(func() { s.rebuilding = true })
 			if mayRebuild() && l.do(func() { l.partition.Rebuild(damage) }) {
 				<-l.ctx.Done()

@@ -1,0 +1,14 @@
+# O7: a scrub cost a group of two its majority
+
+**How it showed.** After a recovery had left two nodes, a scrub found a flipped bit that nothing read. The replica set its folder aside, and the partition had no leader until another recovery.
+
+**Cause.** `MayRebuild` checked that all other replicas took part, and not that they were a majority.
+
+**Fix.** A group needs three replicas before it gives one up. In a group of two the damaged replica reports the damage and goes on serving.
+
+**Test.** `TestAScrubDoesNotCostAGroupOfTwoItsMajority` in `internal/node`, and `TestAGroupOfTwoGivesUpNoReplica` in `placement`.
+
+**Cost.** The damage stays until the group has a third replica.
+
+**Relatives.** The only voter of a group that was growing counted its learners as peers, and set its folder aside when its work met damage. It now keeps the folder and opens it again, as any group of one does
+(`TestTheOnlyVoterKeepsADamagedDiskWhileItsGroupGrows`). A voter of two that meets damage in its work cannot go on, so it is still set aside, and the other has every write for a recovery.

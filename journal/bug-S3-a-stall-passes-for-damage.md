@@ -1,0 +1,14 @@
+# S3: a stall made the scrub condemn a sound replica
+
+**How it showed.** The disk stalled between the two writes of a record that crossed a block of Pebble's manifest. The status said "damaged" from then on. A group of one was told to restore a backup, and a larger one rebuilt a sound replica.
+
+**Cause.** The scrub's two looks were 100 ms apart, and it never looked at the part again.
+
+**Fix.** The store counts the writes to its manifest that no sync has followed. A last record that is cut short is no damage if such a write overlapped the check, however long the stall.
+And a part that seemed damaged is checked again, at pauses that double up to a minute, and always just before the replica is given up. If it can be read, the verdict is taken back and a whole scrub follows.
+
+**Test.** `TestAManifestIsNotDamagedWhileItsLastRecordIsBeingWritten` in `internal/store` checks the manifest between the two writes. `TestAReadErrorThatPassesIsNotDamageForGood` in `internal/node` covers the second rule.
+
+**Cost.** A damaged part is read a few more times, at the scrub's pace, and the rebuild waits for the last of those reads.
+
+**Relatives.** A read error that passes, also on the log's manifest, falls under the second rule. [O7](bug-O7-a-scrub-stops-a-group-of-two.md) is fixed too.
