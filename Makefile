@@ -1,4 +1,4 @@
-.PHONY: build chaos verify demo sim sim-replay mutants save-format test stress test-programs lint vuln generate typescript help
+.PHONY: build chaos verify demo sim sim-replay mutants save-format test race open-bugs stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -12,6 +12,13 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 
 test: test-programs ## Run every test, after installing the programs that they drive
 	go test -timeout 30m ./...
+
+race: ## Run the tests of the Go SDK and what is under it with the race detector
+	tools/need gcc:gcc
+	CGO_ENABLED=1 go test -race -timeout 30m . ./internal/driver ./internal/worker ./internal/transport
+
+open-bugs: test-programs ## Run the tests of the README's known issues, which are expected to fail
+	go run ./internal/lab/cmd/openbugs
 
 STRESS_RUNS ?= 20
 STRESS_SUITES ?= 4

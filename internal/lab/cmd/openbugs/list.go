@@ -1,0 +1,75 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const tag = "open"
+
+var (
+	// A row of the known issues begins with the bug's id, and ends with its test.
+	rowPattern  = regexp.MustCompile("^\\| (\\w+) \\|.*\\| `(Test\\w+)` \\|$")
+	testPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`)
+)
+
+type bug struct{ id, test, dir string }
+
+// list reads the known issues, and finds their tests. It fails if either is without the other.
+func list(root fs.FS) (bugs []bug, err error) {
+	if bugs, err = knownIssues(root); err != nil {
+		return nil, err
+	}
+	var problems []error
+	err = fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.Name() == "node_modules" || entry.Name() == ".git" && entry.IsDir():
+			return fs.SkipDir
+		case !strings.HasSuffix(name, "_test.go"):
+			return nil
+		}
+		source, err := fs.ReadFile(root, name)
+		if err != nil || !bytes.HasPrefix(source, []byte("//go:build "+tag)) {
+			return err
+		}
+		for _, match := range testPattern.FindAllSubmatch(source, -1) {
+			if i := slices.IndexFunc(bugs, func(b bug) bool { return b.test == string(match[1]) }); i >= 0 {
+				bugs[i].dir = path.Dir(name)
+			} else {
+				problems = append(problems, fmt.Errorf("%s in %s is not among the README's known issues", match[1], name))
+			}
+		}
+		return nil
+	})
+	for _, b := range bugs {
+		if b.dir == "" {
+			problems = append(problems, fmt.Errorf("bug %s names %s, and no file with the build tag %q has that", b.id, b.test, tag))
+		}
+	}
+	return bugs, errors.Join(append(problems, err)...)
+}
+
+func knownIssues(root fs.FS) (bugs []bug, err error) {
+	readme, err := fs.ReadFile(root, "README.md")
+	if err != nil {
+		return nil, err
+	}
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for line := range strings.SplitSeq(section, "\n") {
+		if match := rowPattern.FindStringSubmatch(line); match != nil {
+			bugs = append(bugs, bug{id: match[1], test: match[2]})
+		} else if strings.HasPrefix(line, "| ") && !strings.HasPrefix(line, "| bug |") {
+			return nil, fmt.Errorf("this known issue does not begin with an id and end with a test: %s", line)
+		}
+	}
+	return bugs, nil
+}
