@@ -35,7 +35,8 @@ type GroupOptions struct {
 // has been read. handle gets one stream's records in order, and different streams' at the same time.
 //
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
-// so a member leaves some to be handled again only if it dies or loses its lease. Once ctx has ended, Consume
+// so a member leaves some to be handled again only if it dies or loses its lease. Once ctx has ended, the member
+// keeps each stream until the call of handle that is under way for it has returned. Consume then
 // waits for at most a second to leave the group, and then goes on trying in the background until the client is closed.
 //
 // A group's name has no prefix, so handles share it. Consume fails with ErrInvalid if the group has a
@@ -53,7 +54,10 @@ func (st Streams[T]) Consume(
 		return err
 	}
 	for {
-		m := &member[T]{streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle, readers: map[string]*reader{}}
+		m := &member[T]{
+			streams: st, client: c, group: group, name: rand.Text(), opts: opts, handle: handle,
+			readers: map[string]*reader{}, syncSoon: make(chan struct{}, 1),
+		}
 		if err := m.serve(ctx); !errors.Is(err, errLapsed) {
 			return err
 		}
@@ -100,6 +104,8 @@ type member[T any] struct {
 	leaseEnd atomic.Pointer[time.Time]
 	readers  map[string]*reader // by the stream's full name
 	reading  sync.WaitGroup
+	// syncSoon has a token when a reader waits for the next sync.
+	syncSoon chan struct{}
 }
 
 // reader handles one stream. The member holds the stream until the reader has stopped.
@@ -107,6 +113,10 @@ type reader struct {
 	next    atomic.Uint64
 	stop    context.CancelFunc
 	stopped atomic.Bool
+	// begun is set once next is a place that the group has to read from, and saved is closed once the group knows that.
+	begun     atomic.Bool
+	saved     chan struct{}
+	markSaved func()
 }
 
 // serve joins the group, reads the streams that it is given until ctx or the lease ends, and leaves.
@@ -124,17 +134,37 @@ func (m *member[T]) serve(ctx context.Context) error {
 		} else {
 			m.follow(life, end, assigned)
 		}
-		select {
-		case <-time.After(min(m.opts.Lease/4, maxSyncGap)):
-		case <-life.Done():
-		}
+		m.pause(life)
 	}
-	m.reading.Wait()
+	m.windDown(ctx)
 	m.leave(ctx)
 	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(life)
+}
+
+// pause returns when it is time for the next sync, or ctx has ended.
+func (m *member[T]) pause(ctx context.Context) {
+	select {
+	case <-time.After(min(m.opts.Lease/4, maxSyncGap)):
+	case <-m.syncSoon:
+	case <-ctx.Done():
+	}
+}
+
+// windDown renews the lease until all readers have stopped, since a handler that finishes its record still needs its stream.
+func (m *member[T]) windDown(ctx context.Context) {
+	reading, stopped := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer stopped()
+		m.reading.Wait()
+	}()
+	for m.pause(reading); reading.Err() == nil; m.pause(reading) {
+		if time.Now().Before(*m.leaseEnd.Load()) {
+			_, _ = m.renew(reading, &api.SyncGroup{Stopping: true}) // If this fails, the next may not.
+		}
+	}
 }
 
 // leave saves the positions and gives up the streams. A caller whose ctx has ended waits for that only briefly, but it
@@ -176,11 +206,17 @@ func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Po
 		if r.stopped.Load() {
 			list = &request.Releasing
 		}
-		*list = append(*list, &api.Position{Stream: stream, Offset: r.next.Load()})
+		begun := r.begun.Load() // before next, which is set first
+		*list = append(*list, &api.Position{Stream: stream, Offset: r.next.Load(), Begun: begun})
 	}
 	reply, err := m.client.do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: request}}}})
 	if err != nil {
 		return nil, err
+	}
+	for _, held := range request.Holding {
+		if held.Begun {
+			m.readers[held.Stream].markSaved()
+		}
 	}
 	for _, released := range request.Releasing {
 		delete(m.readers, released.Stream)
@@ -197,8 +233,13 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 			continue
 		}
 		ctx, stop := context.WithCancel(life)
-		r := &reader{stop: stop}
+		r := &reader{stop: stop, saved: make(chan struct{})}
+		r.markSaved = sync.OnceFunc(func() { close(r.saved) })
 		r.next.Store(position.Offset)
+		if position.Begun || position.Offset > 0 {
+			r.begun.Store(true)
+			r.markSaved()
+		}
 		m.readers[position.Stream] = r
 		m.reading.Go(func() {
 			defer r.stopped.Store(true)
@@ -219,12 +260,29 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		return err
 	}
 	var unprefixed Streams[T]
+	if !r.begun.Load() { // A new stream begins at its first record kept.
+		info, err := unprefixed.Describe(ctx, m.client, stream)
+		if err != nil {
+			return err
+		}
+		r.next.Store(info.First)
+		r.begun.Store(true)
+		select {
+		case m.syncSoon <- struct{}{}:
+		default:
+		}
+	}
 	for {
 		for record, err := range unprefixed.Follow(ctx, m.client, stream, ReadOptions{Offset: new(r.next.Load())}) {
-			maySkip := m.opts.SkipTruncated || r.next.Load() == 0 // A new stream begins at its first record kept.
-			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && maySkip {
+			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && m.opts.SkipTruncated {
 				r.next.Store(gone.Offset)
 				break
+			}
+			if err == nil {
+				select {
+				case <-r.saved: // Otherwise a handler that kills its process would let the stream begin anew each time.
+				case <-ctx.Done():
+				}
 			}
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return err

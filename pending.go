@@ -67,6 +67,11 @@ func answerOf[T any](s sealer, result *api.Result) (value T, err error) {
 	case interface{ fill(sealer, *api.Job) error }:
 		if jobs := result.GetPop().GetJobs(); len(jobs) > 0 {
 			err = to.fill(s, jobs[0])
+		} else if result.GetPop().GetLost() > 0 {
+			err = publicError(&api.Error{
+				Code: api.Code_CODE_LEASE_LOST, OutcomeUnknown: true, // It must not match ErrNotApplied.
+				Message: "the transaction has committed, but the lease of the job that it popped was lost before the answer came",
+			})
 		} else {
 			err = ErrNoJob
 		}

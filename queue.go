@@ -142,7 +142,10 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 
 // PopTx is [Queue.PopFrom] in a transaction. The route may be left out, and is then that of the
 // transaction's other names. If no job is ready the transaction still commits, and [Pending.Get]
-// returns ErrNoJob.
+// returns ErrNoJob. If the commit's answer was so slow that the lease is lost, the transaction's other writes stand,
+// and Get returns ErrLeaseLost.
+//
+// In a workflow step the answer is the recorded one, whose lease may be over. [Lease.ExtendTx] in a later step checks it.
 func (q Queue[T]) PopTx(tx *Tx, options ...PopOptions) (Pending[Job[T]], error) {
 	return pendingOf[Job[T]](tx, q.popFrom(optionsOf(options)))
 }

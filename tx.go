@@ -145,7 +145,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, _ error) {
 		return nil, failure
 	}
 	c.fillSender(tx.ctx, cmd)
-	reply, err := c.driver.DoInTurn(tx.ctx, cmd, tx.turn)
+	reply, err := c.driver.Transact(tx.ctx, cmd, tx.turn)
 	if err == nil {
 		if tx.answers != nil {
 			tx.answers.results = reply.Results

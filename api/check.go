@@ -38,6 +38,16 @@ func (c *Command) Check() *Error {
 	return c.checkSlot()
 }
 
+// CheckTransaction says why a command that has been addressed is no transaction. Check lets an effect that is alone
+// be for a whole partition, and a transaction's meaning would then depend on the layout.
+func (c *Command) CheckTransaction() *Error {
+	var k checker
+	if len(c.Effects) == 1 && len(c.Conditions) == 0 {
+		k.effect(c.Namespace, c.Effects[0], false)
+	}
+	return k.err
+}
+
 func (k *checker) trace(t *Trace) {
 	k.atMost("bytes of the trace context", t.SizeVT(), MaxTraceBytes)
 	k.text("traceparent", t.Traceparent)

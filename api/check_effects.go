@@ -7,6 +7,9 @@ func (k *checker) condition(c *Condition) {
 	case *Condition_Key:
 		k.name("key", kind.Key.Key)
 		k.value("expected value", kind.Key.Value)
+		if key := kind.Key; key.Version == nil && key.Value == nil && key.AtLeast == nil && key.AtMost == nil {
+			k.fail(Code_CODE_INVALID, "the condition on the key %q would always hold: give it a version, a value or a bound", key.Key)
+		}
 	case *Condition_Stream:
 		k.name("stream", kind.Stream.Stream)
 	case *Condition_Lease:

@@ -91,7 +91,7 @@ func (x *KeyValue) GetExpiresAtMs() int64 {
 	return 0
 }
 
-// KeyCondition holds if all of its set fields do.
+// KeyCondition holds if all of its set fields do. At least one must be set besides the key.
 type KeyCondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

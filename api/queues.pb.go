@@ -582,8 +582,10 @@ func (x *Pop) GetRoute() string {
 }
 
 type PopResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Only in a transaction: the jobs that it has popped, and that are left out because their leases could not be kept until the answer came.
+	Lost          uint32 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +625,13 @@ func (x *PopResult) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *PopResult) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
 }
 
 // LeaseCondition holds while the lease is live.
@@ -1646,9 +1655,10 @@ const file_api_queues_proto_rawDesc = "" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x19\n" +
 	"\blease_ms\x18\x03 \x01(\x03R\aleaseMs\x12\x14\n" +
-	"\x05route\x18\x04 \x01(\tR\x05route\"0\n" +
+	"\x05route\x18\x04 \x01(\tR\x05route\"D\n" +
 	"\tPopResult\x12#\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\"&\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\rR\x04lost\"&\n" +
 	"\x0eLeaseCondition\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\tR\x05lease\"\x1b\n" +
 	"\x03Ack\x12\x14\n" +

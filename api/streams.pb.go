@@ -724,9 +724,12 @@ func (x *ListStreamsResult) GetAfter() string {
 
 // Position is the next offset that a consumer group will read from a stream.
 type Position struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The group has found where the stream begins, so records that are missing from offset on are lost. An offset
+	// above 0 implies it. A stream that has not begun is read from its first record kept.
+	Begun         bool `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +778,13 @@ func (x *Position) GetOffset() uint64 {
 	return 0
 }
 
+func (x *Position) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
 // SyncGroup is all that a member of a consumer group ever says: it joins or stays, saves its
 // progress, and learns which streams are its own. A stream has one owner at a time. It moves only
 // when its owner has released it, or has let its lease run out.
@@ -791,8 +801,10 @@ type SyncGroup struct {
 	// Streams that it has stopped reading, with their last positions.
 	Releasing []*Position `protobuf:"bytes,5,rep,name=releasing,proto3" json:"releasing,omitempty"`
 	// 0 means the default.
-	LeaseMs       int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
-	Leave         bool  `protobuf:"varint,7,opt,name=leave,proto3" json:"leave,omitempty"`
+	LeaseMs int64 `protobuf:"varint,6,opt,name=lease_ms,json=leaseMs,proto3" json:"lease_ms,omitempty"`
+	Leave   bool  `protobuf:"varint,7,opt,name=leave,proto3" json:"leave,omitempty"`
+	// The member is about to leave, and keeps only the streams that it is still holding. It is assigned none from now on.
+	Stopping      bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +884,13 @@ func (x *SyncGroup) GetLeaseMs() int64 {
 func (x *SyncGroup) GetLeave() bool {
 	if x != nil {
 		return x.Leave
+	}
+	return false
+}
+
+func (x *SyncGroup) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -1273,10 +1292,11 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x11ListStreamsResult\x120\n" +
 	"\astreams\x18\x01 \x03(\v2\x16.keelson.v1.StreamInfoR\astreams\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\":\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"P\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xef\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05begun\x18\x05 \x01(\bR\x05begun\"\x8b\x02\n" +
 	"\tSyncGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x1f\n" +
@@ -1285,7 +1305,8 @@ const file_api_streams_proto_rawDesc = "" +
 	"\aholding\x18\x04 \x03(\v2\x14.keelson.v1.PositionR\aholding\x122\n" +
 	"\treleasing\x18\x05 \x03(\v2\x14.keelson.v1.PositionR\treleasing\x12\x19\n" +
 	"\blease_ms\x18\x06 \x01(\x03R\aleaseMs\x12\x14\n" +
-	"\x05leave\x18\a \x01(\bR\x05leave\"C\n" +
+	"\x05leave\x18\a \x01(\bR\x05leave\x12\x1a\n" +
+	"\bstopping\x18\b \x01(\bR\bstopping\"C\n" +
 	"\x0fSyncGroupResult\x120\n" +
 	"\bassigned\x18\x01 \x03(\v2\x14.keelson.v1.PositionR\bassigned\"%\n" +
 	"\rDescribeGroup\x12\x14\n" +

@@ -89,16 +89,17 @@ func pace[T any](s *session, items iter.Seq2[T, error]) iter.Seq2[T, error] {
 	}
 }
 
-func (s *session) do(cmd *api.Command) (*api.Reply, error) {
+// do sends a command by Driver.DoInTurn or Driver.Transact.
+func (s *session) do(cmd *api.Command, send func(context.Context, *api.Command, *driver.Turn) (*api.Reply, error)) (*api.Reply, error) {
 	ctx, cancel := s.bounded(0)
 	defer cancel()
 	cmd.Namespace = s.namespace
 	cmd.IdempotencyKey, _ = s.cmd.Flags().GetString("idempotency-key") // empty for a verb without the flag
-	return s.Do(ctx, cmd)
+	return send(ctx, cmd, nil)
 }
 
 func (s *session) apply(effect *api.Effect) (*api.Result, error) {
-	reply, err := s.do(&api.Command{Effects: []*api.Effect{effect}})
+	reply, err := s.do(&api.Command{Effects: []*api.Effect{effect}}, s.DoInTurn)
 	if err != nil {
 		return nil, err
 	}

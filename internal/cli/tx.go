@@ -24,7 +24,7 @@ func (g *globals) txCommand() *cobra.Command {
 			if err := api.DecodeJSON(text, &tx); err != nil {
 				return fmt.Errorf("this is not a transaction: %w\nSee `keelson tx --help`", err)
 			}
-			reply, err := s.do(&api.Command{Conditions: tx.Conditions, Effects: tx.Effects})
+			reply, err := s.do(&api.Command{Conditions: tx.Conditions, Effects: tx.Effects}, s.Transact)
 			if err != nil {
 				return err
 			}

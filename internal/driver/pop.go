@@ -82,7 +82,6 @@ func popCommand(namespace string, slot uint32, pop *api.Pop, wait time.Duration)
 // has the job by now. Or the pop was sent more than once, and a node that lost its connection to us has
 // given the job back.
 func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
-	lease := cmp.Or(time.Duration(pop.LeaseMs)*time.Millisecond, api.DefaultJobLease)
 	for {
 		asked := time.Now() // The lease begins no earlier.
 		cmd := popCommand(namespace, slot, pop, wait)
@@ -93,12 +92,11 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 		if err != nil {
 			return nil, err
 		}
-		jobs := poppedJobs(reply)
-		doubtful := repeated || time.Since(asked) >= lease/2
-		for ; doubtful && len(jobs) > 0 && err == nil; doubtful = time.Since(asked) >= lease {
-			asked = time.Now()
-			jobs, err = d.extend(ctx, namespace, jobs, pop.LeaseMs)
+		popped := newLeases(pop, poppedJobs(reply), asked, repeated)
+		for err == nil && popped.doubtful() {
+			err = d.extendAll(ctx, namespace, &popped)
 		}
+		jobs := popped.jobs
 		if err = cmp.Or(ctx.Err(), err); err != nil && len(jobs) > 0 {
 			d.GiveBack(namespace, jobs...)
 			return nil, giveUp(err, nil, true)
@@ -108,6 +106,32 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 			return jobs, nil
 		}
 	}
+}
+
+// leases are those of one pop.
+type leases struct {
+	jobs   []*api.Job
+	length time.Duration
+	// They began or were extended no earlier than since, and are trusted for trustedFor from then.
+	since      time.Time
+	trustedFor time.Duration
+}
+
+func newLeases(pop *api.Pop, jobs []*api.Job, asked time.Time, doubtful bool) leases {
+	l := leases{jobs: jobs, since: asked, length: cmp.Or(time.Duration(pop.GetLeaseMs())*time.Millisecond, api.DefaultJobLease)}
+	if !doubtful {
+		l.trustedFor = l.length / 2
+	}
+	return l
+}
+
+func (l leases) doubtful() bool { return len(l.jobs) > 0 && time.Since(l.since) >= l.trustedFor }
+
+// extendAll leaves out the jobs whose leases are lost.
+func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {
+	l.since, l.trustedFor = time.Now(), l.length
+	l.jobs, err = d.extend(ctx, namespace, l.jobs, l.length.Milliseconds())
+	return err
 }
 
 // extend returns the jobs whose leases are not known to be lost.

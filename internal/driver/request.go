@@ -82,16 +82,7 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 
 // prepare addresses and checks a command, and returns a bound on its encoded size.
 func prepare(cmd *api.Command) (size int, err *api.Error) {
-	if cmd.Namespace == "" {
-		cmd.Namespace = api.DefaultNamespace
-	}
-	err = cmd.Address(func() string {
-		if cmd.IdempotencyKey != "" {
-			return api.Route(cmd.IdempotencyKey) // so that a repeat meets the record of the first
-		}
-		return strconv.FormatUint(uint64(rand.Uint32()), 36)
-	})
-	if err != nil {
+	if err := address(cmd); err != nil {
 		return 0, err
 	}
 	cmd.Id = widestID
@@ -104,6 +95,18 @@ func prepare(cmd *api.Command) (size int, err *api.Error) {
 			size, api.MaxCommandBytes)
 	}
 	return size, nil
+}
+
+func address(cmd *api.Command) *api.Error {
+	if cmd.Namespace == "" {
+		cmd.Namespace = api.DefaultNamespace
+	}
+	return cmd.Address(func() string {
+		if cmd.IdempotencyKey != "" {
+			return api.Route(cmd.IdempotencyKey) // so that a repeat meets the record of the first
+		}
+		return strconv.FormatUint(uint64(rand.Uint32()), 36)
+	})
 }
 
 // submit gives the command a new id, and settles it under that id.

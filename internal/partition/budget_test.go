@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -14,13 +15,13 @@ import (
 )
 
 func putLarge(key string) *api.Effect {
-	return &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: make([]byte, api.MaxValueBytes)}}}
+	return &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: bytes.Repeat([]byte("0"), api.MaxValueBytes)}}}
 }
 
 // costly has a few hundred bytes, and reads the key "large" so often that it uses up an entry's budget.
 func costly() *api.Command {
 	cmd := only(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: "{large}/count", Delta: 1}}})
-	cmd.Conditions = slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: "large"}}}}, 20)
+	cmd.Conditions = slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: "large", AtLeast: new(int64(0))}}}}, 20)
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package view_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -15,14 +16,14 @@ const mib = 1 << 20
 // putLarge writes so many keys of one route, each with a value of the largest size.
 func (p *partition) putLarge(keys int, ttlMs int64) {
 	for i := range keys {
-		p.do(effect(&api.Put{Key: fmt.Sprintf("{r}%03d", i), Value: make([]byte, api.MaxValueBytes), TtlMs: ttlMs}))
+		p.do(effect(&api.Put{Key: fmt.Sprintf("{r}%03d", i), Value: bytes.Repeat([]byte("0"), api.MaxValueBytes), TtlMs: ttlMs}))
 	}
 }
 
 func TestATransactionThatReadsTooMuchIsRefused(t *testing.T) {
 	p := newPartition(t)
 	p.putLarge(1, 0)
-	read := &api.Condition{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: "{r}000"}}}
+	read := &api.Condition{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: "{r}000", AtLeast: new(int64(0))}}}
 	cmd := func(reads int) *api.Command {
 		cmd := &api.Command{Effects: []*api.Effect{effect(&api.Add{Key: "{r}n", Delta: 1})}}
 		for range reads {

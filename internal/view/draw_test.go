@@ -101,6 +101,9 @@ func (r *run) drawCondition(route, lease string) *api.Condition {
 		&api.KeyCondition{Key: key, Version: r.drawVersion(key), Value: r.drawExpectedValue(), AtLeast: maybe(r, int64(1)), AtMost: maybe(r, int64(1))},
 		&api.StreamCondition{Stream: route, End: r.model.streams[route].end},
 		&api.LeaseCondition{Lease: lease}))
+	if k := c.GetKey(); k != nil && k.Version == nil && k.Value == nil && k.AtLeast == nil && k.AtMost == nil {
+		k.Version = new(r.model.keys[key].version) // A condition must ask for something.
+	}
 	return c
 }
 

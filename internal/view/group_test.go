@@ -96,3 +96,22 @@ func readers(p *partition, consumers []*consumer) map[string]string {
 	}
 	return readers
 }
+
+func TestAStoppingMemberKeepsOnlyWhatItHoldsAndHasNoShare(t *testing.T) {
+	p := newPartition(t)
+	sync := func(s *api.SyncGroup) (streams []string) {
+		s.Group = "g"
+		for _, position := range p.do(effect(s)).GetSyncGroup().Assigned {
+			streams = append(streams, position.Stream)
+		}
+		return streams
+	}
+	sync(&api.SyncGroup{Member: "old", AddStreams: []string{"a", "b", "c", "d"}})
+	stopping := sync(&api.SyncGroup{Member: "old", Stopping: true, Holding: []*api.Position{{Stream: "a"}}, Releasing: []*api.Position{{Stream: "b"}}})
+	if late := sync(&api.SyncGroup{Member: "old"}); len(stopping)+len(late) > 0 {
+		t.Errorf("the member that is stopping is given %v, and by a late sync %v", stopping, late)
+	}
+	if got := sync(&api.SyncGroup{Member: "new"}); fmt.Sprint(got) != "[b c d]" {
+		t.Errorf("the other member is given %v", got)
+	}
+}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -37,7 +38,7 @@ func (c *cluster) playHeavy() {
 	c.runWhile(c.unwell)
 	c.asAuditor(func(t *task) {
 		for _, route := range c.routes {
-			t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: largeKey(route), Value: make([]byte, api.MaxValueBytes)}}}))
+			t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: largeKey(route), Value: bytes.Repeat([]byte("0"), api.MaxValueBytes)}}}))
 		}
 	})
 	c.startLoad()
@@ -61,7 +62,7 @@ func largeKey(route string) string { return within(route, "large") }
 
 // readsOfLargeKey are conditions that always hold, and each cost 1 MiB of work.
 func readsOfLargeKey(route string, n int) []*api.Condition {
-	return slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: largeKey(route)}}}}, n)
+	return slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: largeKey(route), AtLeast: new(int64(0))}}}}, n)
 }
 
 // sendCostlyCommands sends more at once than one entry has a budget for.

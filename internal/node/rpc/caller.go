@@ -100,18 +100,23 @@ func waitFor(ctx context.Context, ms uint32) time.Duration {
 	return max(min(time.Duration(ms)*time.Millisecond, api.MaxWait, time.Until(deadline)*9/10), 0)
 }
 
-func commit(ctx context.Context, conditions []*api.Condition, effects []*api.Effect) (*api.Reply, error) {
+// command is the caller's, if it has the rights.
+func command(ctx context.Context, conditions []*api.Condition, effects []*api.Effect) (*api.Command, error) {
 	c := callerOf(ctx)
 	cmd := &api.Command{Namespace: c.namespace, IdempotencyKey: c.idempotencyKey, Conditions: conditions, Effects: effects, Trace: c.trace}
 	// The node's driver may do anything, and a transaction can hold any effect.
 	if refusal := cmd.Permitted(access.CallerOf(ctx).Grant()); refusal != nil {
 		return nil, refusal
 	}
-	return c.Do(ctx, cmd)
+	return cmd, nil
 }
 
 func apply(ctx context.Context, effect *api.Effect) (*api.Result, error) {
-	reply, err := commit(ctx, nil, []*api.Effect{effect})
+	cmd, err := command(ctx, nil, []*api.Effect{effect})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := callerOf(ctx).Do(ctx, cmd)
 	if err != nil {
 		return nil, err
 	}

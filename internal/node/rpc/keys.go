@@ -71,6 +71,10 @@ func (keys) Watch(ctx context.Context, r *api.WatchRequest, out *connect.ServerS
 type transactions struct{}
 
 func (transactions) Commit(ctx context.Context, tx *api.Transaction) (*api.TransactionResult, error) {
-	reply, err := commit(ctx, tx.Conditions, tx.Effects)
+	cmd, err := command(ctx, tx.Conditions, tx.Effects)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := callerOf(ctx).Transact(ctx, cmd, nil)
 	return &api.TransactionResult{Results: reply.GetResults()}, err
 }

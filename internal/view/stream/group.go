@@ -46,8 +46,13 @@ func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Er
 	if sync.Leave {
 		g.dismiss(func(m *viewpb.Group_Member) bool { return m.Name == sync.Member })
 	} else {
-		g.renew(sync.Member, tx.LeaseEnd(cmp.Or(sync.LeaseMs, api.DefaultGroupLease.Milliseconds())))
-		result.Assigned = g.assign(sync.Member, holding)
+		m := g.renew(sync.Member, tx.LeaseEnd(cmp.Or(sync.LeaseMs, api.DefaultGroupLease.Milliseconds())))
+		if sync.Stopping {
+			m.Stopping = true
+			g.keepOnly(sync.Member, holding)
+		} else if !m.Stopping { // An earlier sync may come late.
+			result.Assigned = g.assign(sync.Member, holding)
+		}
 	}
 	if err := g.checkLimits(sync.Group); err != nil {
 		return nil, err
@@ -89,15 +94,26 @@ func (g *group) advance(member string, position *api.Position) *viewpb.Group_Str
 	}
 	s := g.Streams[i]
 	s.Offset = max(s.Offset, position.Offset)
+	s.Begun = s.Begun || position.Begun
 	return s
 }
 
-func (g *group) renew(member string, leaseEnd int64) {
+func (g *group) renew(member string, leaseEnd int64) *viewpb.Group_Member {
 	i, ok := find(g.Members, member)
 	if !ok {
 		g.Members = slices.Insert(g.Members, i, &viewpb.Group_Member{Name: member})
 	}
 	g.Members[i].LeaseEndMs = max(g.Members[i].LeaseEndMs, leaseEnd)
+	return g.Members[i]
+}
+
+// keepOnly frees the streams of a stopping member that it has never begun to read.
+func (g *group) keepOnly(member string, holding map[*viewpb.Group_Stream]bool) {
+	for _, s := range g.Streams {
+		if s.Owner == member && !holding[s] {
+			s.Owner = ""
+		}
+	}
 }
 
 // dismiss removes members, and frees their streams.
@@ -125,7 +141,7 @@ func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (as
 		if holding[s] && excess > 0 {
 			excess--
 		} else if s.Owner == member {
-			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset})
+			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset, Begun: s.Begun})
 		}
 	}
 	return assigned
@@ -133,20 +149,26 @@ func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (as
 
 // excess is how many streams a member owns above its share. Shares differ by at most one. The
 // larger ones stay with those who own that many already, so that as few streams move as can be, and
-// any others go to whoever asks first.
+// any others go to whoever asks first. Members that are stopping do not count, nor do the streams that they still hold.
 func (g *group) excess(member string) int {
 	owned := make(map[string]int, len(g.Members))
 	for _, s := range g.Streams {
 		owned[s.Owner]++
 	}
-	share := len(g.Streams) / len(g.Members)
+	streams, members := len(g.Streams), len(g.Members)
+	for _, m := range g.Members {
+		if m.Stopping {
+			streams, members = streams-owned[m.Name], members-1
+		}
+	}
+	share := streams / members
 	rank := 0
 	for _, m := range g.Members {
-		if owned[m.Name] > share && (owned[member] <= share || m.Name < member) {
+		if !m.Stopping && owned[m.Name] > share && (owned[member] <= share || m.Name < member) {
 			rank++
 		}
 	}
-	if rank < len(g.Streams)%len(g.Members) {
+	if rank < streams%members {
 		share++
 	}
 	return owned[member] - share

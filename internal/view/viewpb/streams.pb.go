@@ -339,7 +339,9 @@ type Group_Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// On the steady clock.
-	LeaseEndMs    int64 `protobuf:"varint,2,opt,name=lease_end_ms,json=leaseEndMs,proto3" json:"lease_end_ms,omitempty"`
+	LeaseEndMs int64 `protobuf:"varint,2,opt,name=lease_end_ms,json=leaseEndMs,proto3" json:"lease_end_ms,omitempty"`
+	// It has no share of the streams any more.
+	Stopping      bool `protobuf:"varint,3,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,11 +390,20 @@ func (x *Group_Member) GetLeaseEndMs() int64 {
 	return 0
 }
 
+func (x *Group_Member) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 type Group_Stream struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Owner  string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in api.Position.
+	Begun         bool `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +459,13 @@ func (x *Group_Stream) GetOwner() string {
 	return ""
 }
 
+func (x *Group_Stream) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
 var File_internal_view_viewpb_streams_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_streams_proto_rawDesc = "" +
@@ -478,18 +496,20 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x11dropped_before_ms\x18\x01 \x01(\x03R\x0fdroppedBeforeMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\x02 \x01(\fR\tsweepFrom\x12!\n" +
-	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xff\x01\n" +
+	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xb1\x02\n" +
 	"\x05Group\x124\n" +
 	"\amembers\x18\x01 \x03(\v2\x1a.keelson.view.Group.MemberR\amembers\x124\n" +
-	"\astreams\x18\x02 \x03(\v2\x1a.keelson.view.Group.StreamR\astreams\x1a>\n" +
+	"\astreams\x18\x02 \x03(\v2\x1a.keelson.view.Group.StreamR\astreams\x1aZ\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\flease_end_ms\x18\x02 \x01(\x03R\n" +
-	"leaseEndMs\x1aJ\n" +
+	"leaseEndMs\x12\x1a\n" +
+	"\bstopping\x18\x03 \x01(\bR\bstopping\x1a`\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05ownerB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05begun\x18\x06 \x01(\bR\x05begunB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_streams_proto_rawDescOnce sync.Once

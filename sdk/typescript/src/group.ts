@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { childOf, ignore, sleep, withGrace, within } from "./async.js";
+import { Bell, childOf, ignore, OVER, sleep, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
@@ -32,11 +32,21 @@ interface Membership<R> extends GroupOptions {
   handle(record: R, context: { signal: AbortSignal }): unknown;
 }
 
+interface Change {
+  addStreams?: string[];
+  stopping?: boolean;
+  leave?: boolean;
+}
+
 /** Handles one stream. The member holds the stream until the reader has stopped. */
 interface Reader {
   next: number;
   stop: AbortController;
   stopped: boolean;
+  /** `next` is a place that the group has to read from. */
+  begun: boolean;
+  /** The group knows that. */
+  saved: boolean;
   done?: Promise<void>;
 }
 
@@ -81,6 +91,10 @@ class Member<R extends { offset: number }> {
   readonly #readers = new Map<string, Reader>();
   readonly #leaseMs: number;
   #leaseEnd: number;
+  /** Rings after each sync. */
+  readonly #synced = new Bell();
+  /** Ends the pause before the next sync. */
+  #syncSoon?: AbortController;
 
   constructor(membership: Membership<R>, stop: AbortSignal) {
     this.#of = membership;
@@ -94,10 +108,14 @@ class Member<R extends { offset: number }> {
   async live(): Promise<unknown> {
     const { signal } = this.#life;
     for (let joining = this.#of.streams; !signal.aborted; joining = undefined) {
-      await this.#renew([...(joining ?? [])]).catch((error: unknown) => this.#life.abort(error));
-      await sleep(Math.min(this.#leaseMs / 4, MAX_SYNC_GAP_MS), signal);
+      const pause = (this.#syncSoon = childOf(signal));
+      await this.#renew({ addStreams: [...(joining ?? [])] }, signal)
+        .then((assigned) => this.#follow(assigned))
+        .catch((error: unknown) => this.#life.abort(error));
+      await sleep(this.#gapMs, pause.signal);
+      pause.abort(OVER);
     }
-    await Promise.all([...this.#readers.values()].map((reader) => reader.done));
+    await this.#windDown();
     // If this fails, the lease ends the membership, and the last records are handled again.
     const left = within(this.#leaseMs, undefined, (inTime) => this.#sync({ leave: true }, inTime)).catch(ignore);
     // A caller who has stopped waits only briefly, but the attempt goes on, so that the streams need not wait for the lease.
@@ -105,12 +123,31 @@ class Member<R extends { offset: number }> {
     return signal.reason;
   }
 
-  async #renew(addStreams: string[]): Promise<void> {
+  get #gapMs(): number {
+    return Math.min(this.#leaseMs / 4, MAX_SYNC_GAP_MS);
+  }
+
+  /** Renews the lease until all readers have stopped, since a handler that finishes its record still needs its stream. */
+  async #windDown(): Promise<void> {
+    const reading = new AbortController();
+    void Promise.all([...this.#readers.values()].map((reader) => reader.done)).then(() => reading.abort(OVER));
+    const { signal } = reading;
+    for (await sleep(this.#gapMs, signal); !signal.aborted; await sleep(this.#gapMs, signal)) {
+      if (performance.now() < this.#leaseEnd) await this.#renew({ stopping: true }, signal).catch(ignore); // If this fails, the next may not.
+    }
+  }
+
+  async #renew(change: Change, signal: AbortSignal): Promise<Position[]> {
     const sent = performance.now();
-    const assigned = await this.#sync({ addStreams }, this.#life.signal).finally(() => this.#checkLease());
+    const assigned = await this.#sync(change, signal).finally(() => this.#checkLease());
     this.#leaseEnd = sent + this.#leaseMs;
+    return assigned;
+  }
+
+  /** Starts a reader for each newly assigned stream, and stops those that are no longer assigned. */
+  #follow(assigned: Position[]): void {
     checkPrefix(this.#of, assigned);
-    for (const { stream, offset } of assigned) if (!this.#readers.has(stream)) this.#start(stream, Number(offset));
+    for (const position of assigned) if (!this.#readers.has(position.stream)) this.#start(position);
     const kept = new Set(assigned.map(({ stream }) => stream));
     for (const [stream, reader] of this.#readers) if (!kept.has(stream)) reader.stop.abort();
   }
@@ -120,9 +157,11 @@ class Member<R extends { offset: number }> {
   }
 
   /** Reports every reader's position, and gives up the streams of those that have stopped. */
-  async #sync(change: { addStreams?: string[]; leave?: boolean }, signal?: AbortSignal): Promise<Position[]> {
+  async #sync(change: Change, signal?: AbortSignal): Promise<Position[]> {
     const positions = (stopped: boolean) =>
-      [...this.#readers].filter(([, reader]) => reader.stopped === stopped).map(([stream, { next }]) => ({ stream, offset: BigInt(next) }));
+      [...this.#readers]
+        .filter(([, reader]) => reader.stopped === stopped)
+        .map(([stream, { next, begun }]) => ({ stream, offset: BigInt(next), begun }));
     const { client, group } = this.#of;
     const value = {
       ...change,
@@ -135,12 +174,15 @@ class Member<R extends { offset: number }> {
     // A timer may fire a millisecond or two before the clock says so.
     const leftMs = this.#leaseEnd - performance.now() + 3;
     const result = await within(leftMs, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
+    for (const { stream, begun } of value.holding) if (begun) this.#readers.get(stream)!.saved = true;
+    this.#synced.ring();
     for (const { stream } of value.releasing) this.#readers.delete(stream);
     return result.case === "syncGroup" ? result.value.assigned : [];
   }
 
-  #start(stream: string, next: number): void {
-    const reader: Reader = { next, stop: childOf(this.#life.signal), stopped: false };
+  #start({ stream, offset, begun }: Position): void {
+    begun ||= offset > 0;
+    const reader: Reader = { next: Number(offset), stop: childOf(this.#life.signal), stopped: false, begun, saved: begun };
     this.#readers.set(stream, reader);
     reader.done = this.#read(stream, reader)
       .catch((error: unknown) => void (reader.stop.signal.aborted || this.#life.abort(error)))
@@ -149,9 +191,17 @@ class Member<R extends { offset: number }> {
 
   async #read(stream: string, reader: Reader): Promise<void> {
     const { signal } = reader.stop;
+    if (!reader.begun) {
+      // A new stream begins at its first record kept.
+      const info = partOf(await this.#of.client.driver.ask({ kind: { case: "describeStream", value: { stream } } }, signal), "stream");
+      [reader.next, reader.begun] = [Number(info.firstOffset), true];
+      this.#syncSoon?.abort(OVER);
+    }
     for (let handling = false; ;) {
       try {
         for await (const record of this.#of.follow(stream, reader.next, signal)) {
+          // Otherwise a handler that kills its process would let the stream begin anew each time.
+          while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;
@@ -160,7 +210,7 @@ class Member<R extends { offset: number }> {
         }
       } catch (error) {
         const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";
-        if (!truncated || (reader.next > 0 && !this.#of.skipTruncated)) throw error;
+        if (!truncated || !this.#of.skipTruncated) throw error;
         reader.next = error.offset;
       }
     }

@@ -110,13 +110,23 @@ export class Queue<T> {
 
   /** Leases a ready job of one route, without waiting. It gives undefined if there is none. */
   popFrom(client: Client, options: PopOptions & { route: string }): Promise<Job<T> | undefined>;
-  /** In a Tx the route is that of the other names. The job is known only after the commit, and then needs `decode`. */
+  /**
+   * In a Tx the route is that of the other names. The job is known only after the commit, and then needs `decode`. If the commit's
+   * answer was so slow that the lease is lost, the other writes stand, and taking the job throws `"lease_lost"`. In a workflow step
+   * the answer is the recorded one, whose lease may be over: `extend` in a later step checks it.
+   */
   popFrom(tx: Tx, options?: PopOptions): Promise<Pending<Job<Uint8Array> | undefined>>;
   popFrom(scope: Client | Tx, options: PopOptions = {}): Promise<unknown> {
     const pop = () => ({ case: "pop", value: this.#pop(options) }) as const;
     if (scope instanceof Tx) return scope.write(pop);
     if (!options.route) return Promise.reject(invalid("popFrom needs a route outside a Tx: use pop to take a job from anywhere"));
-    return write<Client, Job<Uint8Array> | undefined>(scope, pop, options).then((job) => job && this.decode(job));
+    return this.#popNow(scope, options);
+  }
+
+  async #popNow(client: Client, options: PopOptions): Promise<Job<T> | undefined> {
+    Tx.checkOutside();
+    const [job] = await client.popper.popNow({ ...this.#pop(options), limit: 1 }, options.signal);
+    return job && this.decode(rawJobOf(job, client.sealer));
   }
 
   /** Decodes the payload of a job that was popped in a Tx. */

@@ -101,6 +101,10 @@ export function answerOf({ kind }: Result, sealer: Sealer): unknown {
     case "push":
       return kind.value.jobId;
     case "pop":
+      if (kind.value.lost > 0) {
+        const message = "the transaction has committed, but the lease of the job that it popped was lost before the answer came";
+        throw new KeelsonError({ ...refuse(Code.LEASE_LOST, message).refusal, outcomeUnknown: true });
+      }
       return kind.value.jobs[0] && rawJobOf(kind.value.jobs[0], sealer);
     case "start":
       return { uid: kind.value.uid, created: kind.value.created };

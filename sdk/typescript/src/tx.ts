@@ -4,13 +4,13 @@ import { text } from "./codec.js";
 import { confirm, skipsConditions } from "./driver/confirm.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
-import { compareNames } from "./driver/spans.js";
+import { compareNames, spanOf } from "./driver/spans.js";
 import type { Read, Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
 import type { FirstReads } from "./engine/prefetch.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
 import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/api/command_pb.js";
-import type { Condition, Effect } from "./gen/api/command_pb.js";
+import type { Condition, Effect, Result } from "./gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "./gen/api/errors_pb.js";
 import { KeyValueSchema, type KeyValue } from "./gen/api/keys_pb.js";
 import type { Sealer } from "./payload.js";
@@ -216,7 +216,7 @@ export class Tx {
       try {
         if (broken) conflict = await confirm(client.driver, conditions, signal, turn);
         else if (conditions.length + effects.length > 0) {
-          tx.#commit.results = (await client.apply({ conditions, effects }, signal, turn)).results;
+          tx.#commit.results = await commit(client, conditions, effects, signal, turn);
         }
       } catch (error) {
         // An earlier copy may have applied, and itself have made the reads stale.
@@ -431,6 +431,18 @@ export class Tx {
     this.#broken ??= error;
     throw error;
   }
+}
+
+async function commit(client: Client, conditions: Condition[], effects: Effect[], signal?: AbortSignal, turn?: Turn): Promise<Result[]> {
+  if (!effects.some(({ kind }) => kind.case === "pop")) return (await client.apply({ conditions, effects }, signal, turn)).results;
+  // A pop that is alone could be for a whole partition, which the cluster would not refuse.
+  const [{ kind }, { slot, slotEnd }] = [effects[0]!, spanOf(client.namespace)];
+  if (conditions.length + effects.length === 1 && kind.case === "pop" && !kind.value.route && slotEnd > slot + 1)
+    throw invalid("a pop in a transaction or a step needs a route");
+  const since = performance.now();
+  const { results } = await client.apply({ slot, conditions, effects }, signal, turn);
+  await client.popper.keepLive(effects, results, since, signal);
+  return results;
 }
 
 /** Estimates when a key that is written now will expire, or gives 0. The real time is set by the commit. */

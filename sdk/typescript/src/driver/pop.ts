@@ -1,7 +1,7 @@
 import { onAbort, within } from "../async.js";
 import { codeOf, giveUp, interrupted } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
-import { Consistency } from "../gen/api/command_pb.js";
+import { Consistency, type Effect, type Result } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import type { Job, QueueInfo } from "../gen/api/queues_pb.js";
 import { partOf, type Driver } from "./driver.js";
@@ -29,6 +29,16 @@ export interface Popped {
   since: number;
 }
 
+/** Those of one pop, which are trusted for `trustedMs` from `since`. */
+interface Leases extends Popped {
+  leaseMs: bigint;
+  trustedMs: number;
+}
+
+function isDoubtful({ jobs, since, trustedMs }: Leases): boolean {
+  return jobs.length > 0 && performance.now() - since >= trustedMs;
+}
+
 export async function countJobs(driver: Driver, queue: string, part: Span, waitMs: number, signal?: AbortSignal): Promise<QueueInfo> {
   const consistency = waitMs ? Consistency.HINT : Consistency.LINEARIZABLE;
   return partOf(await driver.ask({ ...part, waitMs, consistency, kind: { case: "describeQueue", value: { queue } } }, signal), "queue");
@@ -51,6 +61,35 @@ export class Popper {
       const onePlace = request.route || this.#driver.owner(all.slot).slotEnd >= all.slotEnd;
       const popped = await (onePlace ? this.#popLive(request, all.slot, PARKED_POP_MS, signal) : this.#popAnywhere(request, signal));
       if (popped?.jobs.length) return popped;
+    }
+  }
+
+  /** Does not wait. The request has a route. */
+  async popNow(request: PopRequest, signal?: AbortSignal): Promise<Job[]> {
+    for (;;) {
+      const { jobs, repeated } = await this.#popLive(request, 0, 0, signal);
+      // A repeated pop may be empty only because a node has abandoned it.
+      if (jobs.length > 0 || !repeated) return jobs;
+    }
+  }
+
+  /**
+   * Leaves in a transaction's results only the jobs whose leases are known to be live, and counts the others as lost. The transaction
+   * has committed, so a failure here costs only the jobs.
+   */
+  async keepLive(effects: Effect[], results: Result[], since: number, signal?: AbortSignal): Promise<void> {
+    const pops = results.flatMap(({ kind }, i) => {
+      const effect = effects[i]!.kind;
+      if (kind.case !== "pop" || effect.case !== "pop") return [];
+      const { leaseMs } = effect.value;
+      return [{ result: kind.value, jobs: [...kind.value.jobs], leaseMs, since, trustedMs: Number(leaseMs) / 2 }];
+    });
+    // Each extension takes time, in which the leases of the other pops age.
+    for (let pop; (pop = pops.find(isDoubtful));) {
+      const leases = pop;
+      await this.#extendAll(leases, signal).catch(() => this.#driver.giveBack(leases.jobs.splice(0)));
+      pop.result.lost += pop.result.jobs.length - pop.jobs.length;
+      pop.result.jobs = [...pop.jobs];
     }
   }
 
@@ -80,27 +119,31 @@ export class Popper {
    * else left out. Its answer may have been so long on its way that another consumer has the job by now. Or the pop was sent more
    * than once, and a node that lost its connection to us has given the job back.
    */
-  async #popLive(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped> {
-    let since = performance.now();
+  async #popLive(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped & { repeated: boolean }> {
+    const since = performance.now();
     const { reply, repeated } = await this.#driver.pop(
       { slot, waitMs, effects: [{ kind: { case: "pop", value: { ...request } } }] },
       signal,
     );
     const result = reply.results[0]!.kind;
-    let jobs = result.case === "pop" ? result.value.jobs : [];
-    const leaseMs = Number(request.leaseMs);
+    const { leaseMs } = request;
+    const leases = { jobs: result.case === "pop" ? result.value.jobs : [], leaseMs, since, trustedMs: repeated ? 0 : Number(leaseMs) / 2 };
     try {
-      for (let lateMs = repeated ? 0 : leaseMs / 2; jobs.length > 0 && performance.now() - since >= lateMs; lateMs = leaseMs) {
-        since = performance.now();
-        const kept = await Promise.all(jobs.map((job) => this.#extend(job, request.leaseMs, signal)));
-        jobs = jobs.filter((_, i) => kept[i]);
-      }
+      while (isDoubtful(leases)) await this.#extendAll(leases, signal);
       signal?.throwIfAborted();
     } catch (error) {
-      await this.#driver.giveBack(jobs);
+      await this.#driver.giveBack(leases.jobs);
       throw signal?.aborted ? interrupted(signal.reason, true) : giveUp(error, true);
     }
-    return { jobs, since };
+    return { jobs: leases.jobs, since: leases.since, repeated };
+  }
+
+  /** Leaves out the jobs whose leases are lost. */
+  async #extendAll(leases: Leases, signal?: AbortSignal): Promise<void> {
+    leases.since = performance.now();
+    leases.trustedMs = Number(leases.leaseMs);
+    const kept = await Promise.all(leases.jobs.map((job) => this.#extend(job, leases.leaseMs, signal)));
+    leases.jobs = leases.jobs.filter((_, i) => kept[i]);
   }
 
   async #extend({ lease }: Job, leaseMs: bigint, signal?: AbortSignal): Promise<boolean> {

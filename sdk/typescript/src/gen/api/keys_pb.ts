@@ -49,7 +49,7 @@ export const KeyValueSchema: GenMessage<KeyValue> = /*@__PURE__*/
   messageDesc(file_api_keys, 0);
 
 /**
- * KeyCondition holds if all of its set fields do.
+ * KeyCondition holds if all of its set fields do. At least one must be set besides the key.
  *
  * @generated from message keelson.v1.KeyCondition
  */

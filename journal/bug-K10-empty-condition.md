@@ -1,0 +1,25 @@
+# A condition that named only a key always held
+
+## How it showed
+
+Two callers over HTTP both won a seat with `{"key": {"key": "seat"}}`, which is what `JSON.stringify` makes of a version that is `undefined`.
+
+## Cause
+
+`Command.Check` asked only for the key's name, and the view had nothing to compare.
+
+## Fix
+
+Such a condition is `invalid`.
+
+## Test
+
+`TestAConditionWithoutAValueIsNotIgnored`. Three tests of budgets used such a condition as a plain read. They now read a number of the same size with a bound. The model test gives such a condition the key's version.
+
+## Cost
+
+A request that was accepted is now refused.
+
+## Relatives
+
+The check is the one that the SDKs' protocol, gRPC and `keelson tx` pass too. A stream's condition without an end means offset 0, and a lease's without a lease was refused already.

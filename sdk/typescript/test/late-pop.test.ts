@@ -1,0 +1,68 @@
+// A pop whose answer is slow must not hand out a job that has gone to another consumer meanwhile.
+
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { connect as dial, createServer, type AddressInfo, type Socket } from "node:net";
+import { test, type TestContext } from "node:test";
+import { queue, type Client, type Job, type KeelsonError } from "keelson";
+import { ignore } from "../src/async.js";
+import { parseAddr } from "../src/driver/link.js";
+import { eventually, open } from "./fixture.js";
+
+/** A way to the cluster that can keep the node's answers back. */
+async function slowWay(t: TestContext): Promise<{ addr: string; hold(): void; release(): void }> {
+  const pairs: [near: Socket, far: Socket][] = [];
+  const server = createServer((near) => {
+    const far = dial(parseAddr(process.env.KEELSON_ADDR!));
+    pairs.push([near, far]);
+    for (const socket of [near, far]) socket.on("error", ignore);
+    near.pipe(far).on("data", (chunk: Buffer) => near.write(chunk));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => (pairs.flat().forEach((socket) => socket.destroy()), server.close()));
+  return {
+    addr: `127.0.0.1:${(server.address() as AddressInfo).port}`,
+    hold: () => pairs.forEach(([, far]) => far.pause()),
+    release: () => pairs.forEach(([, far]) => far.resume()),
+  };
+}
+
+const jobs = queue<number>("jobs");
+const options = { route: "r", leaseMs: 100 };
+
+const pops: Record<string, (client: Client) => Promise<Job<number> | undefined>> = {
+  pop: (client) => jobs.pop(client, { ...options, signal: AbortSignal.timeout(3000) }).catch(() => undefined),
+  popFrom: (client) => jobs.popFrom(client, options),
+  "a transaction": (client) =>
+    client
+      .transact((tx) => jobs.popFrom(tx, options))
+      .then(
+        (job) => jobs.decode(job!),
+        (error: KeelsonError) => void assert.deepEqual([error.code, error.outcomeUnknown], ["lease_lost", true]),
+      ),
+};
+
+for (const [name, pop] of Object.entries(pops)) {
+  test(`${name} gives no job whose lease ran out on its way`, async (t) => {
+    const way = await slowWay(t);
+    const rival = await open(t);
+    const slow = await open(t, { addr: way.addr, namespace: rival.namespace, oneConnection: true });
+    await jobs.push(rival, 1, { route: "r" });
+
+    way.hold();
+    const popping = pop(slow);
+    await eventually(async () => (await jobs.describe(rival)).leased === 1);
+    const theirs = await jobs.pop(rival, { route: "r", leaseMs: 60_000 });
+    way.release();
+
+    const ours = await popping;
+    assert.equal(ours, undefined, `job ${ours?.id} was handed out although another consumer holds job ${theirs.id}`);
+  });
+}
+
+test("a pop that is alone in a transaction needs a route, unless its namespace has one", async (t) => {
+  const pop = async (client: Client) => (await jobs.push(client, 1), client.transact((tx) => jobs.popFrom(tx)));
+  await assert.rejects(pop(await open(t)), /needs a route/);
+  for (let i = 0; i < 4; i++) assert.ok(await pop(await open(t, { namespace: `{${randomUUID()}}` })));
+});
