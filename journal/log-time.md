@@ -25,11 +25,14 @@ messages. A leader does not serve until one round is complete.
 
 `Time` jumps forward to what a majority has reached, whenever that is ahead. Nothing else moves it.
 
-`Steady` moves only when a leader takes over. Each entry also logs the ceiling at its making. The new leader knows
-two lower bounds on the real time since the last entry, and adds the larger:
+`Steady` jumps only when a leader takes over. Each entry also logs the ceiling at its making. There are
+two lower bounds on the real time since the last entry:
 
-1. how long ago it received that entry, on its own monotonic clock;
+1. how long ago the new leader's machine received that entry, on its own monotonic clock. The witness carries that across a restart;
 2. what a majority has reached now, less that entry's ceiling, less 250 ms, because two right clocks differ a little.
+
+The leader adds only the first. It once added the larger, but then clocks that were set forward ended leases early ([K7](bug-K7-stepped-clocks-end-a-lease.md)).
+The figures for a power cut and for restarts below are from that time.
 
 So between any two entries, `Steady` gains no more than real time did. The simulation checks that, and that `Time`
 is never ahead of the true time, for every proposal in every test.
@@ -72,12 +75,12 @@ counted. But no wall clock can stop it while the group runs. A record and a stre
 
 ## Limits
 
-- A group of one has one clock, which is a majority. If it jumps ahead, `Time` follows. `Steady` follows only if
-  the jump falls between the last entry and a restart, and then leases end early.
+- A group of one has one clock, which is a majority. If it jumps ahead, `Time` follows, and `Steady` does not.
 - A timer that is set while `Time` trails would fire early once `Time` catches up, so delays count from `Time` plus a
   logged `Lag`: see bugs.md. It falls short only with a missing node, and a clock that is slow by less than the outage.
-  Timers, delays, back-offs and TTLs are guarded against that too.
-- If the leader's own clock is ahead, so is its ceiling, and an outage right then is not counted: leases end late.
+  Timers, delays, back-offs and TTLs are guarded against that too. A `Lag` of over a second is left to that guard, and
+  [other uses of the time](bug-C3-C4-C5-Q11-one-wrong-clock.md) have their own.
+- If the leader's own clock jumps ahead, so does its ceiling, until the next round.
 - A monotonic clock may be off by one part in a thousand, which is twice what Linux slews it by. Both of the log's clocks run that much slow, and the
   ceiling that much fast. So `Time` trails by up to half a millisecond more until the next round, and a lease lasts 0.1% longer. We first
   corrected `Time` afterwards, by 100 µs for each reading that proved it ahead. That made up for too little, and never for `Steady` ([bugs.md](bugs.md)).

@@ -52,6 +52,7 @@ type clock struct {
 	reached int64   // what a majority's clocks have reached
 	nearby  []int64 // for each reading from reached up: the most that a right clock shows, if that one is right
 	agedTo  int64   // the monotonic time up to which they allow for drift
+	own     int64   // this node's wall clock, when offset.ceiling was measured
 	heard   bool    // reached and offset.ceiling were measured in this term
 
 	// told is the latest time that this replica has stamped or told in its present term as leader.
@@ -66,6 +67,7 @@ type clockRound struct {
 	id       uint64
 	tick     int64
 	asked    int64 // monotonic
+	own      int64 // the offset of this node's wall clock then
 	unread   []NodeID
 	majority int
 	earliest []int64 // each node's offset if it read its clock as the answer arrived
@@ -75,20 +77,17 @@ type clockRound struct {
 // observe takes note of an entry that has been applied.
 func (c *clock) observe(entry position, at stamp, mono time.Duration) {
 	c.last, c.seen = at, mono.Microseconds()
-	if entry == c.newest {
+	if entry.term == c.newest.term && entry.index <= c.newest.index { // One leader made both, in this order.
 		c.seen = c.arrived
 	}
 }
 
-// takeOver continues from the last stamp. Of the time since, it counts what it
-// watched pass, or what the clocks prove to have passed if that is more.
+// takeOver continues from the last stamp. Of the time since, the steady clock counts only what this machine's monotonic
+// clock has seen pass. Wall clocks prove nothing to it: that they were set forward looks just like an outage.
 func (c *clock) takeOver(mono time.Duration) {
 	now := mono.Microseconds()
 	c.age(now)
 	passed := now - c.seen - mostDrift(now-c.seen)
-	if c.last.ceiling != 0 {
-		passed = max(passed, now+c.reached-c.last.ceiling-maxSkew)
-	}
 	c.told = 0
 	c.offset.steady = c.last.steady + passed - now
 	c.offset.time = max(c.last.time+passed-now, c.reached)
@@ -108,8 +107,10 @@ func mostDrift(elapsed int64) int64 { return (elapsed + driftParts - 1) / driftP
 
 func (c *clock) stamp(wall, now int64) stamp {
 	c.age(now)
-	// The monotonic clock stands still while a machine sleeps, and the ceiling must not.
-	ceiling := max(now+c.offset.ceiling, wall)
+	// The monotonic clock stands still while a machine sleeps, and the ceiling must not. So it follows a jump
+	// of the wall clock, until the next round. An error that the last round has outvoted is left out.
+	ceiling := now + c.offset.ceiling
+	ceiling = max(ceiling, min(wall, ceiling+wall-now-c.own))
 	c.told = max(c.told, c.last.time, now+c.offset.time)
 	return stamp{time: c.told, steady: now + c.offset.steady, lag: c.lag(), ceiling: ceiling}
 }
@@ -157,7 +158,9 @@ func (r *Replica) askClocks() {
 	for _, id := range voters {
 		r.clock.round.unread = append(r.clock.round.unread, nodeOf(id))
 	}
-	r.readClock(r.cfg.Node, r.host.Wall().UnixMicro())
+	wall := r.host.Wall().UnixMicro()
+	r.clock.round.own = wall - r.host.Mono().Microseconds()
+	r.readClock(r.cfg.Node, wall)
 	r.sendClockQuestion()
 }
 
@@ -194,7 +197,7 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	slices.Sort(round.latest)
 	furthest := round.earliest[len(round.earliest)-majority:] // the majority whose clocks are furthest on
 	c.reached = furthest[0]
-	c.offset.ceiling = round.latest[majority-1]
+	c.offset.ceiling, c.own = round.latest[majority-1], round.own
 	c.nearby = c.nearby[:0]
 	for _, earliest := range furthest {
 		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)

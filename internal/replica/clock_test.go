@@ -69,7 +69,7 @@ func TestTotalOutageCountsTowardLeases(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
 		g := newGroup(t, 1, size)
 		timeLag, steadyLoss := g.across(func() {
-			g.powerCut(g.ids...)
+			g.kill(g.ids...)
 			g.Run(20 * time.Second)
 			g.start(g.ids...)
 		})
@@ -80,6 +80,54 @@ func TestTotalOutageCountsTowardLeases(t *testing.T) {
 	}
 }
 
+// After a power cut only the wall clocks know how long it lasted, and they may have been set. Log time follows them, and leases do not.
+func TestWallClocksThatAreSetForwardWhileAllNodesAreDownShortenNoLease(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		for _, stop := range []func(*group, ...uint32){(*group).kill, (*group).powerCut} {
+			g := newGroup(t, 1, size)
+			for _, id := range g.ids {
+				g.Node(id).Skew = -10 * time.Minute
+			}
+			stop(g, g.ids...)
+			g.start(g.ids...)
+			timeLag, steadyLoss := g.across(func() {
+				stop(g, g.ids...)
+				for _, id := range g.ids {
+					g.Node(id).Skew = 0
+				}
+				g.start(g.ids...)
+			})
+			if timeLag > 10*time.Millisecond || steadyLoss < 0 {
+				t.Errorf("group of %d: time lags by %v, and steady time lost %v", size, timeLag, steadyLoss)
+			}
+		}
+	}
+}
+
+// unseenOutage stops all nodes for a while, in a way that no monotonic clock sees.
+func (g *group) unseenOutage(d time.Duration) {
+	g.kill(g.ids...)
+	for _, id := range g.ids {
+		g.Node(id).ForgetArrivals()
+	}
+	g.Run(d)
+}
+
+// A ceiling that is far ahead makes runs wait for the time, so a clock that is outvoted must not raise it, even if it is the leader's.
+func TestAFastClockThatIsOutvotedLeavesTheCeilingAlone(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	g.Node(g.awaitLeader(g.ids...)).Skew = time.Hour
+	// It may have slept for that hour, until a round shows otherwise.
+	if at, _ := g.stamp(); at.Ceiling-at.Time < time.Hour.Microseconds()*99/100 {
+		t.Errorf("just after the jump, the ceiling is %d µs ahead", at.Ceiling-at.Time)
+	}
+	g.Run(2250 * time.Millisecond)
+	if at, _ := g.stamp(); at.Ceiling-at.Time > (300 * time.Millisecond).Microseconds() {
+		t.Errorf("the ceiling is still %d µs ahead", at.Ceiling-at.Time)
+	}
+}
+
 // With one clock slow and another away, log time trails by the outage. When it
 // jumps, leases granted meanwhile must not be cut short: not then, and not at
 // the start of the next term, when the jump looks just like another outage.
@@ -87,8 +135,7 @@ func TestCatchingUpShortensNoLease(t *testing.T) {
 	for _, newTerm := range []bool{false, true} {
 		g := newGroup(t, 1, 3)
 		g.write(1)
-		g.kill(g.ids...)
-		g.Run(time.Minute)
+		g.unseenOutage(time.Minute)
 		g.Node(2).Skew = -time.Hour
 		g.start(1, 2)
 		if lag, _ := g.across(func() {}); lag < 50*time.Second {
@@ -113,8 +160,7 @@ func TestLagCoversWhatLogTimeHasYetToCatchUp(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, 0, -time.Hour} {
 		g := newGroup(t, 1, 3)
 		g.write(1)
-		g.kill(g.ids...)
-		g.Run(time.Minute)
+		g.unseenOutage(time.Minute)
 		g.Node(2).Skew = skew
 		for _, returning := range [][]uint32{{1, 2}, {3}} {
 			g.start(returning...)

@@ -18,7 +18,7 @@ type NodeID = uint32
 // Host is all that a replica knows of the world besides its file system.
 type Host interface {
 	Wall() time.Time
-	// Mono may also be called off the loop.
+	// Mono counts from the same moment for as long as the Witness remembers. It may also be called off the loop.
 	Mono() time.Duration
 	// Send goes to this group's replica on that node. It may lose, repeat or
 	// reorder messages, but never blocks. m is not changed afterwards.

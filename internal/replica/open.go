@@ -123,6 +123,7 @@ func (r *Replica) openHome() (err error) {
 
 func (r *Replica) startFromFiles() (err error) {
 	defer func() { err = cmp.Or(store.Recovered(recover()), err) }()
+	r.recallArrival()
 	if err := r.loadState(); err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ func (r *Replica) noteSynced(synced witness.Mark) {
 	r.writer.synced = synced
 	if r.doubt == nil {
 		synced.AheadTerm, synced.AheadIndex = r.ahead.term, r.ahead.index
+		synced.SeenTerm, synced.SeenIndex, synced.SeenAt = r.clock.newest.term, r.clock.newest.index, r.clock.arrived
 		r.cfg.Witness.Store(synced)
 	}
 }
@@ -40,6 +41,13 @@ func (r *Replica) noteSynced(synced witness.Mark) {
 func (r *Replica) noteAhead(entry position) {
 	r.ahead = entry
 	r.noteSynced(r.writer.synced)
+}
+
+// recallArrival learns from an earlier process when the newest entry arrived, so that the time since counts toward leases.
+func (r *Replica) recallArrival() {
+	if m := r.cfg.Witness.Load(); m.Disk == r.home.disk && m.SeenAt <= r.host.Mono().Microseconds() {
+		r.clock.newest, r.clock.arrived = position{m.SeenTerm, m.SeenIndex}, m.SeenAt
+	}
 }
 
 // retractOverwritten runs before a write. If that replaces the entry which the

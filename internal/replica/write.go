@@ -75,6 +75,7 @@ func (r *Replica) startWrite() {
 	w.current, w.next = w.next, w.current
 	w.currentBytes, w.nextBytes = w.nextBytes, 0
 	r.retractOverwritten()
+	r.noteSynced(w.synced) // A kill may leave these entries on the disk, so the witness hears first when they arrived.
 	mark := r.stagedMark()
 	w.kept = mark.Index
 	var took time.Duration

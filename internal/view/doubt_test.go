@@ -96,3 +96,51 @@ func TestARetentionThatIsLiftedBetweenTwoEntriesDropsOnlyWhatReadersHaveSeenDrop
 		t.Fatalf("only the first of two records was dropped before the outage, and the stream is now %v", info)
 	}
 }
+
+// A clock that is surely slow keeps log time an outage behind, perhaps for good.
+func TestALagThatIsNeverMadeUpLengthensNoTTL(t *testing.T) {
+	const ttl, hour = 1000, 3_600_000
+	for _, jump := range []int64{0, hour} {
+		p := newPartition(t)
+		p.at.Lag, p.at.Ceiling = hour, p.at.Now+hour
+		p.do(effect(&api.Put{Key: "k", TtlMs: ttl}))
+		p.at.Now, p.at.Lag = p.at.Now+jump, hour-jump
+		for _, step := range []struct {
+			pass int64
+			kept bool
+		}{{ttl, true}, {1, false}} {
+			p.pass(step.pass)
+			p.settle()
+			if got, _ := p.ask(query(&api.Get{Key: "k"})); (got.GetKey().Version != 0) != step.kept {
+				t.Fatalf("with a jump of %d ms, the key should be kept: %v, and it is %v", jump, step.kept, got)
+			}
+		}
+	}
+}
+
+// Records 1 and 2 are appended a minute apart, while two clocks are an hour apart. Whichever proves wrong, a read from a time finds its place.
+func TestAReadFromATimeAllowsForRecordsThatWereAppendedWhileClocksDisagreed(t *testing.T) {
+	const minute, hour = 60_000, 3_600_000
+	for name, jump := range map[string]int64{"the later clock was fast": 0, "the earlier clock was slow": hour} {
+		t.Run(name, func(t *testing.T) {
+			p := newPartition(t)
+			trueTimes := []int64{startMs, startMs + jump + minute, startMs + jump + 2*minute, startMs + jump + 3*minute}
+			for i := range trueTimes {
+				p.at.Ceiling = p.at.Now + hour
+				if i == 0 || i == 3 {
+					p.at.Now, p.at.Ceiling = trueTimes[i], 0
+				}
+				p.do(effect(&api.Append{Stream: "s", Records: [][]byte{{1}}}))
+				p.pass(minute)
+			}
+			for offset, at := range trueTimes {
+				for _, since := range []int64{at - minute/2, at} {
+					read, _ := p.ask(query(&api.Read{Stream: "s", From: &api.Read_TimeMs{TimeMs: since}}))
+					if records := read.GetRead().GetRecords(); len(records) != len(trueTimes)-offset {
+						t.Fatalf("a read since %d should begin at offset %d, and gives %v", since, offset, records)
+					}
+				}
+			}
+		})
+	}
+}

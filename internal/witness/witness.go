@@ -24,6 +24,10 @@ type Mark struct {
 	Index, LogTerm uint64 // of the last entry
 	// AheadIndex and AheadTerm are of the last entry that was applied before this disk had it.
 	AheadIndex, AheadTerm uint64
+	// The entry at SeenIndex and SeenTerm had been made by SeenAt, in microseconds on the machine's monotonic clock.
+	// It need not be on the disk.
+	SeenIndex, SeenTerm uint64
+	SeenAt              int64
 }
 
 // page is the mapped file. A process may be killed between any two stores, so a

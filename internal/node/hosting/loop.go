@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/node/fitness"
@@ -29,6 +31,7 @@ type loop struct {
 	*Hosted
 	partition *partition.Partition
 	began     time.Time
+	booted    time.Time // Mono counts from here
 
 	// ctx ends with this life, and takes all of its connections along.
 	ctx     context.Context
@@ -68,7 +71,7 @@ type loop struct {
 
 func newLoop(ctx context.Context, h *Hosted) *loop {
 	l := &loop{
-		Hosted: h, began: time.Now(), inbox: make(chan func(), inboxEvents),
+		Hosted: h, began: time.Now(), booted: bootTime(), inbox: make(chan func(), inboxEvents),
 		nudged: make(chan struct{}, 1), alarm: time.NewTimer(0), layoutInUse: h.layout.Load(),
 		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[gateway.ReplicaEnd]gateway.Target{},
 	}
@@ -238,7 +241,20 @@ func (l *loop) nudge() {
 
 func (l *loop) Wall() time.Time { return l.cfg.Now() }
 
-func (l *loop) Mono() time.Duration { return time.Since(l.began) }
+func (l *loop) Mono() time.Duration { return time.Since(l.booted) }
+
+// bootTime is when the machine's monotonic clock read zero. Counting from there, a process can use the times that the last one has left in the witness.
+func bootTime() time.Time {
+	const exactTo = 100 * time.Microsecond
+	for {
+		var up unix.Timespec
+		now := time.Now()
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &up) // never fails for this clock
+		if time.Since(now) <= exactTo {
+			return now.Add(-time.Duration(up.Nano()))
+		}
+	}
+}
 
 func (l *loop) Go(work, done func()) {
 	l.working.Go(func() {

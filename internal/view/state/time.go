@@ -20,16 +20,46 @@ type Time struct {
 	Format uint32
 }
 
-// After is the first log time by which a delay has surely passed. The stamp was rounded down.
-func (t Time) After(ms int64) int64 { return t.Now + t.Lag + ms + 1 }
+// toleranceMs is how far log time may trail the true time and still be taken for it.
+const toleranceMs = 1000
 
-// Delay is After for a delay that must not end early even if Lag falls short. The doubt is nil
+// latest is no earlier than the true time.
+func (t Time) latest() int64 { return max(t.Ceiling, t.Now+t.Lag) }
+
+// Uncertain tells whether log time may be far behind. That is so while clocks disagree, and too few answer to outvote the wrong one.
+func (t Time) Uncertain() bool { return t.latest() > t.Now+toleranceMs }
+
+// After is the log time at which a delay ends, unless log time jumps far. The stamp was rounded down. It allows only for a small Lag,
+// since log time may never make up a large one, and the delay would then last that much longer.
+func (t Time) After(ms int64) int64 {
+	if t.Lag > toleranceMs {
+		return t.Now + ms + 1
+	}
+	return t.Now + t.Lag + ms + 1
+}
+
+// Delay is After for a delay that must not end early, however far log time jumps. The doubt is nil
 // unless the clocks disagree. When the time comes, Proven says whether the delay is really over.
 func (t Time) Delay(ms int64) (at int64, doubt *viewpb.Doubt) {
-	if t.Ceiling > t.Now+t.Lag {
-		doubt = &viewpb.Doubt{SteadyMs: t.LeaseEnd(ms), LogMs: t.Ceiling + ms + 1}
+	at = t.After(ms)
+	if surely := t.latest() + ms + 1; surely > at {
+		doubt = &viewpb.Doubt{SteadyMs: t.LeaseEnd(ms), LogMs: surely}
 	}
-	return t.After(ms), doubt
+	return at, doubt
+}
+
+// UncertainUpTo is the latest that the true time can be, or 0 unless it is Uncertain. A row keeps it, with the aging clock, for NoLaterThan.
+func (t Time) UncertainUpTo() int64 {
+	if !t.Uncertain() {
+		return 0
+	}
+	return t.latest()
+}
+
+// NoLaterThan bounds the true time of an earlier entry whose time was uncertain. Once the clocks agree again, counting back
+// on the aging clock shows which of them was right.
+func (tx *Tx) NoLaterThan(uncertainUpTo, aging int64) int64 {
+	return min(uncertainUpTo, tx.head.CeilingMs-(tx.Aging()-aging))
 }
 
 // Proven is the log time at which a doubt ends, or 0 for none. It moves if log time jumps, but once
@@ -53,7 +83,7 @@ func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady 
 func (tx *Tx) Aging() int64 { return tx.head.AgingMs }
 
 // AgingBefore is the aging clock as of the entry before the present one. No reader has seen a later time.
-func (tx *Tx) AgingBefore() int64 { return tx.head.AgingMs - tx.agedMs }
+func (tx *Tx) AgingBefore() int64 { return tx.Aging() - tx.agedMs }
 
 // Aged is the first time on the aging clock at which what is written now is surely of some age.
 func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
@@ -72,5 +102,5 @@ func (tx *Tx) KeptUntil(since, retentionMs int64) int64 {
 func (tx *Tx) age(at Time) {
 	tx.agedMs = max(at.Steady-tx.head.SteadyMs, at.Now-tx.head.CeilingMs, 0)
 	tx.head.AgingMs += tx.agedMs
-	tx.head.CeilingMs = max(at.Ceiling+1, at.After(0))
+	tx.head.CeilingMs = at.latest() + 1
 }

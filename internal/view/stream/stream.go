@@ -75,7 +75,7 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	}
 	first := s.End
 	record := state.Borrow[viewpb.StreamRecord](tx)
-	record.TimeMs, record.AgingMs = tx.Now, tx.Aging()
+	record.TimeMs, record.AgingMs, record.UncertainUpToMs = tx.Now, tx.Aging(), tx.UncertainUpTo()
 	for _, data := range a.Records {
 		record.BytesBefore, record.Data = s.TotalBytes, data
 		tx.Create(s.recordKey(tx, s.End), record)
@@ -165,31 +165,40 @@ type mark struct {
 	timeMs      int64
 	agingMs     int64
 	bytesBefore uint64
+	// uncertainUpToMs is 0 in a bound.
+	uncertainUpToMs int64
 }
 
 // markAt is the mark of an offset from First to End.
 func (s *stream) markAt(tx *state.Tx, offset uint64) mark {
 	switch offset {
 	case s.End:
-		return mark{tx.Now, tx.Aging(), s.TotalBytes}
+		return mark{tx.Now, tx.Aging(), s.TotalBytes, tx.UncertainUpTo()}
 	case s.First:
-		return mark{s.FirstTimeMs, s.FirstAgingMs, s.FirstBytesBefore}
+		return mark{s.FirstTimeMs, s.FirstAgingMs, s.FirstBytesBefore, s.FirstUncertainUpToMs}
 	}
 	var record viewpb.StreamRecord
 	tx.Load(s.recordKey(tx, offset), &record)
-	return mark{record.TimeMs, record.AgingMs, record.BytesBefore}
+	return mark{record.TimeMs, record.AgingMs, record.BytesBefore, record.UncertainUpToMs}
 }
 
 func (s *stream) markFirst(at mark) {
 	s.FirstTimeMs, s.FirstAgingMs, s.FirstBytesBefore = at.timeMs, at.agingMs, at.bytesBefore
+	s.FirstUncertainUpToMs = at.uncertainUpToMs
 }
 
 // reaches tells whether an offset from First on is at or beyond a bound, as the end always is.
+//
+// A record that was appended while the time was uncertain counts as of the latest time that it can have. Such times need not rise with
+// the offset. But a search ends just after a record that is surely too old, so it passes over none that is not.
 func (s *stream) reaches(tx *state.Tx, offset uint64, bound mark) bool {
 	if offset >= s.End || bound == (mark{}) {
 		return true
 	}
 	at := s.markAt(tx, offset)
+	if at.uncertainUpToMs != 0 {
+		at.timeMs = max(at.timeMs, tx.NoLaterThan(at.uncertainUpToMs, at.agingMs))
+	}
 	return at.timeMs >= bound.timeMs && at.agingMs >= bound.agingMs && at.bytesBefore >= bound.bytesBefore
 }
 

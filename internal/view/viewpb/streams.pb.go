@@ -29,10 +29,11 @@ type StreamHead struct {
 	End    uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The size of all the records ever appended.
 	TotalBytes uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	// The time_ms, aging_ms and bytes_before of the record at first, if there is one.
-	FirstTimeMs      int64  `protobuf:"varint,5,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
-	FirstAgingMs     int64  `protobuf:"varint,11,opt,name=first_aging_ms,json=firstAgingMs,proto3" json:"first_aging_ms,omitempty"`
-	FirstBytesBefore uint64 `protobuf:"varint,6,opt,name=first_bytes_before,json=firstBytesBefore,proto3" json:"first_bytes_before,omitempty"`
+	// The times and the bytes_before of the record at first, if there is one.
+	FirstTimeMs          int64  `protobuf:"varint,5,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
+	FirstAgingMs         int64  `protobuf:"varint,11,opt,name=first_aging_ms,json=firstAgingMs,proto3" json:"first_aging_ms,omitempty"`
+	FirstUncertainUpToMs int64  `protobuf:"varint,30,opt,name=first_uncertain_up_to_ms,json=firstUncertainUpToMs,proto3" json:"first_uncertain_up_to_ms,omitempty"`
+	FirstBytesBefore     uint64 `protobuf:"varint,6,opt,name=first_bytes_before,json=firstBytesBefore,proto3" json:"first_bytes_before,omitempty"`
 	// The limits are the stream's own, in place of the cluster's default.
 	OwnRetention  bool   `protobuf:"varint,7,opt,name=own_retention,json=ownRetention,proto3" json:"own_retention,omitempty"`
 	MaxAgeMs      int64  `protobuf:"varint,8,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
@@ -114,6 +115,13 @@ func (x *StreamHead) GetFirstAgingMs() int64 {
 	return 0
 }
 
+func (x *StreamHead) GetFirstUncertainUpToMs() int64 {
+	if x != nil {
+		return x.FirstUncertainUpToMs
+	}
+	return 0
+}
+
 func (x *StreamHead) GetFirstBytesBefore() uint64 {
 	if x != nil {
 		return x.FirstBytesBefore
@@ -154,6 +162,8 @@ type StreamRecord struct {
 	// When it was appended, in log time and on the aging clock.
 	TimeMs  int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	AgingMs int64 `protobuf:"varint,4,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
+	// If log time may have been far behind then: the latest that the true time can have been.
+	UncertainUpToMs int64 `protobuf:"varint,10,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
 	// The size of all the stream's earlier records.
 	BytesBefore   uint64 `protobuf:"varint,2,opt,name=bytes_before,json=bytesBefore,proto3" json:"bytes_before,omitempty"`
 	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
@@ -201,6 +211,13 @@ func (x *StreamRecord) GetTimeMs() int64 {
 func (x *StreamRecord) GetAgingMs() int64 {
 	if x != nil {
 		return x.AgingMs
+	}
+	return 0
+}
+
+func (x *StreamRecord) GetUncertainUpToMs() int64 {
+	if x != nil {
+		return x.UncertainUpToMs
 	}
 	return 0
 }
@@ -470,7 +487,7 @@ var File_internal_view_viewpb_streams_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xe8\x02\n" +
+	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xa0\x03\n" +
 	"\n" +
 	"StreamHead\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x04R\x06stored\x12\x14\n" +
@@ -479,17 +496,20 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\"\n" +
 	"\rfirst_time_ms\x18\x05 \x01(\x03R\vfirstTimeMs\x12$\n" +
-	"\x0efirst_aging_ms\x18\v \x01(\x03R\ffirstAgingMs\x12,\n" +
+	"\x0efirst_aging_ms\x18\v \x01(\x03R\ffirstAgingMs\x126\n" +
+	"\x18first_uncertain_up_to_ms\x18\x1e \x01(\x03R\x14firstUncertainUpToMs\x12,\n" +
 	"\x12first_bytes_before\x18\x06 \x01(\x04R\x10firstBytesBefore\x12#\n" +
 	"\rown_retention\x18\a \x01(\bR\fownRetention\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\b \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
 	"\tmax_bytes\x18\t \x01(\x04R\bmaxBytes\x12!\n" +
 	"\fscheduled_ms\x18\n" +
-	" \x01(\x03R\vscheduledMs\"y\n" +
+	" \x01(\x03R\vscheduledMs\"\xa6\x01\n" +
 	"\fStreamRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
-	"\baging_ms\x18\x04 \x01(\x03R\aagingMs\x12!\n" +
+	"\baging_ms\x18\x04 \x01(\x03R\aagingMs\x12+\n" +
+	"\x12uncertain_up_to_ms\x18\n" +
+	" \x01(\x03R\x0funcertainUpToMs\x12!\n" +
 	"\fbytes_before\x18\x02 \x01(\x04R\vbytesBefore\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"~\n" +
 	"\x0eStreamDefaults\x12*\n" +

@@ -49,6 +49,13 @@ func (m *StreamHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstUncertainUpToMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstUncertainUpToMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.FirstAgingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstAgingMs))
 		i--
@@ -141,6 +148,11 @@ func (m *StreamRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncertainUpToMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainUpToMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.AgingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgingMs))
@@ -430,6 +442,9 @@ func (m *StreamHead) SizeVT() (n int) {
 	if m.FirstAgingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstAgingMs))
 	}
+	if m.FirstUncertainUpToMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstUncertainUpToMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -452,6 +467,9 @@ func (m *StreamRecord) SizeVT() (n int) {
 	}
 	if m.AgingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgingMs))
+	}
+	if m.UncertainUpToMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainUpToMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -782,6 +800,25 @@ func (m *StreamHead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUncertainUpToMs", wireType)
+			}
+			m.FirstUncertainUpToMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUncertainUpToMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -920,6 +957,25 @@ func (m *StreamRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainUpToMs", wireType)
+			}
+			m.UncertainUpToMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainUpToMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1703,6 +1759,25 @@ func (m *StreamHead) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstUncertainUpToMs", wireType)
+			}
+			m.FirstUncertainUpToMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstUncertainUpToMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1838,6 +1913,25 @@ func (m *StreamRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainUpToMs", wireType)
+			}
+			m.UncertainUpToMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainUpToMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

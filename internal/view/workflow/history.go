@@ -36,6 +36,7 @@ func (r *run) record(event *api.Event) {
 		r.Unseen++
 	}
 	r.setNext(place.Branch, place.Number+1)
+	r.dropTimeouts(event)
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return samePlace(o.Step.Place, place) })
 	if len(r.Branches) > 0 {
 		inner := innerPrefix(place)

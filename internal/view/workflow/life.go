@@ -103,7 +103,7 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	r.Open, r.Branches = nil, nil
+	r.Open, r.Branches, r.KeptTimeouts = nil, nil, nil
 	r.forgetChildren()
 	if !r.endDecided() {
 		r.continueAsNew()

@@ -27,23 +27,24 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 		tx.Delete(key)
 		return nil
 	}
-	next, err := nextTime(tx, s.Cron)
+	next, err := nextTime(tx, s.Cron, tx.Now)
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
 	}
 	// A program that sets its schedules each time it starts must not put off, or skip, their next run.
+	row := &pb.Schedule{Schedule: s, NextAtMs: next, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging()}
 	if s.Cron == old.Schedule.GetCron() {
-		next = old.NextAtMs
+		row.NextAtMs, row.UncertainUpToMs, row.SetAgingMs = old.NextAtMs, old.UncertainUpToMs, old.SetAgingMs
 	}
-	tx.Reschedule(state.Deadlines, key, old.NextAtMs, next)
-	tx.Save(key, &pb.Schedule{Schedule: s, NextAtMs: next})
+	tx.Reschedule(state.Deadlines, key, old.NextAtMs, row.NextAtMs)
+	tx.Save(key, row)
 	return nil
 }
 
 // cronWork is about what it costs to parse the longest expression, and to search five years for its next time.
 const cronWork = 64 << 10
 
-func nextTime(tx *state.Tx, expression string) (int64, error) {
+func nextTime(tx *state.Tx, expression string, afterMs int64) (int64, error) {
 	tx.Spend(cronWork)
 	// The parser would read a zone's rules from the node's files, which may differ between replicas.
 	if strings.Contains(expression, "TZ=") {
@@ -57,7 +58,7 @@ func nextTime(tx *state.Tx, expression string) (int64, error) {
 	if spec, ok := schedule.(*cron.SpecSchedule); ok && min(spec.Minute, spec.Hour, spec.Dom, spec.Month, spec.Dow) == 0 {
 		return 0, errors.New("one of its fields has no value")
 	}
-	next := schedule.Next(time.UnixMilli(tx.Now).UTC())
+	next := schedule.Next(time.UnixMilli(afterMs).UTC())
 	if next.IsZero() {
 		return 0, errors.New("it names no time in the next five years")
 	}
@@ -70,8 +71,12 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 	if !tx.Load(key, row) || row.NextAtMs != at {
 		return
 	}
+	if row.UncertainUpToMs != 0 {
+		settleFirstTime(tx, key, row)
+		return
+	}
 	s := row.Schedule
-	if next, err := nextTime(tx, s.Cron); err == nil {
+	if next, err := nextTime(tx, s.Cron, tx.Now); err == nil {
 		row.NextAtMs = next
 		tx.Reschedule(state.Deadlines, key, 0, next)
 		tx.Save(key, row)
@@ -84,6 +89,26 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 	}
 	id := usableID(carrier+"@"+time.UnixMilli(at).UTC().Format(time.RFC3339), api.Route(name))
 	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, new(pb.Notice))
+}
+
+// uncertainPauseMs is how often a schedule looks whether the clocks agree again.
+const uncertainPauseMs = 5000
+
+// settleFirstTime is for a schedule that was set while log time may have been far behind. What was then its next time may lie
+// before the moment at which it was really set. So it counts again from the latest that this can have been.
+func settleFirstTime(tx *state.Tx, key state.Key, row *pb.Schedule) {
+	first, err := nextTime(tx, row.Schedule.Cron, tx.NoLaterThan(row.UncertainUpToMs, row.SetAgingMs))
+	switch {
+	case tx.Uncertain() && (err != nil || first > tx.Now):
+		row.NextAtMs = tx.Now + uncertainPauseMs
+	case err != nil:
+		tx.Delete(key)
+		return
+	default:
+		row.NextAtMs, row.UncertainUpToMs = first, 0
+	}
+	tx.Reschedule(state.Deadlines, key, 0, row.NextAtMs)
+	tx.Save(key, row)
 }
 
 // usableID takes a run id that was made to carry a route. For the odd route that no id can carry,

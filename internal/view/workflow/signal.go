@@ -114,6 +114,9 @@ func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, re
 		}
 	}
 	r.record(event)
+	if read && o.Doubt != nil {
+		r.keepTimeout(o)
+	}
 	return event, read
 }
 

@@ -37,6 +37,9 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) {
 		return tooEarly, nil
 	}
+	if readsTime(step) && tx.Uncertain() {
+		return tooEarly, nil // Code acts on the time that it is given, so it waits until the clocks agree.
+	}
 	if err := r.checkJoin(step); err != nil {
 		return nil, err
 	}
@@ -44,6 +47,11 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return nil, err
 	}
 	return r.takeStep(cmd, execute)
+}
+
+// readsTime tells whether a step's value is the time of its event.
+func readsTime(step *api.Step) bool {
+	return step.Kind == api.StepKind_STEP_KIND_VALUE && step.Name == "now" && step.Failure == nil
 }
 
 // answerOutOfPlace answers a step that is not the next in its branch.

@@ -3,6 +3,7 @@ package workflow
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -16,6 +17,9 @@ var timedOut = &pb.Arrival{Failure: failure(api.Failure_KIND_TIMEOUT, "timed out
 func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
 	deadline, doubt := r.deadline(wait)
+	if kept := r.keptTimeout(step.Place); kept != nil && wait.Signal != "" && wait.UntilMs != nil {
+		deadline, doubt = min(deadline, r.tx.Proven(kept)), kept
+	}
 	o.Step.Signal = wait.Signal
 	o.Step.ChildRunId, o.Step.ChildUid = wait.ChildRunId, wait.ChildUid
 	o.Step.WakeAtMs = deadline
@@ -55,6 +59,29 @@ func (r *run) deadline(wait *api.Wait) (at int64, doubt *viewpb.Doubt) {
 		doubt.LogMs = min(doubt.LogMs, *wait.UntilMs)
 	}
 	return at, doubt
+}
+
+// keepTimeout is for a wait with a doubt that a signal has just ended. Its event has only the latest time that the deadline can be.
+func (r *run) keepTimeout(o *pb.Open) {
+	r.KeptTimeouts = append(r.KeptTimeouts, &pb.KeptTimeout{Branch: o.Step.Place.Branch, Number: o.Step.Place.Number + 1, Doubt: o.Doubt})
+}
+
+// keptTimeout is that of the wait whose signal was set aside just before a place, or nil.
+func (r *run) keptTimeout(place *api.Place) *viewpb.Doubt {
+	for _, kept := range r.KeptTimeouts {
+		if kept.Branch == place.Branch && kept.Number+1 == place.Number {
+			return kept.Doubt
+		}
+	}
+	return nil
+}
+
+// dropTimeouts forgets the kept time-outs that no wait can take over once an event is recorded.
+func (r *run) dropTimeouts(event *api.Event) {
+	r.KeptTimeouts = slices.DeleteFunc(r.KeptTimeouts, func(kept *pb.KeptTimeout) bool {
+		return kept.Branch == event.Place.Branch && event.Kind != api.StepKind_STEP_KIND_SET_ASIDE ||
+			strings.HasPrefix(kept.Branch, innerPrefix(event.Place))
+	})
 }
 
 // smallArrivalBytes is about the size of the failure that says that an outcome does not fit. Refusing less would save no room.

@@ -25,6 +25,9 @@ type Node struct {
 	marks   map[uint32]witness.Mark // shared memory, by group
 	process *Process
 	stalled time.Duration // no work starts before this time
+
+	booted   bool
+	monoBase time.Duration
 }
 
 func newNode(w *World, id uint32) *Node {
@@ -51,7 +54,7 @@ func (n *Node) end(disk *vfs.MemFS, reboot bool) {
 	// The dead process keeps the old disk, so nothing that it does while it is stopped can matter.
 	n.disk = disk
 	if reboot {
-		n.marks = map[uint32]witness.Mark{}
+		n.marks, n.booted = map[uint32]witness.Mark{}, false
 	}
 	p := n.process
 	if p == nil {
@@ -62,6 +65,14 @@ func (n *Node) end(disk *vfs.MemFS, reboot bool) {
 	p.program.Stop()
 	if !reboot {
 		n.world.Net.reset(n.ID)
+	}
+}
+
+// ForgetArrivals makes the witness of a node that is down prove no time, though it still vouches for the disk.
+func (n *Node) ForgetArrivals() {
+	for group, m := range n.marks {
+		m.SeenTerm, m.SeenIndex, m.SeenAt = 0, 0, 0
+		n.marks[group] = m
 	}
 }
 

@@ -28,7 +28,6 @@ type Process struct {
 	node      *Node
 	program   Program
 	disk      *vfs.MemFS
-	monoBase  time.Duration
 	paused    bool
 	backlog   []func() // what came due during a pause
 	advancing bool     // an Advance is scheduled
@@ -42,7 +41,10 @@ type Process struct {
 
 // Start runs a program on a node that has no process.
 func (n *Node) Start(start func(*Process) Program) {
-	p := &Process{node: n, disk: n.disk, monoBase: n.world.Draw(Span{0, time.Hour}) - n.world.now}
+	if base := n.world.Draw(Span{0, time.Hour}) - n.world.now; !n.booted {
+		n.booted, n.monoBase = true, base
+	}
+	p := &Process{node: n, disk: n.disk}
 	p.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -59,10 +61,10 @@ func (n *Node) Start(start func(*Process) Program) {
 // Wall reads the node's clock.
 func (p *Process) Wall() time.Time { return Epoch.Add(p.node.world.now + p.node.Skew) }
 
-// Mono runs from an arbitrary start.
+// Mono runs from an arbitrary start, which is the same until the node loses power.
 func (p *Process) Mono() time.Duration {
 	now := p.node.world.now
-	return p.monoBase + now + now*p.node.Drift/1_000_000
+	return p.node.monoBase + now + now*p.node.Drift/1_000_000
 }
 
 // Dead tells whether the process has died, which may be in the middle of a call on its loop.

@@ -73,6 +73,8 @@ type Run struct {
 	// The end of a delayed start, or of a blocked run's back-off.
 	WakeAtMs  int64         `protobuf:"varint,25,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
 	WakeDoubt *viewpb.Doubt `protobuf:"bytes,34,opt,name=wake_doubt,json=wakeDoubt,proto3" json:"wake_doubt,omitempty"`
+	// At most one for each branch.
+	KeptTimeouts []*KeptTimeout `protobuf:"bytes,130,rep,name=kept_timeouts,json=keptTimeouts,proto3" json:"kept_timeouts,omitempty"`
 	// How many back-offs it has had since a worker last got it any further. It is blocked while this is not 0.
 	Blocks uint32 `protobuf:"varint,26,opt,name=blocks,proto3" json:"blocks,omitempty"`
 	// The code ids of the workers that have failed to continue it in that time.
@@ -360,6 +362,13 @@ func (x *Run) GetWakeDoubt() *viewpb.Doubt {
 	return nil
 }
 
+func (x *Run) GetKeptTimeouts() []*KeptTimeout {
+	if x != nil {
+		return x.KeptTimeouts
+	}
+	return nil
+}
+
 func (x *Run) GetBlocks() uint32 {
 	if x != nil {
 		return x.Blocks
@@ -563,6 +572,69 @@ func (x *Run) GetHeight() uint64 {
 	return 0
 }
 
+// KeptTimeout is the time-out of a wait that began while clocks disagreed, and that a signal has ended. If the signal is set aside,
+// the next wait takes the time-out over. No one time could stand for it, since log time may or may not jump.
+type KeptTimeout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The place of the step that would set the signal aside.
+	Branch        string        `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	Number        uint32        `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Doubt         *viewpb.Doubt `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptTimeout) Reset() {
+	*x = KeptTimeout{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptTimeout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptTimeout) ProtoMessage() {}
+
+func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptTimeout.ProtoReflect.Descriptor instead.
+func (*KeptTimeout) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeptTimeout) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+func (x *KeptTimeout) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *KeptTimeout) GetDoubt() *viewpb.Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
 // Losses is the evidence that a run's code kills its workers. See probation.go.
 type Losses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -583,7 +655,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +667,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +680,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Losses) GetLeases() uint32 {
@@ -674,7 +746,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +758,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +771,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mailbox) GetNumber() uint64 {
@@ -741,7 +813,7 @@ type OldSignalKey struct {
 
 func (x *OldSignalKey) Reset() {
 	*x = OldSignalKey{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +825,7 @@ func (x *OldSignalKey) String() string {
 func (*OldSignalKey) ProtoMessage() {}
 
 func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +838,7 @@ func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldSignalKey.ProtoReflect.Descriptor instead.
 func (*OldSignalKey) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OldSignalKey) GetSinceMs() int64 {
@@ -795,7 +867,7 @@ type ClosedMailbox struct {
 
 func (x *ClosedMailbox) Reset() {
 	*x = ClosedMailbox{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +879,7 @@ func (x *ClosedMailbox) String() string {
 func (*ClosedMailbox) ProtoMessage() {}
 
 func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +892,7 @@ func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
 func (*ClosedMailbox) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClosedMailbox) GetRunId() string {
@@ -852,7 +924,7 @@ type PendingStart struct {
 
 func (x *PendingStart) Reset() {
 	*x = PendingStart{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +936,7 @@ func (x *PendingStart) String() string {
 func (*PendingStart) ProtoMessage() {}
 
 func (x *PendingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +949,7 @@ func (x *PendingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
 func (*PendingStart) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PendingStart) GetStart() *api.Start {
@@ -930,7 +1002,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1014,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1027,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -1003,7 +1075,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1087,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1100,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Branch) GetName() string {
@@ -1077,7 +1149,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1161,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1174,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -1210,7 +1282,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1294,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1307,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -1281,7 +1353,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1365,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1378,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -1355,7 +1427,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1439,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1452,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -1412,7 +1484,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1496,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1509,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Follower) GetRunId() string {
@@ -1489,7 +1561,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1573,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1586,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lease) GetWorker() string {
@@ -1591,7 +1663,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1675,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1688,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -1634,16 +1706,20 @@ func (x *Cursor) GetTurn() uint64 {
 }
 
 type Schedule struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schedule      *api.Schedule          `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
-	NextAtMs      int64                  `protobuf:"varint,2,opt,name=next_at_ms,json=nextAtMs,proto3" json:"next_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Schedule *api.Schedule          `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	NextAtMs int64                  `protobuf:"varint,2,opt,name=next_at_ms,json=nextAtMs,proto3" json:"next_at_ms,omitempty"`
+	// If log time may have been far behind when it was set: the latest that the true time can have been, and the aging clock then.
+	// Until that is settled, next_at_ms only says when to look again.
+	UncertainUpToMs int64 `protobuf:"varint,10,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
+	SetAgingMs      int64 `protobuf:"varint,11,opt,name=set_aging_ms,json=setAgingMs,proto3" json:"set_aging_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1731,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1744,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -1681,6 +1757,20 @@ func (x *Schedule) GetSchedule() *api.Schedule {
 func (x *Schedule) GetNextAtMs() int64 {
 	if x != nil {
 		return x.NextAtMs
+	}
+	return 0
+}
+
+func (x *Schedule) GetUncertainUpToMs() int64 {
+	if x != nil {
+		return x.UncertainUpToMs
+	}
+	return 0
+}
+
+func (x *Schedule) GetSetAgingMs() int64 {
+	if x != nil {
+		return x.SetAgingMs
 	}
 	return 0
 }
@@ -1699,7 +1789,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1801,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1814,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -1752,7 +1842,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x94\x11\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xde\x11\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1789,7 +1879,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"wake_at_ms\x18\x19 \x01(\x03R\bwakeAtMs\x122\n" +
 	"\n" +
-	"wake_doubt\x18\" \x01(\v2\x13.keelson.view.DoubtR\twakeDoubt\x12\x16\n" +
+	"wake_doubt\x18\" \x01(\v2\x13.keelson.view.DoubtR\twakeDoubt\x12H\n" +
+	"\rkept_timeouts\x18\x82\x01 \x03(\v2\".keelson.view.workflow.KeptTimeoutR\fkeptTimeouts\x12\x16\n" +
 	"\x06blocks\x18\x1a \x01(\rR\x06blocks\x12\x19\n" +
 	"\btried_by\x18F \x03(\x06R\atriedBy\x12\x18\n" +
 	"\aversion\x18G \x01(\rR\aversion\x12#\n" +
@@ -1818,7 +1909,11 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0frepeated_starts\x189 \x01(\rR\x0erepeatedStarts\x125\n" +
 	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\x12\"\n" +
 	"\fpredecessors\x18= \x03(\fR\fpredecessors\x12\x16\n" +
-	"\x06height\x18> \x01(\x04R\x06height\"\xc4\x01\n" +
+	"\x06height\x18> \x01(\x04R\x06height\"h\n" +
+	"\vKeptTimeout\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12)\n" +
+	"\x05doubt\x18\x03 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\xc4\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
 	"\acrashes\x18\x02 \x01(\rR\acrashes\x12\x12\n" +
@@ -1901,11 +1996,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\acursors\x18G \x03(\v2\x1d.keelson.view.workflow.CursorR\acursors\"8\n" +
 	"\x06Cursor\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\"Z\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xa9\x01\n" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"c\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\x12+\n" +
+	"\x12uncertain_up_to_ms\x18\n" +
+	" \x01(\x03R\x0funcertainUpToMs\x12 \n" +
+	"\fset_aging_ms\x18\v \x01(\x03R\n" +
+	"setAgingMs\"c\n" +
 	"\aRecheck\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
@@ -1923,72 +2022,75 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),           // 0: keelson.view.workflow.Run
-	(*Losses)(nil),        // 1: keelson.view.workflow.Losses
-	(*Mailbox)(nil),       // 2: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),  // 3: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil), // 4: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),  // 5: keelson.view.workflow.PendingStart
-	(*Tape)(nil),          // 6: keelson.view.workflow.Tape
-	(*Branch)(nil),        // 7: keelson.view.workflow.Branch
-	(*Open)(nil),          // 8: keelson.view.workflow.Open
-	(*Ending)(nil),        // 9: keelson.view.workflow.Ending
-	(*Arrival)(nil),       // 10: keelson.view.workflow.Arrival
-	(*Child)(nil),         // 11: keelson.view.workflow.Child
-	(*Follower)(nil),      // 12: keelson.view.workflow.Follower
-	(*Lease)(nil),         // 13: keelson.view.workflow.Lease
-	(*Cursor)(nil),        // 14: keelson.view.workflow.Cursor
-	(*Schedule)(nil),      // 15: keelson.view.workflow.Schedule
-	(*Recheck)(nil),       // 16: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),  // 17: keelson.view.Doubt
-	(*api.Failure)(nil),   // 18: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 19: keelson.view.Permit
-	(*api.Trace)(nil),     // 20: keelson.v1.Trace
-	(api.RunStatus)(0),    // 21: keelson.v1.RunStatus
-	(*api.Start)(nil),     // 22: keelson.v1.Start
-	(*api.OpenStep)(nil),  // 23: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 24: keelson.v1.Error
-	(*api.Schedule)(nil),  // 25: keelson.v1.Schedule
+	(*KeptTimeout)(nil),   // 1: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),        // 2: keelson.view.workflow.Losses
+	(*Mailbox)(nil),       // 3: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),  // 4: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil), // 5: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),  // 6: keelson.view.workflow.PendingStart
+	(*Tape)(nil),          // 7: keelson.view.workflow.Tape
+	(*Branch)(nil),        // 8: keelson.view.workflow.Branch
+	(*Open)(nil),          // 9: keelson.view.workflow.Open
+	(*Ending)(nil),        // 10: keelson.view.workflow.Ending
+	(*Arrival)(nil),       // 11: keelson.view.workflow.Arrival
+	(*Child)(nil),         // 12: keelson.view.workflow.Child
+	(*Follower)(nil),      // 13: keelson.view.workflow.Follower
+	(*Lease)(nil),         // 14: keelson.view.workflow.Lease
+	(*Cursor)(nil),        // 15: keelson.view.workflow.Cursor
+	(*Schedule)(nil),      // 16: keelson.view.workflow.Schedule
+	(*Recheck)(nil),       // 17: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),  // 18: keelson.view.Doubt
+	(*api.Failure)(nil),   // 19: keelson.v1.Failure
+	(*viewpb.Permit)(nil), // 20: keelson.view.Permit
+	(*api.Trace)(nil),     // 21: keelson.v1.Trace
+	(api.RunStatus)(0),    // 22: keelson.v1.RunStatus
+	(*api.Start)(nil),     // 23: keelson.v1.Start
+	(*api.OpenStep)(nil),  // 24: keelson.v1.OpenStep
+	(*api.Error)(nil),     // 25: keelson.v1.Error
+	(*api.Schedule)(nil),  // 26: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	6,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	6,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	8,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	6,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	2,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
-	2,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
-	7,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	12, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	17, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	18, // 9: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	18, // 10: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	9,  // 11: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	19, // 12: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	20, // 13: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	5,  // 14: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
-	1,  // 15: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	6,  // 16: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	21, // 17: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	22, // 18: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	20, // 19: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	12, // 20: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	23, // 21: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	24, // 22: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	17, // 23: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	21, // 24: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	18, // 25: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	18, // 26: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	20, // 27: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	10, // 28: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	14, // 29: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	25, // 30: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	7,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	7,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	9,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	7,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	3,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
+	3,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
+	8,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	13, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	18, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	1,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
+	19, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	19, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	10, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	20, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	21, // 14: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	6,  // 15: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	2,  // 16: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	18, // 17: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	7,  // 18: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	22, // 19: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	23, // 20: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	21, // 21: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	13, // 22: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	24, // 23: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	25, // 24: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	18, // 25: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	22, // 26: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	19, // 27: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	19, // 28: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	21, // 29: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	11, // 30: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	15, // 31: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	26, // 32: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
@@ -2002,7 +2104,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,89 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+const day = 24 * 60 * minute
+
+// The SDKs go on with the event's deadline, which is a day away. The wait must end when the first one would have.
+func TestAWaitKeepsItsTimeoutPastSignalsThatAreSetAsideWhileClocksDisagree(t *testing.T) {
+	for name, jump := range map[string]int64{"the later clock was fast": 0, "the earlier clock was slow": day} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			c.send(keyed(h.id(), "bad"))
+			c.send(keyed(h.id(), "worse"))
+			c.at.Ceiling = c.at.Now + day
+			deadline := h.step("0", signalOr("s", minute)).Event.DeadlineMs
+			again := func(at string) {
+				wait := signalOr("s", 0)
+				wait.Step.Wait.ForMs, wait.Step.Wait.UntilMs = nil, &deadline
+				h.step(at, wait)
+			}
+			h.step("1", setAside())
+			again("2")
+			h.step("3", setAside())
+			again("4")
+			c.at.Now, c.at.Ceiling = c.at.Now+jump, 0
+			c.pass(minute)
+			want(t, "it has ended early", h.await("4").GetStep().Event != nil, false)
+			c.pass(1)
+			want(t, "its end", h.await("4").GetStep().GetEvent().GetFailure().GetKind(), api.Failure_KIND_TIMEOUT)
+		})
+	}
+}
+
+func TestARunIsToldTheTimeOnlyWhileTheClocksAgree(t *testing.T) {
+	c, _, h := story(t)
+	now := func() *api.StepOutcome {
+		return h.step("0", &api.Command{Step: &api.Step{Name: "now", Kind: api.StepKind_STEP_KIND_VALUE}})
+	}
+	c.at.Ceiling = c.at.Now + day
+	want(t, "it must ask again", now().TooEarly, true)
+	c.at.Now += day
+	want(t, "the time", now().Event.TimeMs, dawn+day)
+}
+
+func TestAScheduleThatIsSetWhileClocksDisagreeCountsFromTheTrueTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		cron  string
+		jump  int64
+		first string
+	}{
+		"the later clock was fast":    {"*/10 * * * *", 0, "2027-01-04T00:10:00Z"},
+		"the earlier clock was slow":  {"*/10 * * * *", day, "2027-01-05T00:10:00Z"},
+		"an interval, and a slow one": {"@every 10m", day, "2027-01-05T00:10:00Z"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			w, schedule := c.worker(home, longLease), in(home, "report")
+			c.at.Ceiling = c.at.Now + day
+			for range 2 { // Setting it again changes nothing.
+				c.do(&api.Schedule{Name: schedule, Cron: test.cron, Workflow: flow})
+				c.at.Ceiling += minute
+				c.pass(minute)
+			}
+			c.at.Now, c.at.Ceiling = c.at.Now+test.jump, 0
+			c.pass(8*minute - 1)
+			w.findsNothing()
+			c.pass(1)
+			want(t, "the first run", w.take().id(), schedule+"@"+test.first)
+		})
+	}
+}
+
+// Its time has come by the earlier clock, and by the later one that time was over before the schedule was set.
+func TestANewScheduleWaitsUntilTheClocksAgree(t *testing.T) {
+	c := newCluster(t)
+	w, schedule := c.worker(home, longLease), in(home, "report")
+	c.at.Ceiling = c.at.Now + day
+	c.do(&api.Schedule{Name: schedule, Cron: "*/10 * * * *", Workflow: flow})
+	c.at.Ceiling += 11 * minute
+	c.pass(11 * minute)
+	w.findsNothing()
+	c.at.Ceiling = 0
+	c.pass(minute)
+	want(t, "the run that was put off", w.take().id(), schedule+"@2027-01-04T00:10:00Z")
+}

@@ -1,0 +1,29 @@
+# K7: wall clocks that were set forward during a restart gave a job a second holder
+
+## How it showed
+
+A job was leased for five minutes. The nodes restarted with their wall clocks ten minutes further on. Under a second into the lease, a second consumer got the job.
+
+## Cause
+
+A new leader added to the steady clock whatever the wall clocks said had passed since the last entry. Clocks that were set forward look just like an outage.
+
+## Fix
+
+The steady clock counts only what a monotonic clock has seen. So that an outage without a reboot still counts, as in `storm.json`, a replica's monotonic clock now counts from the machine's boot,
+and before each write the witness notes when the newest entry arrived. Log time gains that time too, and so no longer trails after such an outage if a clock is slow.
+
+## Test
+
+`TestWallClocksThatAreSteppedForwardEndNoLeaseEarly` on nodes, and `TestWallClocksThatAreSetForwardWhileAllNodesAreDownShortenNoLease` in simulated time.
+`TestTotalOutageCountsTowardLeases` demanded that a power cut count, which is the bug. It now kills the nodes, with the same limits. Two tests that need log time to trail now erase the witness's time of arrival.
+
+## Cost
+
+After a power cut of all replicas, a restore, or a restart without a witness, a lease runs for what was left of it. The same goes for the time before a new leader received the last entry, if it caught up late.
+In simulated time, a kill of all nodes for 20 s now loses 20 ms of steady time. The witness's mark is three words longer, and is stored once more for each write.
+
+## Relatives
+
+- A consumer group's leases and a rate limit's allowance are on the same clock, and are mended with it.
+- Workers' leases never had the fault.
