@@ -1,4 +1,4 @@
-.PHONY: build chaos verify demo sim sim-replay mutants save-format test race open-bugs stress test-programs lint vuln generate typescript help
+.PHONY: build chaos verify verify-clock demo sim sim-replay mutants save-format test race open-bugs stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -40,6 +40,13 @@ VERIFY ?= --secure
 verify: ## Check every promise from outside, through the public API alone (VERIFY has the flags of "verify run")
 	go build -o bin/ ./cmd/keelson ./verify
 	bin/verify run "$$(mktemp -d)/record" $(VERIFY)
+
+VERIFY_CLOCK ?= --wrong-clock=-1h
+verify-clock: ## The same with one node's time of day wrong, in a build whose time package can be told so
+	go build -o bin/ ./verify
+	bin/verify clock-overlay "$$(go env GOROOT)" bin/clock
+	go build -overlay bin/clock/overlay.json -o bin/clock/ ./cmd/keelson
+	bin/verify run "$$(mktemp -d)/record" --keelson bin/clock/keelson $(VERIFY_CLOCK)
 
 SIM_SEED ?= 1
 SIM_SEEDS ?= 1000

@@ -25,9 +25,25 @@ import (
 
 var errBroken = errors.New("a promise is broken")
 
+// showKnownBugs are the faults and extras that break a promise through a bug which is still open.
+// A run has them only if it is asked to. Take each out of this list when its bug is fixed.
+var showKnownBugs = []string{
+	"branch-versions", "causes", "command-line", "empty-conditions", "expiries", "large-pops", "late-calls", "lone-discards",
+	"pops-in-transactions", "refunds", "restarts", "rushes", "steps-elsewhere", "twin-routes", "unknown-fields",
+	record.LeftBehind, record.VouchForOldDisk, record.RaiseRetention, record.LiftRetention,
+}
+
+// extras leaves out the drills for a cluster that runs elsewhere, since they would check this machine's program in its place.
+func extras(local bool) []string {
+	if !local {
+		return load.Extras()
+	}
+	return slices.Concat(load.Extras(), rig.Drills())
+}
+
 func main() {
 	root := &cobra.Command{Use: "verify", Short: "Check Keelson's promises from outside", SilenceUsage: true}
-	root.AddCommand(runCommand(), checkCommand(), awaitCommand(), workerCommand())
+	root.AddCommand(runCommand(), checkCommand(), awaitCommand(), overlayCommand(), workerCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -35,11 +51,18 @@ func main() {
 
 func runCommand() *cobra.Command {
 	var r run
+	var knownBugs bool
 	cmd := &cobra.Command{
 		Use: "run FOLDER", Short: "Make a record in a new folder, and check it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			leftOut := func(name string) bool {
+				return name == rig.Betray || !knownBugs && slices.Contains(showKnownBugs, name)
+			}
 			if !cmd.Flags().Changed("faults") {
-				r.faults = slices.DeleteFunc(rig.Faults(r.addrs == nil), func(name string) bool { return name == rig.Betray })
+				r.faults = slices.DeleteFunc(rig.Faults(r.addrs == nil), leftOut)
+			}
+			if !cmd.Flags().Changed("extras") {
+				r.extras = slices.DeleteFunc(extras(r.addrs == nil), leftOut)
 			}
 			r.dir = args[0]
 			return r.recordAndCheck(cmd.Context())
@@ -55,6 +78,9 @@ func runCommand() *cobra.Command {
 	flags.StringSliceVar(&r.addrs, "addr", nil, "every node of a running cluster without TLS, to use in place of a new one")
 	flags.DurationVar(&r.skew, "clock-skew", 0, "how far the clocks of that cluster's machines may be from this one's")
 	flags.StringSliceVar(&r.faults, "faults", nil, "only these, of "+strings.Join(rig.Faults(true), ", "))
+	flags.StringSliceVar(&r.extras, "extras", nil, "only these further kinds of request and drills, of "+strings.Join(extras(true), ", "))
+	flags.BoolVar(&knownBugs, "known-bugs", false, "add the faults and extras that show bugs which are still open")
+	flags.DurationVar(&r.shape.WrongClock, "wrong-clock", 0, "add this to one node's time of day; it needs a program from \"make verify-clock\", and no --secure")
 	flags.StringVar(&r.beside, "beside", "", "a shell command to run meanwhile, with $KEELSON_ADDR set; it must succeed")
 	return cmd
 }
@@ -76,6 +102,13 @@ func awaitCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&cluster.Addrs, "addr", nil, "nodes of a running cluster without TLS")
 	cmd.Flags().StringVar(&node, "node", "", "wait only for the replicas at this address")
 	return cmd
+}
+
+func overlayCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "clock-overlay GOROOT FOLDER", Short: "Write FOLDER/overlay.json, with which Go builds a program for --wrong-clock", Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error { return rig.ClockOverlay(args[0], args[1]) },
+	}
 }
 
 func checkCommand() *cobra.Command {

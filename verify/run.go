@@ -20,13 +20,13 @@ import (
 )
 
 // run makes one record: load under faults, an audit once they have ended, and then an audit of a
-// cluster that is restored from one of the backups.
+// cluster that is restored from one of the backups, beside the drills.
 type run struct {
-	program, dir, beside string
-	length, skew         time.Duration
-	seed                 uint64
-	shape                rig.Shape
-	addrs, faults        []string
+	program, dir, beside  string
+	length, skew          time.Duration
+	seed                  uint64
+	shape                 rig.Shape
+	addrs, faults, extras []string
 
 	namespace string
 }
@@ -36,6 +36,14 @@ func (r *run) recordAndCheck(ctx context.Context) error {
 		if !slices.Contains(rig.Faults(r.addrs == nil), name) {
 			return fmt.Errorf("the fault %q is not one of %v", name, rig.Faults(r.addrs == nil))
 		}
+	}
+	for _, name := range r.extras {
+		if !slices.Contains(extras(r.addrs == nil), name) {
+			return fmt.Errorf("the extra %q is not one of %v", name, extras(r.addrs == nil))
+		}
+	}
+	if r.shape.WrongClock != 0 && (r.shape.Secure || r.addrs != nil) {
+		return errors.New("--wrong-clock goes with neither --secure nor --addr")
 	}
 	if err := os.Mkdir(r.dir, 0o755); err != nil {
 		return err
@@ -56,7 +64,10 @@ func (r *run) recordAndCheck(ctx context.Context) error {
 	}
 	cluster.Stop(true)
 	if err == nil {
+		var drills sync.WaitGroup
+		drills.Go(func() { cluster.Drill(r.extras, r.seed) })
 		err = r.restore(ctx, cluster.Log)
+		drills.Wait()
 	}
 	if err == nil {
 		err = judge([]string{r.dir}, nil)
@@ -87,7 +98,7 @@ func (r *run) withClients(ctx context.Context, c *rig.Cluster, do phase) error {
 	if err != nil {
 		return err
 	}
-	clients, err := load.Connect(ctx, load.Target{Nodes: c.Addrs, Namespace: r.namespace, CA: c.CA, Token: c.Token}, c.Log, r.seed)
+	clients, err := load.Connect(ctx, load.Target{Nodes: c.Addrs, Namespace: r.namespace, CA: c.CA, Token: c.Token, Program: r.program}, c.Log, r.seed)
 	if err != nil {
 		return err
 	}
@@ -98,7 +109,7 @@ func (r *run) withClients(ctx context.Context, c *rig.Cluster, do phase) error {
 func (r *run) underFaults(ctx context.Context, c *rig.Cluster, workers rig.Workers, clients *load.Load) error {
 	setUp, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if err := clients.Start(setUp); err != nil {
+	if err := clients.Start(setUp, r.extras); err != nil {
 		return err
 	}
 	var beside sync.WaitGroup

@@ -17,7 +17,7 @@ func callsKeepTheirKeysThroughDeploys(h *history, f *finding) {
 		f.require(same.Value == call.Value && stepOf(other) == stepOf(call), "%v against %v and %v", call, same, other)
 	}
 	byRun := groupBy(calls, name)
-	for id, run := range runs(h, record.Sale) {
+	for id, run := range runs(h, record.Sale, record.Invoice) {
 		var made []string
 		for purpose, call := range first(byRun[id], key) {
 			made = append(made, purpose+":"+call.Value)

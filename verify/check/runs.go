@@ -79,7 +79,7 @@ func callsHaveOneKeyEach(h *history, f *finding) {
 }
 
 func runsStartOnceAndEndRightly(h *history, f *finding) {
-	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale)
+	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale, record.Invoice, record.Trip)
 	if len(all) == 0 {
 		return
 	}
@@ -152,7 +152,7 @@ func signalsArriveOnce(h *history, f *finding) {
 }
 
 func forksCopyAndTakeOver(h *history, f *finding) {
-	all, executed := runs(h, record.Order), first(h.ops[record.Executed], stepOf)
+	all, executed := runs(h, record.Order, record.Refund), first(h.ops[record.Executed], stepOf)
 	if len(all) == 0 {
 		return
 	}

@@ -182,7 +182,7 @@ func (l *Load) readData() error {
 	read(record.Get, a.door.send, record.Guard)
 	read(record.Dead, a.deadLetters, append(l.unseen.all(), record.DoomedQueue)...)
 	read(record.Undelivered, a.undelivered, "")
-	read(record.Get, a.door.send, counters...)
+	read(record.Get, a.door.send, slices.Concat(counters, l.twins)...)
 	read(record.Read, a.door.send, slices.Concat(logs, banks, effects, sent, []string{record.Ticks, record.Receipts})...)
 	read(record.Balance, a.transact, banks...)
 	return errors.Join(all...)

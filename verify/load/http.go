@@ -27,6 +27,8 @@ type httpDoor struct {
 	session  string
 	// hangUpAfter, if set, closes the connection without the node having been told of any such deadline.
 	hangUpAfter time.Duration
+	// grpc sends the same requests as gRPC, and fromTheFuture adds a field to each that no node knows.
+	grpc, fromTheFuture bool
 }
 
 type object = map[string]any
@@ -160,6 +162,9 @@ func (d *httpDoor) call(ctx context.Context, op *record.Op, method string, body 
 	defer cancel()
 	op.Node = d.pickNode()
 	text, _ := json.Marshal(body) // plain data, which cannot fail
+	if d.grpc {
+		return d.callGRPC(ctx, op, method, text, time.Until(deadline))
+	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, d.url(op.Node)+"/keelson.v1."+method, bytes.NewReader(text))
 	if err != nil {
 		return r, err

@@ -30,10 +30,7 @@ func (l *Load) startKeys(ctx context.Context) error {
 		}
 	}
 	l.repeat(l.writers, 12, 20*time.Millisecond, useARegister)
-	l.repeat(l.writers, 6, 30*time.Millisecond, func(a *actor) {
-		value := a.unique()
-		a.do(record.Op{Kind: record.Put, Name: fmt.Sprint(record.Entries, a.IntN(10), "/", value), Value: value})
-	})
+	l.repeat(l.writers, 6, 30*time.Millisecond, func(a *actor) { a.do(newEntry(a)) })
 	l.repeat(l.writers, 2, 500*time.Millisecond, func(a *actor) {
 		a.do(record.Op{Kind: record.Scan, Name: record.Registers})
 		a.do(record.Op{Kind: record.Scan, Name: fmt.Sprint(record.Entries, a.IntN(10))})
@@ -50,6 +47,11 @@ func (l *Load) startKeys(ctx context.Context) error {
 	l.repeat(l.writers, 3, 60*time.Millisecond, takeOrGiveASeat)
 	l.repeat(l.writers, 1, 100*time.Millisecond, misuse)
 	return nil
+}
+
+func newEntry(a *actor) record.Op {
+	value := a.unique()
+	return record.Op{Kind: record.Put, Name: fmt.Sprint(record.Entries, a.IntN(10), "/", value), Value: value}
 }
 
 func useARegister(a *actor) {

@@ -1,5 +1,5 @@
 // Package load is the clients and the workers. They use every part of the public API, through the
-// Go SDK and over HTTP, and record what they send and get back. They judge nothing.
+// Go SDK, HTTP, gRPC and the command line, and record what they send and get back. They judge nothing.
 package load
 
 import (
@@ -23,6 +23,8 @@ import (
 type Target struct {
 	Nodes                []string
 	Namespace, CA, Token string
+	// Program is the path of keelson, for clients that use the command line.
+	Program string
 }
 
 // connect begins with the given node, so that clients are spread over all. Every other one sends
@@ -78,7 +80,7 @@ type Load struct {
 	log              *record.Log
 	seeds            *rand.Rand
 	sdks             []*keelson.Client
-	web              *http.Client
+	web, grpc        *http.Client
 	writers, readers *crew
 	actors           int
 	auditor          *actor
@@ -90,6 +92,8 @@ type Load struct {
 	addressees, markers notebook[string]
 	// unseen are the fragile queues whose jobs no pop has brought.
 	unseen notebook[string]
+	// twins are two more counters, if that extra is on.
+	twins []string
 }
 
 // Connect makes a Load that does nothing yet.
@@ -98,7 +102,7 @@ func Connect(ctx context.Context, target Target, log *record.Log, seed uint64) (
 	if err != nil {
 		return nil, err
 	}
-	l := &Load{target: target, log: log, seeds: rand.New(rand.NewPCG(seed, 1)), web: web, writers: newCrew(), readers: newCrew()}
+	l := &Load{target: target, log: log, seeds: rand.New(rand.NewPCG(seed, 1)), web: web, grpc: onlyHTTP2(web), writers: newCrew(), readers: newCrew()}
 	for i := range min(len(target.Nodes), 7) {
 		client, err := target.connect(ctx, i)
 		if err != nil {
@@ -111,13 +115,18 @@ func Connect(ctx context.Context, target Target, log *record.Log, seed uint64) (
 	return l, nil
 }
 
-// Start sets up every experiment, and leaves it running.
-func (l *Load) Start(ctx context.Context) error {
+// Start sets up the usual experiments and the named extras, and leaves them running.
+func (l *Load) Start(ctx context.Context, named []string) error {
 	for _, start := range []func(context.Context) error{
 		l.startKeys, l.startStreams, l.startQueues, l.startReceipts, l.startRuns, l.startCarts, l.startEchoes, l.startSales, l.startFragileJobs,
 	} {
 		if err := start(ctx); err != nil {
 			return err
+		}
+	}
+	for _, name := range Extras() {
+		if slices.Contains(named, name) {
+			extras[name](l)
 		}
 	}
 	if l.target.Token != "" {
@@ -139,14 +148,20 @@ func (l *Load) Close() {
 // prefers HTTP. An act is never interrupted.
 func (l *Load) repeat(c *crew, actors int, pause time.Duration, act func(*actor)) {
 	for i := range actors {
-		a := l.newActor(i%2 == 1)
-		c.Go(func() {
-			for c.ctx.Err() == nil {
-				act(a)
-				time.Sleep(a.upTo(2 * pause))
-			}
-		})
+		c.repeat(l.newActor(i%2 == 1), pause, act)
 	}
+}
+
+func (c *crew) repeat(a *actor, pause time.Duration, act func(*actor)) {
+	c.Go(func() {
+		for c.ctx.Err() == nil {
+			act(a)
+			select {
+			case <-c.ctx.Done():
+			case <-time.After(a.upTo(2 * pause)):
+			}
+		}
+	})
 }
 
 // door is a way into the cluster. send takes an Op as its request, and fills in the answer.

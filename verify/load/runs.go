@@ -77,8 +77,8 @@ func meddleWithAnOrder(a *actor) {
 	}
 }
 
-func (a *actor) control(id, action string) {
-	a.try(record.Op{Kind: record.Control, Name: id, Value: action}, a.patience(), func(ctx context.Context, _ *record.Op) error {
+func (a *actor) control(id, action string) record.Op {
+	return a.try(record.Op{Kind: record.Control, Name: id, Value: action}, a.patience(), func(ctx context.Context, _ *record.Op) error {
 		switch action {
 		case "cancel":
 			return a.sdk.CancelRun(ctx, id, record.Meddling)

@@ -76,6 +76,8 @@ func (d sdkDoor) sendToQueue(ctx context.Context, op *record.Op) error {
 			opts.OrderKey = op.Key
 		case record.ReceiptQueue:
 			opts.Route = receiptRoute
+		case record.TxQueue:
+			opts.Route = record.TxQueue
 		}
 		_, err := queue.Push(ctx, d.Client, op.Value, opts)
 		return err
@@ -124,7 +126,7 @@ func classify(op *record.Op, err error) {
 		op.Code = refusal.Code
 	}
 	switch notApplied := errors.Is(err, keelson.ErrNotApplied); {
-	case notApplied == errors.Is(err, keelson.ErrOutcomeUnknown):
+	case notApplied == errors.Is(err, keelson.ErrOutcomeUnknown), errors.Is(err, keelson.ErrConflict) && op.Code != "conflict":
 		op.Code = record.Unclassified
 	case notApplied:
 		op.Outcome = record.NotApplied

@@ -30,7 +30,7 @@ var (
 	sent    = names(record.Sent, 4)
 )
 
-// Work is a worker, until ctx ends. The version is that of its code for sales.
+// Work is a worker, until ctx ends. The version is that of its code for sales and invoices.
 func Work(ctx context.Context, target Target, version uint32, log *record.Log) error {
 	// A deadline of its own keeps it trying through the longest fault.
 	patient, cancel := context.WithTimeout(ctx, time.Hour)
@@ -52,6 +52,12 @@ func Work(ctx context.Context, target Target, version uint32, log *record.Log) e
 	courier.Handle(engine, runAnErrand)
 	echo.Handle(engine, echoTheInput)
 	sale.Handle(engine, w.sale, keelson.HandleOptions{Version: version})
+	invoice.Handle(engine, w.invoice, keelson.HandleOptions{Version: version})
+	trip.Handle(engine, takeATrip)
+	rush.Handle(engine, joinTheRush)
+	refund.Handle(engine, w.refund)
+	dawdler.Handle(engine, w.dawdle)
+	roamer.Handle(engine, roam)
 	return engine.Run(ctx)
 }
 

@@ -8,9 +8,13 @@ const (
 	Bridge        = "bridge"         // Node reaches only one other, which reaches all
 	DropReplies   = "drop-replies"   // no node's answers reach clients
 	CutClients    = "cut-clients"    // clients do not reach some nodes
+	SlowLinks     = "slow-links"     // all that Node sends or is sent arrives late, and little at a time
 	Wipe          = "wipe"           // Node returns with an empty disk
 	Rewind        = "rewind"         // Node returns with an old disk
 	Trap          = "trap"           // either of these, while the only peer that knows better is down
+	LeftBehind    = "left-behind"    // likewise, but Node returns to a machine that it had left, which still has its folder and its memory
+	Vouch         = "vouch"          // all machines reboot, and an operator vouches for the disks of the others while Node stays down
+	PauseWorker   = "pause-worker"   // a worker is frozen
 	Corrupt       = "corrupt"        // Node returns with some bytes of a file changed
 	Resize        = "resize"         // partitions get five replicas, and then three again
 	Retire        = "retire"         // Node is removed, and joins as a new one
@@ -22,11 +26,18 @@ const (
 	KillWorker    = "kill-worker"    // one is killed, and returns with another version
 	RestartWorker = "restart-worker" // likewise, but it is stopped in good order
 	PowerLoss     = "power-loss"     // from outside: a machine loses its unsynced writes
-	WrongTime     = "wrong-time"     // from outside: a machine's clock is set
+	WrongTime     = "wrong-time"     // a machine's clock is wrong
+)
+
+// The drills, each of which is recorded as a fault too.
+const (
+	VouchForOldDisk = "vouch-for-old-disk" // a vouch gives up some writes, and then the node that has them returns
+	RaiseRetention  = "raise-retention"    // runs and idempotency keys are to be kept for longer, while there are some
+	LiftRetention   = "lift-retention"     // records are to be kept for ever, while their partition is down
 )
 
 // Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.
-var Cuts = []string{Isolate, Halve, OneWay, Bridge, DropReplies, CutClients, Trap}
+var Cuts = []string{Isolate, Halve, OneWay, Bridge, DropReplies, CutClients, SlowLinks, Trap, LeftBehind}
 
 // RestoredDir is the folder, within a record's, that has the record of the restored cluster.
 const RestoredDir = "restored"

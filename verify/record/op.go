@@ -57,6 +57,7 @@ const (
 	Offer       Kind = "offer"       // a push of Value to the queue Name, with one attempt
 	Poll        Kind = "poll"        // a pop from the queue Name that soon gives up → Value, lease Key
 	HangUp      Kind = "hang-up"     // a pop from the queue Name, whose connection is closed while it waits
+	PopAll      Kind = "pop-all"     // a transaction pops each of the ready jobs of the queue Name → Number of pops that found none
 	Reach       Kind = "reach"       // a read on the route of the queue Name, by the way that its pops take
 )
 
@@ -67,6 +68,7 @@ const (
 	Recorded Kind = "recorded" // the worker knew that the step has a record
 	Blocked  Kind = "blocked"  // the worker logged the error Value, such as that its code does not match a history
 	Called   Kind = "called"   // code of the version Number made the call whose purpose is Key, with the idempotency key Value
+	Acted    Kind = "acted"    // the workflow's code came to a call at Start, and the call's code began at End
 )
 
 // What happens around them.
@@ -74,6 +76,7 @@ const (
 	Begin  Kind = "begin"  // at the Unix nanosecond Number, with clocks that agree within Span, to check the build Value
 	Fault  Kind = "fault"  // Name, on Node
 	Probe  Kind = "probe"  // a read beside an old disk → Number, which must be at least the one in Items
+	Look   Kind = "look"   // the drill Name reads what Key says → Value, which must be that of one of Items
 	Expect Kind = "expect" // something that must succeed once faults have ended, as Name says
 
 	Suspended Kind = "suspended" // the machine stood still for Span

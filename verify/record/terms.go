@@ -9,14 +9,15 @@ import (
 const (
 	Auditor = "audit" // the client that reads everything once all is quiet
 
-	Registers = "register/" // keys that everybody writes, always with a new value
-	Entries   = "entry/"    // keys that are written once
-	Expiring  = "expiring/" // keys with a TTL
-	Counters  = "counter/"  // keys that are added to under idempotency keys
-	Deleted   = "deleted/"  // keys that are written and then deleted
-	Guard     = "guard"     // a number that must stay between 0 and Seats
-	Stray     = "{stray}"   // keys that only requests which must be refused would write
-	Heartbeat = "{tick}/up" // a key that shows when the schedule's partition was serving
+	Registers = "register/"           // keys that everybody writes, always with a new value
+	Entries   = "entry/"              // keys that are written once
+	Expiring  = "expiring/"           // keys with a TTL
+	Overdue   = Expiring + "overdue/" // those of them that are read well after their time
+	Counters  = "counter/"            // keys that are added to under idempotency keys
+	Deleted   = "deleted/"            // keys that are written and then deleted
+	Guard     = "guard"               // a number that must stay between 0 and Seats
+	Stray     = "{stray}"             // keys that only requests which must be refused would write
+	Heartbeat = "{tick}/up"           // a key that shows when the schedule's partition was serving
 
 	Logs     = "log/"       // streams that are kept, and read by a consumer group
 	Banks    = "bank/"      // streams that are appended to in transactions
@@ -33,6 +34,7 @@ const (
 	ReceiptQueue = "receipt"  // its jobs are acked in a transaction
 	DoomedQueue  = "doomed"   // its jobs are never acked, and have Attempts
 	SlowQueue    = "slow"     // QueueRate a second
+	TxQueue      = "tx"       // its jobs are popped in a transaction, and acked at once
 	Fragile      = "fragile-" // queues with one job each, whose pops are abandoned
 
 	Order   = "order" // a workflow with every kind of step
@@ -45,6 +47,12 @@ const (
 	Courier = "courier" // sends a signal to a cart from its outbox
 	Echo    = "echo"    // ends with its input; likewise
 	Sale    = "sale"    // makes calls, which differ from version to version
+	Invoice = "invoice" // asks for its version in parallel branches, after a wait
+	Trip    = "trip"    // its second leg fails, on another route than the run's
+	Rush    = "rush"    // one of many on a busy key, with little time, few attempts and code that never fails
+	Refund  = "refund"  // charges, fails and makes a slow call to compensate, which has this for its purpose
+	Dawdler = "dawdler" // spends seconds between a step and a call
+	Roamer  = "roamer"  // nearly always has a step out on another route; its ids begin with this
 )
 
 // The inputs of an order, which say how it ends.
@@ -105,6 +113,7 @@ const Meddling = "meddling"
 // The times and limits that the load asks for.
 const (
 	MaxAge           = 3 * time.Second
+	RushTimeout      = time.Second
 	NapTime          = 700 * time.Millisecond
 	WaitTime         = time.Second
 	QueueConcurrency = 3

@@ -46,6 +46,8 @@ type node struct {
 type Shape struct {
 	Nodes, Partitions int
 	Secure, Proxied   bool
+	// WrongClock is added to the first node's time of day, in whole seconds. The program must be built with ClockOverlay.
+	WrongClock time.Duration
 }
 
 // Start runs empty nodes on this machine.
@@ -68,6 +70,11 @@ func (c *Cluster) Start(shape Shape) (err error) {
 	c.net = &network{conns: map[net.Conn]bool{}, sources: sources{pids: c.pids}}
 	if err := c.layOut(shape, host); err != nil {
 		return err
+	}
+	if shape.WrongClock != 0 {
+		if err := c.setClock(c.nodes[0], shape.WrongClock); err != nil {
+			return err
+		}
 	}
 	for _, n := range c.nodes {
 		n.words = append(n.words, "--join", strings.Join(c.Addrs, ","))
@@ -185,6 +192,16 @@ func (c *Cluster) Configure(flag, value string) error {
 }
 
 func (c *Cluster) wait() error { return c.insist("cluster", "wait", "--at-most", "30s") }
+
+func (c *Cluster) idOf(n *node) (uint32, error) {
+	status, err := c.status()
+	for _, member := range status.GetLayout().GetNodes() {
+		if member.Addr == n.addr {
+			return member.Id, nil
+		}
+	}
+	return 0, cmp.Or(err, fmt.Errorf("the layout has no node at %s", n.addr))
+}
 
 // replicasOf lists the nodes that have a slot, by their places in Addrs.
 func (c *Cluster) replicasOf(slot uint32) (places []int, err error) {

@@ -124,6 +124,30 @@ const (
 // the other two take a write. Then one of those stays down, and one returns without the write.
 // The two that are up are a majority, and neither knows what it lacks.
 func trap(h *hand, op *record.Op) error {
+	return h.trap(op, true, func(n *node) (func() error, error) {
+		return func() error { return h.spoil(n, h.IntN(3) > 0) }, n.copyDisk()
+	})
+}
+
+// leaveBehind is the trap for a node that moves to another machine with a copy of its folder, and later returns to the
+// first, which was not rebooted. Until it meets a peer it is like a follower that is cut off, so its stale reads are not judged.
+func leaveBehind(h *hand, op *record.Op) error {
+	return h.trap(op, false, func(n *node) (func() error, error) {
+		memory := n.witness + ".left"
+		goBack := func() error {
+			return errors.Join(os.RemoveAll(n.disk), os.RemoveAll(n.witness), os.Rename(n.oldDisk(), n.disk), os.Rename(memory, n.witness))
+		}
+		err := h.bounce(syscall.SIGKILL, func() error {
+			return errors.Join(os.RemoveAll(n.oldDisk()), os.RemoveAll(memory), os.Rename(n.disk, n.oldDisk()), os.Rename(n.witness, memory),
+				exec.Command("cp", "-a", n.oldDisk(), n.disk).Run())
+		}, &n.process)
+		h.rebuild(n)
+		return goBack, err
+	})
+}
+
+// trap has remember keep a node's present state, and return a function that puts it back while the node is down.
+func (h *hand) trap(op *record.Op, staleReads bool, remember func(*node) (forget func() error, err error)) error {
 	h.net.turn.Lock()
 	defer h.net.turn.Unlock()
 	if !h.catchUp() {
@@ -136,7 +160,8 @@ func trap(h *hand, op *record.Op) error {
 	h.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
 	knowing, forgetful := h.nodes[places[0]], h.nodes[places[1]]
 	op.Node = forgetful.addr
-	if err := forgetful.copyDisk(); err != nil {
+	forget, err := remember(forgetful)
+	if err != nil {
 		return err
 	}
 	everywhere, err := h.raiseBait()
@@ -151,10 +176,12 @@ func trap(h *hand, op *record.Op) error {
 	}
 	defer h.catchUp()
 	return h.bounce(syscall.SIGKILL, func() error {
-		err := h.bounce(syscall.SIGKILL, func() error { return h.spoil(forgetful, h.IntN(3) > 0) }, &forgetful.process)
+		err := h.bounce(syscall.SIGKILL, forget, &forgetful.process)
 		h.net.heal(true)
 		var probes sync.WaitGroup
-		probes.Go(func() { h.probe(forgetful.addr, true, everywhere) })
+		if staleReads {
+			probes.Go(func() { h.probe(forgetful.addr, true, everywhere) })
+		}
 		probes.Go(func() { h.probe(forgetful.addr, false, latest) })
 		probes.Go(func() { h.probe(h.Addrs[places[2]], false, latest) })
 		probes.Wait()

@@ -96,6 +96,52 @@ func cutClients(h *hand, op *record.Op) error {
 	return h.cut(op, 6*time.Second, func(from, to int) bool { return from == outside && slices.Contains(side, to) })
 }
 
+// slowLinks delays each piece that goes to or from a node, by less than an election takes or by about as much.
+func slowLinks(h *hand, op *record.Op) error {
+	victim, delay := h.victim(op), time.Duration(20+h.IntN(400))*time.Millisecond
+	return h.cut(op, 6*time.Second, func(from, to int) bool {
+		if from == victim || to == victim {
+			time.Sleep(delay)
+		}
+		return false
+	})
+}
+
+// vouch loses nothing, since every disk is current. The silent node may have to be rebuilt when it returns.
+func vouch(h *hand, op *record.Op) error {
+	silent := h.nodes[h.victim(op)]
+	h.net.turn.Lock() // so that no other node is silent
+	defer h.net.turn.Unlock()
+	if !h.catchUp() {
+		return errUnwell
+	}
+	id, err := h.idOf(silent)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(h.all(), func(p *process) bool { return p == &silent.process })
+	defer h.catchUp()
+	return h.bounce(syscall.SIGKILL, func() error {
+		if err := h.bounce(syscall.SIGKILL, func() error { return os.RemoveAll(h.witness) }, others...); err != nil {
+			return err
+		}
+		defer h.linger(time.Second, 3*time.Second)
+		return h.vouchWithout(id)
+	}, &silent.process)
+}
+
+// vouchWithout does as docs/operations.md says after a power cut: it looks at the groups that wait, and then vouches for them.
+func (c *Cluster) vouchWithout(silent uint32) (err error) {
+	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(300 * time.Millisecond) {
+		if _, err = c.run(10*time.Second, "cluster", "vouch", "--all"); err != nil {
+			continue
+		} else if _, err = c.run(20*time.Second, "cluster", "vouch", "--all", "--without", fmt.Sprint(silent), "--force"); err == nil {
+			break
+		}
+	}
+	return err
+}
+
 // replace keeps a node down until the cluster has given it up.
 func replace(h *hand, op *record.Op) error {
 	if !h.catchUp() {

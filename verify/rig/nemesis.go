@@ -33,13 +33,13 @@ var (
 	nodeFaults = map[string]fault{
 		"kill": kill, "kill-all": killAll, "reboot-all": rebootAll, "restart": restart, "pause": pause,
 		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire, record.Corrupt: corrupt, record.Resize: resize,
-		record.Trap: trap, Betray: betray,
+		record.Trap: trap, record.LeftBehind: leaveBehind, record.Vouch: vouch, Betray: betray,
 	}
 	networkFaults = map[string]fault{
 		record.Isolate: isolate, record.Halve: halve, record.OneWay: oneWay, record.DropReplies: dropReplies, record.CutClients: cutClients,
-		record.Bridge: bridge,
+		record.Bridge: bridge, record.SlowLinks: slowLinks,
 	}
-	workerFaults   = map[string]fault{record.KillWorker: killWorker, record.RestartWorker: restartWorker, "pause-worker": pauseWorker}
+	workerFaults   = map[string]fault{record.KillWorker: killWorker, record.RestartWorker: restartWorker, record.PauseWorker: pauseWorker}
 	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}
 )
 
@@ -125,16 +125,20 @@ func (h *hand) deal(ctx context.Context, deck []string, faults map[string]fault)
 			if h.linger(500*time.Millisecond, 2500*time.Millisecond); ctx.Err() != nil {
 				return
 			}
-			op := record.Op{Kind: record.Fault, Name: name, Start: record.Now(), Outcome: record.OK}
-			if err := faults[name](h, &op); err != nil {
-				op.Outcome, op.Error = record.Unknown, err.Error()
-			}
-			if op.End == 0 {
-				op.End = record.Now()
-			}
-			h.Log.Add(op)
+			h.inflict(name, faults[name])
 		}
 	}
+}
+
+func (h *hand) inflict(name string, do fault) {
+	op := record.Op{Kind: record.Fault, Name: name, Start: record.Now(), Outcome: record.OK}
+	if err := do(h, &op); err != nil {
+		op.Outcome, op.Error = record.Unknown, err.Error()
+	}
+	if op.End == 0 {
+		op.End = record.Now()
+	}
+	h.Log.Add(op)
 }
 
 func (h *hand) linger(least, most time.Duration) {

@@ -89,7 +89,7 @@ func (n *network) pump(to io.Writer, from io.Reader, ends func() (from, to int))
 	}
 }
 
-// sever holds back what cut says, until heal.
+// sever holds back what cut says, until heal. It is asked about each piece, so it can also delay one by taking its time.
 func (n *network) sever(cut func(from, to int) bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
