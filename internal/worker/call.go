@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"strings"
 	"sync"
 
 	"keelson.dev/keelson/api"
@@ -34,14 +35,16 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 
 // openFirst gives a command that only opens the call, if that must come before its code. It must if the activation asks
 // for it, or if the code has taken a new version's path that the partition has not heard of: an older worker could
-// otherwise take the run over, and never learn of the call.
+// otherwise take the run over, and never learn of the call. It must also if it is the first step of an arm of a nested
+// parallel step, which the next holder could refuse for lack of branches unless the history shows that it has begun.
 func (s *step) openFirst() *api.Command {
 	v := &s.run.versions
 	if s.opening != nil { // The step is only tried again once that command has been accepted.
 		v.noteRecorded(s.opening.NeedsVersion)
 		return nil
 	}
-	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst {
+	beginsNestedArm := s.place.Number == 0 && s.open == nil && strings.Count(s.path, "/") > 1
+	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm {
 		return nil
 	}
 	cmd := s.command()

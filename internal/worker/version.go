@@ -62,8 +62,9 @@ func (r *run) versionAtLocked(number uint32) uint32 {
 			v.note(open.Place, open.Version)
 		}
 	}
+	// The run's version is the lower one if an older holder has been lost since, perhaps in a call that left no stamp.
 	if version, ok := v.began[number]; ok {
-		return version
+		return min(version, r.Version)
 	}
 	return r.Version
 }

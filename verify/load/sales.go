@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
 	"time"
 
@@ -31,11 +32,12 @@ func (w worker) sale(run *keelson.Run, _ string) (string, error) {
 	if since(1) {
 		errs = append(errs, w.callFor(run, record.Insure, record.Insure))
 	}
-	errs = append(errs, w.callFor(run, record.Pay, record.Pay), keelson.Sleep(run, record.Nap, 100*time.Millisecond))
-	if since(2) {
-		errs = append(errs, w.callFor(run, record.Notify, record.Warn))
+	errs = append(errs, w.callFor(run, record.Pay, record.Pay))
+	if crc32.ChecksumIEEE([]byte(run.ID()))%2 == 0 {
+		errs = append(errs, w.notify(run, 100*time.Millisecond))
+	} else { // The question comes in a branch, after a wait that is long enough for another worker to take the run over.
+		errs = append(errs, keelson.Parallel(run, "tell", func(run *keelson.Run) error { return w.notify(run, 300*time.Millisecond) }))
 	}
-	errs = append(errs, w.callFor(run, record.Notify, record.Notify))
 	branches := []func(*keelson.Run) error{branch(record.Weigh), branch(record.Pack), branch(record.Label)}
 	if !since(1) {
 		branches = branches[1:]
@@ -45,6 +47,14 @@ func (w worker) sale(run *keelson.Run, _ string) (string, error) {
 		errs = append(errs, w.callFor(run, record.Fax, record.Fax))
 	}
 	return "", errors.Join(append(errs, w.callFor(run, record.Settle, record.Settle))...)
+}
+
+func (w worker) notify(run *keelson.Run, after time.Duration) error {
+	err := keelson.Sleep(run, record.Nap, after)
+	if w.version >= 2 && run.VersionAtLeast(2) {
+		err = errors.Join(err, w.callFor(run, record.Notify, record.Warn))
+	}
+	return errors.Join(err, w.callFor(run, record.Notify, record.Notify))
 }
 
 // callFor stands for an outside service that acts once for each key. It is slow, so that many calls are

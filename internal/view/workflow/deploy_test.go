@@ -214,3 +214,26 @@ func TestTheVersionRisesOnlyWhenNoCallCanBeUnderWay(t *testing.T) {
 		})
 	}
 }
+
+// The lowest stamp in a parallel step answers the questions of all its branches, so none may be forgotten.
+func TestAStepThatWasPutOffInABranchKeepsItsStamp(t *testing.T) {
+	c := newCluster(t)
+	h := c.deployed(1, 0).begin("r")
+	h.step("0.0/0", &api.Command{Step: &api.Step{Name: "reserve", Kind: api.StepKind_STEP_KIND_COMMIT, Retry: &api.Retry{Postponed: true, AfterMs: 500}}})
+	h.handBackSettled()
+
+	w := c.deployed(2, 0)
+	h = w.take() // Its other branch is told no, and begins the old call.
+	c.pass(second)
+	h.handBack()
+	h = w.take()
+	want(t, "open steps", len(h.OpenSteps), 1)
+	want(t, "the stamp", h.step("0.0/0", commit("reserve")).Event.Version, 1)
+}
+
+func TestAStepOnAPathAboveTheRunsVersionIsRefused(t *testing.T) {
+	c := newCluster(t)
+	c.deployed(1, 0).begin("r").handBack()
+	h := c.deployed(2, 0).take()
+	c.refused(h.try("0", needing(2, announce("insure"))), api.Code_CODE_INVALID)
+}

@@ -24,12 +24,16 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if !r.isNext(step.Place.Branch, step.Place.Number) {
 		return r.answerOutOfPlace(step)
 	}
+	if step.NeedsVersion > r.Version {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "step %q of run %q is on a path of version %d, but the run is held under version %d: "+
+			"the worker must not answer yes for a version above its activation's", step.Name, r.id, step.NeedsVersion, r.Version)
+	}
 	step.Place = barePlace(tx, step.Place)
 	if !onlyOpens(step) {
 		r.unblock()
 	}
 	r.noteProgress(step)
-	r.NeedsVersion = max(r.NeedsVersion, min(step.NeedsVersion, r.Version))
+	r.NeedsVersion = max(r.NeedsVersion, step.NeedsVersion)
 	r.Trace = cmp.Or(cmd.Trace, r.Trace)
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
@@ -86,7 +90,9 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		o := r.open(step)
 		o.Step.LastError = step.Retry.Error
 		o.Step.WakeAtMs, o.Doubt = tx.Delay(step.Retry.AfterMs)
-		if !step.Retry.Postponed {
+		if step.Retry.Postponed {
+			o.Step.LastError = cmp.Or(step.Retry.Error, "the step was put off") // isShown goes by it.
+		} else {
 			o.Step.Attempts++
 		}
 	case step.Wait != nil && step.Failure == nil:

@@ -11,7 +11,8 @@ import (
 // that began an outside call there and died without a record of it. Otherwise the call's effect would be lost, or be
 // made again under another idempotency key. Three things in a run's row see to that:
 //
-//   - Version is what each step is stamped with when it begins. The code's question is answered by the next step's stamp.
+//   - Version is what each step is stamped with when it begins. The code's question is answered by the next step's stamp,
+//     or by Version if that is lower.
 //   - Unsettled is set when a holder goes without saying that all of its calls are recorded. While it is set, a claim
 //     does not raise Version, so the next holder follows the old path until it has written the places in doubt.
 //   - NeedsVersion rises when the code has taken a new path, before any call on that path is made. No claim with a

@@ -298,7 +298,8 @@ export class Run<In = never> {
    * It is false for a run that has passed this point under an earlier version, or that may have: one whose older worker was lost just
    * here, perhaps in the middle of a call. That run then gets false for this version wherever it asks. Every other run gets true, and
    * from then on goes only to workers with that version or a later one. Within `parallel`, the answer is the one for the point at
-   * which that began. Each version is answered for itself, so true for 2 does not mean that the run has taken the path of 1.
+   * which that began, unless an older worker has been at work in it since.
+   * Each version is answered for itself, so true for 2 does not mean that the run has taken the path of 1.
    *
    * The call can be removed again once no live run is on the old path, and no older worker will come back.
    */

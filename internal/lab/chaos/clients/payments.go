@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ import (
 // maxLinger is how long a call goes on after the gateway has answered, so that a deploy finds many under way.
 const maxLinger = 400 * time.Millisecond
 
+// reviewTime is longer than a worker keeps a sleeping run in memory.
+const reviewTime = 300 * time.Millisecond
+
 const insureStep = "insure"
 
 // insuranceOf is the gateway's reference for an order's insurance.
@@ -31,7 +35,20 @@ type payments struct {
 	version uint32
 }
 
+// pay has every other order ask for its version in a branch, after a wait that is long enough for another worker to take it over.
 func (p payments) pay(run *keelson.Run, o tidewell.Order) error {
+	if crc32.ChecksumIEEE([]byte(o.ID))%2 == 0 {
+		return p.payByVersion(run, o)
+	}
+	return keelson.Parallel(run, "pay", func(run *keelson.Run) error {
+		if err := keelson.Sleep(run, "review", reviewTime); err != nil {
+			return err
+		}
+		return p.payByVersion(run, o)
+	})
+}
+
+func (p payments) payByVersion(run *keelson.Run, o tidewell.Order) error {
 	version := p.version
 	for version > 0 && !run.VersionAtLeast(version) {
 		version--

@@ -79,6 +79,10 @@ export class Step {
     return this.#run.lease!;
   }
 
+  get #beginsNestedArm(): boolean {
+    return this.place.number === 0 && !this.open && this.place.branch.split("/").length > 2;
+  }
+
   observe(phase: Phase, event?: Event): void {
     this.#lease.config.observe?.(phase, this.#run.activation, this, event);
   }
@@ -128,11 +132,12 @@ export class Step {
     let openedWith: number | undefined;
     return await this.#persist(async () => {
       // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
-      // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call.
+      // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call. So is
+      // the first step of an arm of a nested parallel step, which the next holder could otherwise refuse for lack of branches.
       const { versions, activation } = run;
       if (openedWith !== undefined) {
         versions.recorded = Math.max(versions.recorded, openedWith); // The step is only tried again once that has been accepted.
-      } else if (versions.needed > versions.recorded || activation.openCallsFirst) {
+      } else if (versions.needed > versions.recorded || activation.openCallsFirst || this.#beginsNestedArm) {
         openedWith = versions.needed;
         return this.#command({ retry: { postponed: true } });
       }

@@ -29,7 +29,8 @@ export class Versions {
   atLeast(version: number, next: Position): boolean {
     if (this.#declined.includes(version)) return false;
     this.#began ??= this.#readHistory();
-    if ((this.#began.get(mainLineNumber(next)) ?? this.activation.version) < version) {
+    // The run's version is the lower one if an older holder has been lost since, perhaps in a call that left no stamp.
+    if (Math.min(this.#began.get(mainLineNumber(next)) ?? Infinity, this.activation.version) < version) {
       this.#declined.push(version);
       return false;
     }

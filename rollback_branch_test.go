@@ -1,0 +1,133 @@
+package keelson_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// Old and new workers run side by side. A new one begins a Parallel, an old one is stopped in the middle of a
+// call in it, and a new one goes on. Version 1 renames the call, behind its version, as the guide says to.
+func TestACallUnderWayInABranchKeepsItsKeyWhenANewerWorkerBeganTheParallel(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	booking := keelson.NewWorkflow[string, string]("booking")
+	accepted, delivered := keelson.NewSignal[string]("accepted"), keelson.NewSignal[string]("delivered")
+	var mu sync.Mutex
+	charges := map[string]string{} // by idempotency key
+	charging := make(chan struct{}, 100)
+
+	serve := func(version uint32) (stop func()) {
+		worker := keelson.NewWorker(f.client)
+		booking.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+			err := keelson.Parallel(run, "legs", func(run *keelson.Run) error {
+				if _, err := accepted.Wait(run, time.Hour); err != nil {
+					return err
+				}
+				name := "charge"
+				if version >= 1 && run.VersionAtLeast(1) {
+					name = "charge with tax"
+				}
+				return run.Call(name, func(ctx context.Context, key string) error {
+					mu.Lock()
+					charges[key] = fmt.Sprintf("%q by version %d", name, version)
+					mu.Unlock()
+					charging <- struct{}{}
+					if version == 0 {
+						<-ctx.Done() // The bank has the money, and its answer is still on its way.
+					}
+					return ctx.Err()
+				})
+			})
+			if err != nil {
+				return "", err
+			}
+			return delivered.Wait(run, time.Hour)
+		}, keelson.HandleOptions{Version: version})
+		return f.background(worker.Run)
+	}
+	until := func(what string, holds func(keelson.RunInfo) bool) (info keelson.RunInfo) {
+		f.cluster.Await(what, func() bool {
+			info, _ = f.client.DescribeRun(f.ctx, "b")
+			return holds(info) || info.Err != nil
+		})
+		return info
+	}
+	waitsFor := func(signal string) func(keelson.RunInfo) bool {
+		return func(info keelson.RunInfo) bool {
+			return info.Status == keelson.RunWaiting && len(info.OpenSteps) == 1 && info.OpenSteps[0].Signal == signal
+		}
+	}
+
+	stop := serve(1)
+	f.ok(errorOf(booking.Start(f.ctx, f.client, "b", "")))
+	until("the first wait", waitsFor("accepted"))
+	stop()
+
+	stop = serve(0)
+	f.ok(errorOf(accepted.Send(f.ctx, f.client, "b", "")))
+	received(f, charging)
+	stop()
+
+	serve(1)
+	until("the second wait", waitsFor("delivered"))
+	mu.Lock()
+	if len(charges) != 1 {
+		t.Errorf("the booking was charged under %d keys: %v", len(charges), charges)
+	}
+	mu.Unlock()
+	f.ok(errorOf(delivered.Send(f.ctx, f.client, "b", "")))
+	if info := until("the end", func(info keelson.RunInfo) bool { return info.Status == keelson.RunCompleted }); info.Err != nil {
+		t.Errorf("the newest code cannot go on with its own history: %v", info.Err)
+	}
+}
+
+// Two nested Parallels do not fit side by side. The one that had the room at first has begun a call, and comes second at the replay.
+func TestANestedParallelThatHasBegunACallIsNotRefused(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	shipping := keelson.NewWorkflow[string, string]("shipping")
+	charging, charged := make(chan struct{}, 10), make(chan error, 10)
+	wide := func(run *keelson.Run, name string, first func(*keelson.Run) error) error {
+		idle := slices.Repeat([]func(*keelson.Run) error{func(*keelson.Run) error { return nil }}, api.MaxBranches/2)
+		return keelson.Parallel(run, name, append(idle, first)...)
+	}
+	serve := func(lost bool) (stop func()) {
+		worker := keelson.NewWorker(f.client)
+		shipping.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
+			return "", keelson.Parallel(run, "both", func(run *keelson.Run) error {
+				if !lost {
+					time.Sleep(200 * time.Millisecond) // The other branch gets ahead, if it can.
+				}
+				charged <- wide(run, "charges", func(run *keelson.Run) error {
+					return run.Call("charge", func(ctx context.Context, _ string) error {
+						if lost {
+							charging <- struct{}{}
+							<-ctx.Done()
+						}
+						return ctx.Err()
+					})
+				})
+				return nil
+			}, func(run *keelson.Run) error {
+				if lost {
+					return nil // It has not come to its first step yet.
+				}
+				return wide(run, "naps", func(run *keelson.Run) error { return keelson.Sleep(run, "nap", time.Hour) })
+			})
+		})
+		return f.background(worker.Run)
+	}
+
+	stop := serve(true)
+	f.ok(errorOf(shipping.Start(f.ctx, f.client, "s", "")))
+	received(f, charging)
+	stop()
+	serve(false)
+	f.ok(received(f, charged))
+}
