@@ -65,9 +65,9 @@ const (
 	MaxHistorySteps = 10_000
 	MaxHistoryBytes = 8 << 20
 	// ReserveHistorySteps and ReserveHistoryBytes come on top of those, for a run to hear that its
-	// history is full, and to do its compensations.
+	// history is full, and to do its compensations. Half of each may go to calls that were begun before that.
 	ReserveHistorySteps = 2000
-	ReserveHistoryBytes = 1 << 20
+	ReserveHistoryBytes = 4 << 20
 	// MaxBranches bounds the parallel branches that one run has open.
 	MaxBranches = 256
 	// MaxForkDepth bounds the forks, one of another, through which a run's effects are passed on.

@@ -1453,7 +1453,9 @@ type StepOutcome struct {
 	// asked, or because the refusal is a conflict on a key. The place is not free until that is over.
 	OpenAtSite bool `protobuf:"varint,7,opt,name=open_at_site,json=openAtSite,proto3" json:"open_at_site,omitempty"`
 	// Nothing was done, since home has yet to record an earlier step's outcome. Send it again.
-	TooEarly      bool `protobuf:"varint,8,opt,name=too_early,json=tooEarly,proto3" json:"too_early,omitempty"`
+	TooEarly bool `protobuf:"varint,8,opt,name=too_early,json=tooEarly,proto3" json:"too_early,omitempty"`
+	// The history has reached a limit, so the worker must refuse further calls before their code runs.
+	HistoryFull   bool `protobuf:"varint,9,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1542,13 @@ func (x *StepOutcome) GetOpenAtSite() bool {
 func (x *StepOutcome) GetTooEarly() bool {
 	if x != nil {
 		return x.TooEarly
+	}
+	return false
+}
+
+func (x *StepOutcome) GetHistoryFull() bool {
+	if x != nil {
+		return x.HistoryFull
 	}
 	return false
 }
@@ -2238,7 +2247,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
-	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\x98\x02\n" +
+	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\xbb\x02\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +
@@ -2248,7 +2257,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04news\x18\x06 \x01(\x04R\x04news\x12 \n" +
 	"\fopen_at_site\x18\a \x01(\bR\n" +
 	"openAtSite\x12\x1b\n" +
-	"\ttoo_early\x18\b \x01(\bR\btooEarly\"\xa6\x01\n" +
+	"\ttoo_early\x18\b \x01(\bR\btooEarly\x12!\n" +
+	"\fhistory_full\x18\t \x01(\bR\vhistoryFull\"\xa6\x01\n" +
 	"\tAwaitStep\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1b\n" +

@@ -29,6 +29,8 @@ type Branch struct {
 	// joined says that the history has the end of a parallel step that this branch lies in.
 	joined       bool
 	compensating bool
+	// advanced says that this activation has recorded a step before this point, so no former holder has come as far.
+	advanced bool
 	// lastMs is the time of the latest event.
 	lastMs int64
 	// answeredBySite is the place of the last step, if the answer came from its site and nothing has come from home since.

@@ -14,6 +14,11 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
 		s.checkForCancel()
+		if b.run.historyFull.Load() && b.advanced && !b.compensating {
+			return s.eventOf(&api.StepOutcome{Refusal: api.Errorf(api.Code_CODE_TOO_LARGE,
+				"the call %q of run %q was not made, since the history has reached %d steps or %d bytes: keep large values in keys, or continue as new",
+				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes)})
+		}
 		return s.attemptUntilRecorded(func(*api.Error) (*api.Command, *api.StepOutcome) {
 			if cmd := s.openFirst(); cmd != nil {
 				return cmd, nil
@@ -31,6 +36,11 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 			return s.commandFor(policy, attempt), nil
 		})
 	})
+}
+
+// mayHaveCalled tells whether the step is a call whose code has been run, or may have been by a former holder.
+func (s *step) mayHaveCalled() bool {
+	return s.kind == api.StepKind_STEP_KIND_CALL && (s.called || !s.advanced)
 }
 
 // openFirst gives a command that only opens the call, if that must come before its code. It must if the activation asks

@@ -32,6 +32,8 @@ type run struct {
 	main     Branch
 	history  history
 	canceled atomic.Bool
+	// historyFull is set once home has said so.
+	historyFull atomic.Bool
 	// calling counts the outside calls in progress.
 	calling atomic.Int32
 	// unrecordedCalls counts the calls whose code has been run, and whose outcome is not known to be recorded.

@@ -123,6 +123,9 @@ func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 		if refusal.Code == api.Code_CODE_CROSS_ROUTE {
 			s.Bug(refusal.Message)
 		}
+		if s.mayHaveCalled() && !isGone(refusal) { // The code would take a refusal to mean that the call was not made.
+			s.Bug(fmt.Sprintf("the call %q may have been made, but its outcome cannot be recorded: %s", s.name, refusal.Message))
+		}
 		outcome = s.send(s.failed(refusal.AsFailure()))
 		if outcome.Refusal != nil {
 			s.abandon(outcome.Refusal)
@@ -132,6 +135,7 @@ func (s *step) eventOf(outcome *api.StepOutcome) *api.Event {
 	if s.called {
 		s.run.unrecordedCalls.Add(-1)
 	}
+	s.advanced = true
 	s.observe(Acknowledged, outcome.Event)
 	s.run.crashPoint(s, afterRecord)
 	return outcome.Event
@@ -249,6 +253,9 @@ func (s *step) decided(outcome *api.StepOutcome) bool {
 	}
 	if outcome.GetCancelRequested() {
 		s.run.canceled.Store(true)
+	}
+	if outcome.GetHistoryFull() {
+		s.run.historyFull.Store(true)
 	}
 	return outcome.GetEvent() != nil || outcome.GetRefusal() != nil || outcome.GetRetryNow() || outcome.GetOpenAtSite()
 }

@@ -102,8 +102,15 @@ func historyLimits(step *api.Step) (steps, bytes int) {
 	case step.Failure != nil, step.Compensating,
 		kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_JOIN:
 		return api.MaxHistorySteps + api.ReserveHistorySteps, api.MaxHistoryBytes + api.ReserveHistoryBytes
+	case kind == api.StepKind_STEP_KIND_CALL: // It may have been made already. Its worker refuses the next: see isFull.
+		return api.MaxHistorySteps + api.ReserveHistorySteps/2, api.MaxHistoryBytes + api.ReserveHistoryBytes/2
 	}
 	return api.MaxHistorySteps, api.MaxHistoryBytes
+}
+
+// isFull tells whether the history has reached one of its ordinary limits.
+func (r *run) isFull() bool {
+	return int(r.Steps) >= api.MaxHistorySteps || tapeSize(r.History) >= api.MaxHistoryBytes
 }
 
 // room is how many more bytes a step may add to the history.

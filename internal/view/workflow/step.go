@@ -196,6 +196,7 @@ func (r *run) fillOutcome(outcome *api.StepOutcome, event *api.Event) *api.StepO
 	outcome.Event = event
 	outcome.CancelRequested = r.Cancel != nil
 	outcome.News = r.News
+	outcome.HistoryFull = r.isFull()
 	return outcome
 }
 

@@ -22,6 +22,8 @@ export class Branch {
   lastMs: bigint;
   /** The place of the last step, if the answer came from its site and nothing has come from home since. */
   answeredBySite?: Step["place"];
+  /** This activation has recorded a step before this point, so no former holder has come as far. */
+  advanced: boolean;
   readonly #track: Track;
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
@@ -41,6 +43,7 @@ export class Branch {
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
     this.compensating = parent?.compensating ?? false;
     this.answeredBySite = parent?.answeredBySite;
+    this.advanced = parent?.advanced ?? false;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }
 

@@ -41,6 +41,8 @@ export class Execution {
   readonly history: History;
   readonly versions: Versions;
   canceled: boolean;
+  /** Set once home has said so. */
+  historyFull = false;
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
   asked?: Step;

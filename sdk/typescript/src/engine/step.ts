@@ -8,7 +8,7 @@ import type { Turn } from "../driver/turn.js";
 import { codeOf, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { CommandSchema, Consistency, type Command, type Condition, type Effect, type StepSchema } from "../gen/api/command_pb.js";
-import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import { Code, ErrorSchema, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
 import { create } from "../protobuf.js";
@@ -128,6 +128,10 @@ export class Step {
     const run = this.#run;
     const lease = this.#lease;
     if (this.branch.answeredBySite && !this.branch.compensating) await this.#checkForCancel(this.branch.answeredBySite);
+    if (run.historyFull && this.branch.advanced && !this.branch.compensating) {
+      const message = `the call "${this.name}" of run "${run.id}" was not made, since the history is full: keep large values in keys, or continue as new`;
+      return this.#recordRefusal(create(ErrorSchema, { code: Code.TOO_LARGE, message }));
+    }
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
     let openedWith: number | undefined;
     return await this.#persist(async () => {
@@ -310,12 +314,16 @@ export class Step {
   #settle({ refusal, event }: StepOutcome): Event | Promise<Event> {
     if (refusal) return this.#recordRefusal(refusal);
     if (this.#called) this.#run.unrecordedCalls--;
+    this.branch.advanced = true;
     this.observe("acknowledged", event);
     return event!;
   }
 
   async #recordRefusal(first: Refusal): Promise<Event> {
     if (first.code === Code.CROSS_ROUTE) return this.#run.panic(first.message);
+    // The code would take a refusal to mean that the call was not made, by this holder or by a former one.
+    if (this.kind === StepKind.CALL && (this.#called || !this.branch.advanced) && !isGone(first))
+      return this.#run.panic(`the call "${this.name}" may have been made, but its outcome cannot be recorded: ${first.message}`);
     const outcome = await this.#send(this.#failed(refused(first)));
     const { refusal } = outcome;
     if (!refusal) return this.#settle(outcome);
@@ -408,6 +416,7 @@ export class Step {
 
   #isDecided(outcome: StepOutcome): boolean {
     this.#run.canceled ||= outcome.cancelRequested;
+    this.#run.historyFull ||= outcome.historyFull;
     return !!(outcome.event || outcome.refusal || outcome.retryNow || outcome.openAtSite);
   }
 
