@@ -21,6 +21,9 @@ type StepOptions struct {
 	// MaxAttempts makes the error of that attempt the step's outcome. Attempts that were cut short by
 	// a conflict or by the death of a worker are not counted, since most deaths have nothing to do with the
 	// step. If the last attempt kills a worker that ran nothing else, the run is paused with [ErrCrashed].
+	//
+	// Nor is an attempt counted that times out after Keelson has kept one of its requests waiting for a quarter of
+	// Timeout, as in an outage or for a turn on a busy key. The step is then put off, and tried again.
 	MaxAttempts int
 	// The delay between attempts doubles from FirstDelay up to MaxDelay, less up to half at random.
 	// The defaults are 100 ms and a minute. During a long one the run is in no worker's memory.

@@ -226,6 +226,9 @@ func (d *Driver) send(ctx context.Context, lane *lane, c *call) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		if d.life.Err() != nil { // The links are closed one by one, so some may still take requests.
+			return d.Err()
+		}
 		l := d.choosePath(lane, c)
 		lane.beginAttempt(c, l)
 		nudge(d.attempted)

@@ -44,6 +44,9 @@ type sending struct {
 
 // do also tells whether a copy of the command went unanswered.
 func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.Reply, repeated bool, _ error) {
+	if cmd.WaitMs == 0 {
+		defer noteWait(ctx, time.Now())
+	}
 	turn := how.turn
 	defer turn.Pass()
 	cmd.EndsTurn = turn.numberToEnd()
@@ -142,6 +145,9 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 	q.Address()
 	if err := q.Check(); err != nil {
 		return nil, err
+	}
+	if q.WaitMs == 0 {
+		defer noteWait(ctx, time.Now())
 	}
 	var pause Backoff
 	for {

@@ -50,6 +50,8 @@ type Attempt struct {
 
 	// conflict is all that is left of code that has panicked on a stale read.
 	conflict *api.Error
+	// heldUp says that the failure is Keelson's, and not the step's.
+	heldUp bool
 }
 
 // attemptUntilRecorded sends attempts until one is recorded, or is sure to be. An attempt gives its command, or
@@ -117,11 +119,17 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 		s.standDown()
 	}
 	defer func() { attempt.conflict = e.end(recover()) }()
-	return code(&e.lazyDeadline)
+	attempt = code(&e.lazyDeadline)
+	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
+	return attempt
 }
 
 // commandFor gives the command that records an attempt: as the step's outcome, or as one more failure.
+// If Keelson has held the attempt up, the step is only put off.
 func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
+	if attempt.heldUp {
+		return s.postponed(s.name, "the attempt ran out of time while Keelson kept it waiting")
+	}
 	cmd := s.command()
 	switch {
 	case attempt.Failure == nil:

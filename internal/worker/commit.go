@@ -70,7 +70,7 @@ func (s *step) confirm() *api.Error {
 // A failure that is final needs no such check, since its record carries the conditions.
 func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
 	conflict := attempt.conflict
-	if attempt.Failure != nil && !attempt.Permanent && !policy.isLast(s.failures) {
+	if attempt.Failure != nil && !attempt.heldUp && !attempt.Permanent && !policy.isLast(s.failures) {
 		conflict = s.confirm()
 	}
 	if conflict == nil {

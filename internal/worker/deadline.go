@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"keelson.dev/keelson/internal/driver"
 )
 
 // lazyDeadline is context.WithDeadline, made only once somebody asks for more than the deadline.
@@ -16,12 +18,27 @@ type lazyDeadline struct {
 	made   context.Context
 	cancel context.CancelFunc
 	ended  bool
+	// longestWait is the longest that Keelson has kept a request under the context waiting.
+	longestWait time.Duration
 }
 
 func (c *lazyDeadline) Deadline() (time.Time, bool) { return c.deadline, true }
 func (c *lazyDeadline) Done() <-chan struct{}       { return c.context().Done() }
 func (c *lazyDeadline) Err() error                  { return c.context().Err() }
-func (c *lazyDeadline) Value(key any) any           { return c.context().Value(key) }
+
+// Value makes the context its own driver.Stopwatch.
+func (c *lazyDeadline) Value(key any) any {
+	if key == (driver.StopwatchKey{}) {
+		return c
+	}
+	return c.context().Value(key)
+}
+
+func (c *lazyDeadline) Waited(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.longestWait = max(c.longestWait, d)
+}
 
 func (c *lazyDeadline) context() context.Context {
 	c.mu.Lock()

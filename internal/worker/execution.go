@@ -166,6 +166,17 @@ func (e *execution) end(cause any) (conflict *api.Error) {
 	return conflict
 }
 
+// wasHeldUp tells whether the time is up and Keelson is to blame: it has kept a request of the code waiting for a quarter of that time,
+// as in an outage or for a turn on a busy key, or it has left the worker's renewals unanswered.
+func (e *execution) wasHeldUp() bool {
+	if time.Now().Before(e.deadline) {
+		return false
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.longestWait >= e.policy.Timeout/4 || e.step.run.lease.timeLeft() <= 0
+}
+
 // watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a
 // pause takes that away during a call, which nobody would notice otherwise before the call has ended.
 func (e *execution) watch() {
@@ -202,6 +213,7 @@ func (e *execution) replaceBranch() {
 	})
 	attempt := Attempt{Failure: r.worker.EncodeFailure(fmt.Errorf(
 		"the attempt took longer than %v, and its code did not return when its context ended: %w", e.policy.Timeout, context.DeadlineExceeded))}
+	attempt.heldUp = e.wasHeldUp()
 	s.attempted(attempt)
 	if s.confirm() != nil {
 		s.standDown() // The attempt does not count, and the next activation makes another.

@@ -8,6 +8,8 @@ export interface Enclosure {
   noteRead?(namespace: string, key: string): void;
   /** Hears of a scan that the code has made through the client. */
   noteScan?(namespace: string, prefix: string, after: string): void;
+  /** Hears that the code waits for the cluster, without having asked to, until what this gives is called. */
+  beginWait?(): (() => void) | undefined;
   /** Hears that the code has blocked this run, and may now await a step that never settles. */
   blocked?(run: object): void;
 }

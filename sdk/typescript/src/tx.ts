@@ -160,6 +160,11 @@ export class Tx {
     this.#outer?.blocked?.(run);
   }
 
+  /** @internal */
+  beginWait(): (() => void) | undefined {
+    return this.#outer?.beginWait?.();
+  }
+
   /** @internal Throws if the caller may not write through the client. */
   static checkOutside(): void {
     enclosing.getStore()?.check("write");
@@ -376,7 +381,7 @@ export class Tx {
     let read;
     try {
       read = this.#fetch(key);
-      if (read instanceof Promise) read = await read;
+      if (read instanceof Promise) read = await read.finally(this.beginWait()); // It may wait for a turn.
     } catch (error) {
       this.#break(error);
     }

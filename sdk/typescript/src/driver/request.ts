@@ -1,4 +1,5 @@
 import { Backoff, type Abort, type Room } from "../async.js";
+import { enclosing } from "../enclosing.js";
 import { giveUp, interrupted, isRetryable, KeelsonError } from "../errors.js";
 import type { Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
@@ -30,6 +31,7 @@ export class Request implements Sendable {
   doubt = false;
   readonly #room?: Room;
   #entered = false;
+  #endWait?: () => void;
   /** The last refusal, and whether the next attempt has yet to pause for it. */
   #refusal?: Refusal;
   #mustPause = false;
@@ -49,6 +51,7 @@ export class Request implements Sendable {
     this.slot = slot;
     this.waitMs = waitMs;
     this.#room = byWorker ? undefined : waitMs ? lane.waitingRoom : lane.room;
+    if (!byWorker && !waitMs) this.#endWait = enclosing.getStore()?.beginWait?.();
   }
 
   /** Sends the call once, when it is time for that. */
@@ -97,5 +100,7 @@ export class Request implements Sendable {
   end(): void {
     if (this.#entered) this.#room!.leave(this.body.length + REQUEST_BYTES);
     this.#entered = false;
+    this.#endWait?.();
+    this.#endWait = undefined;
   }
 }

@@ -24,6 +24,8 @@ export interface Product {
   permanent?: boolean;
   /** The failure is a mistake that only other code can mend. */
   misuse?: boolean;
+  /** The failure is Keelson's, and not the step's. */
+  heldUp?: boolean;
   conditions?: Condition[];
   effects?: Effect[];
   sent?: Effect[];
@@ -62,6 +64,25 @@ export class Attempt extends Halt {
   /** Stops waiting for the code if it has blocked its own run, as by a step inside it. The run would otherwise be held until the time-out. */
   blocked?: (run: object) => void;
 
+  /** The code's waits for the cluster that have not ended, the oldest first. */
+  #waits?: Set<{ began: number }>;
+  #longestWaitMs = 0;
+
+  beginWait(): () => void {
+    const wait = { began: performance.now() };
+    (this.#waits ??= new Set()).add(wait);
+    return () => {
+      this.#waits!.delete(wait);
+      this.#longestWaitMs = Math.max(this.#longestWaitMs, performance.now() - wait.began);
+    };
+  }
+
+  /** Whether Keelson has kept a request of the code waiting for so long, as in an outage or for a turn on a busy key. */
+  #hasWaited(ms: number): boolean {
+    const [oldest] = this.#waits ?? [];
+    return this.#longestWaitMs >= ms || (!!oldest && performance.now() - oldest.began >= ms);
+  }
+
   /** A step's code may use the client, since no replay runs it. */
   check(): void {}
 
@@ -96,7 +117,8 @@ export class Attempt extends Halt {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
         abandoned = true;
         workload.countAbandoned(name, 1);
-        end({ ...failedWith(reason), conditions: attempt.reads?.slice() });
+        const heldUp = attempt.#hasWaited(timeoutMs / 4) || !run.lease!.isSure;
+        end({ ...failedWith(reason), heldUp, conditions: attempt.reads?.slice() });
         attempt.abort(reason);
       };
       const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));
