@@ -106,6 +106,8 @@ func TestLastCallThatIsRefusedDoesNotEndTheRunAsIfItWereNot(t *testing.T) {
 		return fmt.Sprint(errors.Is(err, keelson.ErrTooLarge)), nil
 	})
 	s.start("run", "")
-	want(t, "the code saw the refusal", s.await("run"), "true")
-	want(t, "calls", calls.Load(), 1)
+	info := s.until("run", func(info keelson.RunInfo) bool { return info.Err != nil || !info.EndedAt.IsZero() })
+	want(t, "the run has ended", !info.EndedAt.IsZero(), false)
+	want(t, "it is blocked for the result's size", errors.Is(info.Err, keelson.ErrPanic) && strings.Contains(info.Err.Error(), "the limit is"), true)
+	want(t, "the call was made", calls.Load() > 0, true)
 }

@@ -16,7 +16,8 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 		s.checkForCancel()
 		if b.run.historyFull.Load() && b.advanced && !b.compensating {
 			return s.eventOf(&api.StepOutcome{Refusal: api.Errorf(api.Code_CODE_TOO_LARGE,
-				"the call %q of run %q was not made, since the history has reached %d steps or %d bytes: keep large values in keys, or continue as new",
+				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
+					"keep large values in keys, or continue as new",
 				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes)})
 		}
 		return s.attemptUntilRecorded(func(*api.Error) (*api.Command, *api.StepOutcome) {

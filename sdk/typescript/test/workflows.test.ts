@@ -253,7 +253,7 @@ describe("a workflow", { concurrency: true }, () => {
   test("fails clearly if a result is too large, and is blocked if one cannot be stored", async (t) => {
     const odd = workflow("odd", async (run, what: string) => {
       if (what === "nested") await run.commit("c", async (tx) => ({ sum: await counts.add(tx, "n", 1) }));
-      if (what === "large step") await run.call("c", () => "x".repeat(2 << 20));
+      if (what === "large step") await run.commit("c", () => "x".repeat(2 << 20));
       return what === "bigint" ? 1n : "x".repeat(2 << 20);
     });
     const client = await serve(t, [odd]);
