@@ -3,6 +3,7 @@ package keelson
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -90,6 +91,9 @@ func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) 
 		return Entry[T]{Key: key}, err
 	}
 	entry, err := k.entry(tx.client.sealer, kv)
+	if errors.Is(err, ErrCodec) { // It says nothing about the key, so no outcome may rest on it.
+		return entry, tx.fail(err)
+	}
 	tx.unreadable = cmp.Or(tx.unreadable, err)
 	return entry, err
 }

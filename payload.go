@@ -122,6 +122,9 @@ func (s sealer) show(stored []byte) []byte {
 
 // sealText cannot fail. A message is only for people, so one that cannot be sealed is left out.
 func (s sealer) sealText(text string) string {
+	if strings.HasPrefix(text, sealedTextPrefix) { // as when a client without a codec passes a message on
+		text = " " + strings.ToValidUTF8(text[:min(len(text), maxSealedText)], "") // It must not pass for a sealed one.
+	}
 	if s.codec == nil || text == "" {
 		return text
 	}
@@ -132,14 +135,23 @@ func (s sealer) sealText(text string) string {
 	return "the message was left out, since the payload codec could not encode it"
 }
 
+func (s sealer) openText(stored string) (string, error) {
+	text, sealed := strings.CutPrefix(stored, sealedTextPrefix)
+	if !sealed {
+		return stored, nil
+	}
+	encoded, notBase64 := base64.StdEncoding.DecodeString(text)
+	if notBase64 == nil {
+		plain, err := s.open(append([]byte(sealedPrefix), encoded...))
+		return string(plain), err
+	}
+	return stored, nil
+}
+
 // showText is show for a text.
 func (s sealer) showText(stored string) string {
-	if text, sealed := strings.CutPrefix(stored, sealedTextPrefix); sealed && s.codec != nil {
-		if encoded, err := base64.StdEncoding.DecodeString(text); err == nil {
-			if plain, err := s.codec.Decode(encoded); err == nil {
-				return string(plain)
-			}
-		}
+	if plain, err := s.openText(stored); err == nil {
+		return plain
 	}
 	return stored
 }

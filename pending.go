@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"reflect"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 )
 
@@ -143,12 +145,20 @@ func (p Pending[T]) bind(step answers) {
 	}
 }
 
-// answersOf rebuilds the results of a step's writes from its record.
-func answersOf(effects []*api.EffectRecord) (results []*api.Result) {
+// answersOf rebuilds the results of a step's writes from its record. It opens the jobs that the step has popped,
+// since a codec that fails must block the run, and Get could only return an error.
+func (r *Run) answersOf(effects []*api.EffectRecord) (results []*api.Result) {
 	for _, record := range effects {
-		if !record.Sent {
-			results = append(results, recordedResult(record))
+		if record.Sent {
+			continue
 		}
+		if record.Kind == "pop" {
+			record = proto.CloneOf(record)
+			for _, job := range record.Jobs {
+				job.Payload, job.LastError = r.open(job.Payload), r.openText(job.LastError)
+			}
+		}
+		results = append(results, recordedResult(record))
 	}
 	return results
 }

@@ -39,7 +39,7 @@ type Job[T any] struct {
 
 func (j *Job[T]) fill(s sealer, raw *api.Job) (err error) {
 	*j = Job[T]{Lease: Lease(raw.Lease), ID: raw.Id, FencingToken: raw.FencingToken, Attempt: int(raw.Attempt),
-		PushedAt: timeOf(raw.PushedAtMs), LastError: s.showText(raw.LastError), Undelivered: undeliveredInfoOf(raw.Undelivered)}
+		PushedAt: timeOf(raw.PushedAtMs).UTC(), LastError: s.showText(raw.LastError), Undelivered: undeliveredInfoOf(raw.Undelivered)}
 	if j.Payload, err = decode[T](s, raw.Payload); err != nil {
 		return fmt.Errorf("queue %q, job %s: %w", raw.Queue, raw.Id, err)
 	}

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
 )
@@ -39,9 +41,9 @@ func (r *Run) ID() string { return r.branch.RunID() }
 // run had to be replayed. Use it in this Run's branch and in its steps' code, and do not keep it.
 func (r *Run) Logger() *slog.Logger { return r.branch.Logger() }
 
-// Now is a step that records the cluster's time.
+// Now is a step that records the cluster's time. It is in UTC, since the next worker may be in another zone.
 func (r *Run) Now() time.Time {
-	return timeOf(r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "now", nil)).TimeMs)
+	return timeOf(r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "now", nil)).TimeMs).UTC()
 }
 
 // Rand is a step that records a random seed. The generator gives the same numbers at every replay,
@@ -69,7 +71,7 @@ func (r *Run) Rand() *rand.Rand {
 // The call can be removed again once no live run is on the old path, and no older worker will come back.
 func (r *Run) VersionAtLeast(version uint32) bool { return r.branch.VersionAtLeast(version) }
 
-// The next four apply the codec for a workflow. If that fails, they block the run. An error would be the
+// The next five apply the codec for a workflow. If that fails, they block the run. An error would be the
 // outcome of a step, and would decide the run's path by whether a key happened to be at hand.
 
 func (r *Run) seal(plain []byte) []byte {
@@ -96,7 +98,20 @@ func (r *Run) open(stored []byte) []byte {
 	return plain
 }
 
+func (r *Run) openText(stored string) string {
+	plain, err := r.worker.sealer.openText(stored)
+	if err != nil {
+		r.branch.Mismatch(err.Error())
+	}
+	return plain
+}
+
 func (r *Run) openFailure(stored *api.Failure) error {
+	// Other messages have not been through a codec, and may be an operator's words, whatever they look like.
+	if stored != nil && (stored.Kind == api.Failure_KIND_APPLICATION || len(stored.Causes) > 0) {
+		stored = proto.CloneOf(stored)
+		stored.Message = r.openText(stored.Message)
+	}
 	failure, err := r.worker.sealer.openFailure(stored)
 	if err != nil {
 		r.branch.Mismatch(err.Error())

@@ -168,6 +168,9 @@ func outcomeOf[T any](run *Run, event worker.Outcome) (value T, err error) {
 		return value, run.openFailure(event.Failure)
 	}
 	result := run.open(event.Result)
+	if len(result) == 0 {
+		result = nil // as in a record that has been on the wire
+	}
 	value, err = decodePlain[T](result)
 	// An empty text would have been recorded in quotes. What a wait gives was written by others, who need not quote it.
 	if reflect.TypeFor[T]() == reflect.TypeFor[string]() && len(result) == 0 &&
@@ -179,7 +182,7 @@ func outcomeOf[T any](run *Run, event worker.Outcome) (value T, err error) {
 			event.Place(), event.Name, err))
 	}
 	if holdsPending(event.Effects, result) {
-		bindPending(reflect.ValueOf(value), answers{results: answersOf(event.Effects), sealer: run.worker.sealer})
+		bindPending(reflect.ValueOf(value), answers{results: run.answersOf(event.Effects)})
 	}
 	return value, nil
 }

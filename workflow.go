@@ -52,7 +52,7 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 }
 
 func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
-	if errors.Is(err, errMisuse) {
+	if errors.Is(err, errMisuse) || errors.Is(err, ErrCodec) {
 		r.branch.Bug(err.Error())
 	}
 	next, again := continuationOf(err)

@@ -1,5 +1,5 @@
 import { createHash } from "node:crypto";
-import { MAX_TEXT_BYTES } from "./driver/limits.js";
+import { MAX_TEXT_BYTES, storable } from "./driver/limits.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
 import { FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
@@ -66,6 +66,8 @@ export class Sealer {
 
   /** It does not throw. A message is only for people, so one that cannot be sealed is left out. */
   sealText(text: string): string {
+    // A client without a codec may pass on a sealed message as its own, which must not then pass for a sealed one.
+    if (text.startsWith(SEALED_TEXT_PREFIX)) text = storable(` ${text}`);
     if (!this.codec || !text) return text;
     try {
       const kept = Buffer.from(text).subarray(0, MAX_TEXT_BYTES / 2); // leaves room for the codec's own bytes, and for base64
@@ -75,10 +77,15 @@ export class Sealer {
     return "the message was left out, since the payload codec could not encode it";
   }
 
+  openText(stored: string): string {
+    const encoded = stored.startsWith(SEALED_TEXT_PREFIX) && stored.slice(SEALED_TEXT_PREFIX.length);
+    if (encoded === false || !/^[\w+/]*=*$/.test(encoded)) return stored;
+    return Buffer.from(this.#use("decode", Buffer.from(encoded, "base64"))).toString();
+  }
+
   showText(stored: string): string {
-    if (!stored.startsWith(SEALED_TEXT_PREFIX)) return stored;
     try {
-      return Buffer.from(this.#use("decode", Buffer.from(stored.slice(SEALED_TEXT_PREFIX.length), "base64"))).toString();
+      return this.openText(stored);
     } catch {
       return stored;
     }

@@ -6,21 +6,21 @@ import { MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
-import { messageOf, refuse } from "./errors.js";
+import { invalid, KeelsonError, messageOf, refuse } from "./errors.js";
 import { Failure, isCancellation, isConflict, isMisuse, newFailure, recordOf } from "./failure.js";
 import { EffectSchema } from "./gen/api/command_pb.js";
 import { Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, IdPolicy, StepKind } from "./gen/api/runs_pb.js";
-import type { Event, Finish } from "./gen/api/workers_pb.js";
+import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
-import { Pending, recordedAnswerOf } from "./scope.js";
+import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
 import type { Signal } from "./signal.js";
 import { Contention, Tx, type Draft } from "./tx.js";
 import type { StartOptions, Workflow } from "./workflow.js";
 
-/** The result of a step that stands for the answer to one of its writes. */
-const RESULT_OF_EFFECT = /^\{"resultOfEffect":(\d+)\}$/;
+/** What a step records in place of the answer to one of its writes. */
+const RESULT_OF_EFFECT = /\{"resultOfEffect":(\d+)\}/g;
 
 /** How a commit or a call is tried. By default a throw leads to another attempt, without end. See `PermanentError`. */
 export interface StepOptions {
@@ -139,7 +139,7 @@ export class Run<In = never> {
    * everything back through its result. That may be the answer to one of its writes. If it throws, none of the writes applies,
    * and it is tried again, unless it threw a `PermanentError`, or the `"conflict"` of a write whose own condition did not hold.
    */
-  commit<T>(name: string, code: (tx: Tx) => T | Promise<T>, options: CodedStepOptions<T>): Promise<T>;
+  commit<T>(name: string, code: (tx: Tx) => T | Promise<T>, options: CodedStepOptions<T>): Promise<Committed<T>>;
   /** By default the result goes through JSON, also the first time. */
   commit<T>(
     name: string,
@@ -150,8 +150,10 @@ export class Run<In = never> {
     const { codec = json } = options;
     const policy = policyOf(options);
     const contention = new Contention();
-    const resultOf = (value: unknown, tx: Tx) =>
-      value instanceof Pending ? json.encode({ resultOfEffect: tx.effectOf(value) }) : encodeResult(codec, value);
+    const resultOf = (value: unknown, tx: Tx): Encoded =>
+      value instanceof Pending
+        ? { result: json.encode({ resultOfEffect: tx.effectOf(value) }), isAnswer: true }
+        : { result: encodeResult(codec, value) };
     const attempt = (slot: number, current: Attempt) => {
       const tx = new Tx(this.#client!, contention, current, { name, slot, firstReads: this.#branch.firstReads });
       current.reads = tx.reads;
@@ -162,10 +164,16 @@ export class Run<In = never> {
     );
     const event = this.#opened(stored);
     if (!event) return never();
-    const effect =
-      codec === json && event.result.length > 0 && event.result.length < 32 && RESULT_OF_EFFECT.exec(text.decode(event.result));
-    const record = effect && event.effects.filter(({ sent }) => !sent)[Number(effect[1])];
-    return record ? recordedAnswerOf(record, this.#sealer) : this.#outcome(event, codec);
+    const own = event.effects.filter(({ sent }) => !sent);
+    const marker = markerIn(event.result, own.length);
+    if (!marker) return this.#outcome(event, codec);
+    try {
+      if (!marker.whole) throw new Error(`the result of "${name}" has a write's answer within it, which only the Go SDK can give`);
+      return recordedAnswerOf(openJobs(own[marker.effect]!, this.#sealer), this.#sealer);
+    } catch (error) {
+      if (error instanceof KeelsonError) throw error; // It is a sum that no number can hold, and so the same at every replay.
+      return this.#branch.run.mismatch(messageOf(error));
+    }
   }
 
   /**
@@ -178,7 +186,13 @@ export class Run<In = never> {
   async call(name: string, code: (context: CallContext) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const { codec = json } = options;
     const policy = policyOf(options);
-    const attempt = async (key: string, current: Attempt) => ({ result: encodeResult(codec, await code(new Context(key, current))) });
+    const attempt = async (key: string, current: Attempt): Promise<Product> => {
+      try {
+        return { result: encodeResult(codec, await code(new Context(key, current))) };
+      } catch (thrown) {
+        return { ...failedWith(thrown), misuse: isBug(thrown) && (isMisuse(thrown) || !mayBeAnOutage(thrown)) };
+      }
+    };
     return this.#outcome(await this.#branch.take(StepKind.CALL, name, (step) => step.call(policy, attempt)), codec);
   }
 
@@ -328,7 +342,8 @@ export class Run<In = never> {
    */
   readonly continueAsNew = async (input: In): Promise<never> => {
     if (this.#branch.compensating) return this.#branch.run.panic("a compensation cannot continue as new");
-    return this.#continueWith(withinLimit(this.#sealer.seal(encode(this.#input, input))));
+    const sealed = this.#orBlock(() => this.#sealer.seal(encode(this.#input, input)));
+    return sealed ? this.#continueWith(withinLimit(sealed)) : never();
   };
 
   /** @internal Runs a workflow's code, and its compensations if that throws. It rejects only for a bug. */
@@ -383,9 +398,12 @@ export class Run<In = never> {
 
   /** Undoes the payload codec in a step's record. If that fails it blocks the run, whose path must not depend on a key being at hand. */
   #opened(event: Event): Event | undefined {
-    const { result, failure } = event;
+    let { result, failure } = event;
     try {
       if (!failure && !isSealed(result)) return event;
+      // Other messages have not been through a codec, and may be an operator's words, whatever they look like.
+      if (failure && (failure.kind === Failure_Kind.APPLICATION || failure.causes.length > 0))
+        failure = { ...failure, message: this.#sealer.openText(failure.message) };
       return { ...event, result: this.#sealer.open(result), failure: failure && this.#sealer.openFailure(failure) };
     } catch (error) {
       return void this.#branch.run.mismatch(messageOf(error));
@@ -426,9 +444,40 @@ class Context implements CallContext {
   }
 }
 
-function productOf({ outcome, conditions, effects, sent, turn, readBusyKey }: Draft<Uint8Array>): Product {
-  if ("value" in outcome) return { result: outcome.value, conditions, effects, sent, turn, readBusyKey };
+/** What a commit's code has returned. `isAnswer` is set if that stands for the answer to one of its writes. */
+interface Encoded {
+  result: Uint8Array;
+  isAnswer?: boolean;
+}
+
+/** Finds what stands for the answer to one of so many effects. */
+function markerIn(result: Uint8Array, effects: number): { effect: number; whole: boolean } | undefined {
+  if (effects === 0 || result.length === 0) return undefined;
+  const data = Buffer.from(result.buffer, result.byteOffset, result.length);
+  if (!data.includes("resultOfEffect")) return undefined;
+  for (const [marker, effect] of data.toString("latin1").matchAll(RESULT_OF_EFFECT)) {
+    if (Number(effect) < effects) return { effect: Number(effect), whole: marker.length === data.length };
+  }
+  return undefined;
+}
+
+/** It throws if the payload codec fails. A job that was left sealed would instead fail in the workflow's code. */
+function openJobs(record: EffectRecord, sealer: Sealer): EffectRecord {
+  return {
+    ...record,
+    jobs: record.jobs.map((job) => ({ ...job, payload: sealer.open(job.payload), lastError: sealer.openText(job.lastError) })),
+  };
+}
+
+function productOf({ outcome, conditions, effects, sent, turn, readBusyKey }: Draft<Encoded>): Product {
+  if ("value" in outcome) {
+    const { result, isAnswer } = outcome.value;
+    if (isAnswer || !markerIn(result, effects.length)) return { result, conditions, effects, sent, turn, readBusyKey };
+    outcome = { thrown: invalid('its result has {"resultOfEffect":N} in it, which stands for the answer to a write: rename that field') };
+    [effects, sent] = [[], []];
+  }
   const failed = failedWith(outcome.thrown);
+  failed.misuse ||= isBug(outcome.thrown);
   failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
   return { ...failed, conditions, effects, sent, turn, readBusyKey };
 }
@@ -444,6 +493,11 @@ function isText(codec: object): boolean {
 
 function isBug(thrown: unknown): boolean {
   return isMisuse(thrown) || [TypeError, ReferenceError, RangeError, SyntaxError].some((bug) => thrown instanceof bug);
+}
+
+/** `fetch` throws a TypeError with a cause if the network fails, and a SyntaxError for an answer that is not the JSON it should be. */
+function mayBeAnOutage(thrown: unknown): boolean {
+  return (thrown instanceof TypeError && thrown.cause !== undefined) || thrown instanceof SyntaxError;
 }
 
 function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs = 0 }: StepOptions): Policy {

@@ -9,6 +9,7 @@ import type { Read, Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
 import type { FirstReads } from "./engine/prefetch.js";
 import { codeOf, invalid, KeelsonError, refuse } from "./errors.js";
+import { isMisuse } from "./failure.js";
 import { ConditionSchema, Consistency, EffectSchema, Turn as Wish } from "./gen/api/command_pb.js";
 import type { Condition, Effect, Result } from "./gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "./gen/api/errors_pb.js";
@@ -288,7 +289,13 @@ export class Tx {
 
   /** @internal Fails the Tx, since the function might go on to overwrite the value that it could not decode. */
   failRead(thrown: unknown): void {
+    this.#fail(thrown);
+  }
+
+  /** The function may throw an error of its own in place of this one, unless a missing key or its own mistake would then decide the outcome. */
+  #fail(thrown: unknown): void {
     this.#failed ??= { thrown };
+    if (isMisuse(thrown)) this.#broken ??= thrown;
   }
 
   /** @internal */
@@ -321,7 +328,7 @@ export class Tx {
       result = Promise.reject(error);
     }
     if (!(result instanceof Promise)) return Promise.resolve(result);
-    if (this.#stage === "running") result.catch((thrown: unknown) => (this.#failed ??= { thrown }));
+    if (this.#stage === "running") result.catch((thrown: unknown) => this.#fail(thrown));
     return result;
   }
 
