@@ -55,7 +55,8 @@ type PushOptions struct {
 	Delay time.Duration
 	// Higher priorities go first, strictly so within a partition.
 	Priority uint8
-	// Jobs with one OrderKey are handed out one at a time, in the order pushed.
+	// Jobs with one OrderKey are handed out one at a time, in the order pushed. One that [Workflow.HandleQueue]
+	// has turned into a run keeps the next waiting until that run has ended.
 	OrderKey string
 	// Ready jobs of one priority take turns by FairnessKey, so that one tenant cannot starve the rest.
 	FairnessKey string

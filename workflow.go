@@ -37,6 +37,7 @@ func (wf Workflow[In, Out]) Handle(w *Worker, fn func(run *Run, input In) (Out, 
 // HandleQueue is Handle, and also turns each job of a queue into a run with the job's payload as
 // its input. The pop, the ack and the start are one log entry. [PushOptions.RunID] names the run.
 // A job whose run id is taken is a repeat if that run has the same input, and otherwise goes to [Undelivered].
+// The runs of jobs with one [PushOptions.OrderKey] go one at a time, so one that is paused or blocked holds up the rest.
 func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *Run, input In) (Out, error), options ...HandleOptions) {
 	opts, err := optionsOf(options)
 	w.err = cmp.Or(w.err, err)

@@ -855,7 +855,11 @@ type Redrive struct {
 	JobId string                 `protobuf:"bytes,2,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Delete them instead.
-	Discard       bool `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
+	Discard bool `protobuf:"varint,4,opt,name=discard,proto3" json:"discard,omitempty"`
+	// These two are for the SDKs, which go through a partition page by page. next is that of the last page's result,
+	// and slot_end is where the sender believes that the partition ends.
+	Next          *RedriveCursor `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	SlotEnd       uint32         `protobuf:"varint,6,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,10 +922,28 @@ func (x *Redrive) GetDiscard() bool {
 	return false
 }
 
+func (x *Redrive) GetNext() *RedriveCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Redrive) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
 type RedriveResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          uint32                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  uint32                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	More  bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// Where a partition's next page begins, if it has more.
+	Next *RedriveCursor `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// Set if a split has made the partition end before Redrive.slot_end. The slots from here on have not had this page.
+	SlotEnd       uint32 `protobuf:"varint,4,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +992,74 @@ func (x *RedriveResult) GetMore() bool {
 	return false
 }
 
+func (x *RedriveResult) GetNext() *RedriveCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *RedriveResult) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
+// RedriveCursor passes over the dead letters that earlier pages have had, and those that have died since the first.
+type RedriveCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are on the partition's counter.
+	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	DiedBefore    uint64 `protobuf:"varint,2,opt,name=died_before,json=diedBefore,proto3" json:"died_before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedriveCursor) Reset() {
+	*x = RedriveCursor{}
+	mi := &file_api_queues_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedriveCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedriveCursor) ProtoMessage() {}
+
+func (x *RedriveCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_api_queues_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedriveCursor.ProtoReflect.Descriptor instead.
+func (*RedriveCursor) Descriptor() ([]byte, []int) {
+	return file_api_queues_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RedriveCursor) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *RedriveCursor) GetDiedBefore() uint64 {
+	if x != nil {
+		return x.DiedBefore
+	}
+	return 0
+}
+
 // EndLease takes a job from its holder, as if the lease had run out. It is for an admin, who does not know the lease.
 type EndLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -983,7 +1073,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_api_queues_proto_msgTypes[12]
+	mi := &file_api_queues_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1085,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[12]
+	mi := &file_api_queues_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1098,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{12}
+	return file_api_queues_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndLease) GetQueue() string {
@@ -1042,7 +1132,7 @@ type DescribeQueue struct {
 
 func (x *DescribeQueue) Reset() {
 	*x = DescribeQueue{}
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1144,7 @@ func (x *DescribeQueue) String() string {
 func (*DescribeQueue) ProtoMessage() {}
 
 func (x *DescribeQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[13]
+	mi := &file_api_queues_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1157,7 @@ func (x *DescribeQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeQueue.ProtoReflect.Descriptor instead.
 func (*DescribeQueue) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{13}
+	return file_api_queues_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeQueue) GetQueue() string {
@@ -1094,7 +1184,7 @@ type QueueInfo struct {
 
 func (x *QueueInfo) Reset() {
 	*x = QueueInfo{}
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1196,7 @@ func (x *QueueInfo) String() string {
 func (*QueueInfo) ProtoMessage() {}
 
 func (x *QueueInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[14]
+	mi := &file_api_queues_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1209,7 @@ func (x *QueueInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueInfo.ProtoReflect.Descriptor instead.
 func (*QueueInfo) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{14}
+	return file_api_queues_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *QueueInfo) GetReady() uint64 {
@@ -1177,7 +1267,7 @@ type ListQueues struct {
 
 func (x *ListQueues) Reset() {
 	*x = ListQueues{}
-	mi := &file_api_queues_proto_msgTypes[15]
+	mi := &file_api_queues_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1279,7 @@ func (x *ListQueues) String() string {
 func (*ListQueues) ProtoMessage() {}
 
 func (x *ListQueues) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[15]
+	mi := &file_api_queues_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1292,7 @@ func (x *ListQueues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueues.ProtoReflect.Descriptor instead.
 func (*ListQueues) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{15}
+	return file_api_queues_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListQueues) GetPrefix() string {
@@ -1238,7 +1328,7 @@ type ListQueuesResult struct {
 
 func (x *ListQueuesResult) Reset() {
 	*x = ListQueuesResult{}
-	mi := &file_api_queues_proto_msgTypes[16]
+	mi := &file_api_queues_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1340,7 @@ func (x *ListQueuesResult) String() string {
 func (*ListQueuesResult) ProtoMessage() {}
 
 func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[16]
+	mi := &file_api_queues_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1353,7 @@ func (x *ListQueuesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResult.ProtoReflect.Descriptor instead.
 func (*ListQueuesResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{16}
+	return file_api_queues_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListQueuesResult) GetQueues() []*ListQueuesResult_Entry {
@@ -1300,7 +1390,7 @@ type ListDead struct {
 
 func (x *ListDead) Reset() {
 	*x = ListDead{}
-	mi := &file_api_queues_proto_msgTypes[17]
+	mi := &file_api_queues_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1402,7 @@ func (x *ListDead) String() string {
 func (*ListDead) ProtoMessage() {}
 
 func (x *ListDead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[17]
+	mi := &file_api_queues_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1415,7 @@ func (x *ListDead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDead.ProtoReflect.Descriptor instead.
 func (*ListDead) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{17}
+	return file_api_queues_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListDead) GetQueue() string {
@@ -1361,7 +1451,7 @@ type ListDeadResult struct {
 
 func (x *ListDeadResult) Reset() {
 	*x = ListDeadResult{}
-	mi := &file_api_queues_proto_msgTypes[18]
+	mi := &file_api_queues_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1463,7 @@ func (x *ListDeadResult) String() string {
 func (*ListDeadResult) ProtoMessage() {}
 
 func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[18]
+	mi := &file_api_queues_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1476,7 @@ func (x *ListDeadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDeadResult.ProtoReflect.Descriptor instead.
 func (*ListDeadResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{18}
+	return file_api_queues_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListDeadResult) GetJobs() []*Job {
@@ -1423,7 +1513,7 @@ type ListLeased struct {
 
 func (x *ListLeased) Reset() {
 	*x = ListLeased{}
-	mi := &file_api_queues_proto_msgTypes[19]
+	mi := &file_api_queues_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1525,7 @@ func (x *ListLeased) String() string {
 func (*ListLeased) ProtoMessage() {}
 
 func (x *ListLeased) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[19]
+	mi := &file_api_queues_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1538,7 @@ func (x *ListLeased) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeased.ProtoReflect.Descriptor instead.
 func (*ListLeased) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{19}
+	return file_api_queues_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListLeased) GetQueue() string {
@@ -1485,7 +1575,7 @@ type ListLeasedResult struct {
 
 func (x *ListLeasedResult) Reset() {
 	*x = ListLeasedResult{}
-	mi := &file_api_queues_proto_msgTypes[20]
+	mi := &file_api_queues_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1587,7 @@ func (x *ListLeasedResult) String() string {
 func (*ListLeasedResult) ProtoMessage() {}
 
 func (x *ListLeasedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[20]
+	mi := &file_api_queues_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1600,7 @@ func (x *ListLeasedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasedResult.ProtoReflect.Descriptor instead.
 func (*ListLeasedResult) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{20}
+	return file_api_queues_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListLeasedResult) GetJobs() []*Job {
@@ -1547,7 +1637,7 @@ type ListQueuesResult_Entry struct {
 
 func (x *ListQueuesResult_Entry) Reset() {
 	*x = ListQueuesResult_Entry{}
-	mi := &file_api_queues_proto_msgTypes[21]
+	mi := &file_api_queues_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1649,7 @@ func (x *ListQueuesResult_Entry) String() string {
 func (*ListQueuesResult_Entry) ProtoMessage() {}
 
 func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_queues_proto_msgTypes[21]
+	mi := &file_api_queues_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1662,7 @@ func (x *ListQueuesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQueuesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListQueuesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_queues_proto_rawDescGZIP(), []int{16, 0}
+	return file_api_queues_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ListQueuesResult_Entry) GetQueue() string {
@@ -1671,15 +1761,23 @@ const file_api_queues_proto_rawDesc = "" +
 	"\bdelay_ms\x18\x02 \x01(\x03H\x00R\adelayMs\x88\x01\x01\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\x12\x16\n" +
 	"\x06unseen\x18\x04 \x01(\bR\x06unseenB\v\n" +
-	"\t_delay_ms\"f\n" +
+	"\t_delay_ms\"\xb0\x01\n" +
 	"\aRedrive\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x18\n" +
-	"\adiscard\x18\x04 \x01(\bR\adiscard\"7\n" +
+	"\adiscard\x18\x04 \x01(\bR\adiscard\x12-\n" +
+	"\x04next\x18\x05 \x01(\v2\x19.keelson.v1.RedriveCursorR\x04next\x12\x19\n" +
+	"\bslot_end\x18\x06 \x01(\rR\aslotEnd\"\x81\x01\n" +
 	"\rRedriveResult\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\\\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12-\n" +
+	"\x04next\x18\x03 \x01(\v2\x19.keelson.v1.RedriveCursorR\x04next\x12\x19\n" +
+	"\bslot_end\x18\x04 \x01(\rR\aslotEnd\"F\n" +
+	"\rRedriveCursor\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1f\n" +
+	"\vdied_before\x18\x02 \x01(\x04R\n" +
+	"diedBefore\"\\\n" +
 	"\bEndLease\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x15\n" +
 	"\x06job_id\x18\x02 \x01(\tR\x05jobId\x12#\n" +
@@ -1737,7 +1835,7 @@ func file_api_queues_proto_rawDescGZIP() []byte {
 }
 
 var file_api_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_queues_proto_goTypes = []any{
 	(Undelivered_Reason)(0),        // 0: keelson.v1.Undelivered.Reason
 	(*Job)(nil),                    // 1: keelson.v1.Job
@@ -1752,30 +1850,33 @@ var file_api_queues_proto_goTypes = []any{
 	(*Release)(nil),                // 10: keelson.v1.Release
 	(*Redrive)(nil),                // 11: keelson.v1.Redrive
 	(*RedriveResult)(nil),          // 12: keelson.v1.RedriveResult
-	(*EndLease)(nil),               // 13: keelson.v1.EndLease
-	(*DescribeQueue)(nil),          // 14: keelson.v1.DescribeQueue
-	(*QueueInfo)(nil),              // 15: keelson.v1.QueueInfo
-	(*ListQueues)(nil),             // 16: keelson.v1.ListQueues
-	(*ListQueuesResult)(nil),       // 17: keelson.v1.ListQueuesResult
-	(*ListDead)(nil),               // 18: keelson.v1.ListDead
-	(*ListDeadResult)(nil),         // 19: keelson.v1.ListDeadResult
-	(*ListLeased)(nil),             // 20: keelson.v1.ListLeased
-	(*ListLeasedResult)(nil),       // 21: keelson.v1.ListLeasedResult
-	(*ListQueuesResult_Entry)(nil), // 22: keelson.v1.ListQueuesResult.Entry
+	(*RedriveCursor)(nil),          // 13: keelson.v1.RedriveCursor
+	(*EndLease)(nil),               // 14: keelson.v1.EndLease
+	(*DescribeQueue)(nil),          // 15: keelson.v1.DescribeQueue
+	(*QueueInfo)(nil),              // 16: keelson.v1.QueueInfo
+	(*ListQueues)(nil),             // 17: keelson.v1.ListQueues
+	(*ListQueuesResult)(nil),       // 18: keelson.v1.ListQueuesResult
+	(*ListDead)(nil),               // 19: keelson.v1.ListDead
+	(*ListDeadResult)(nil),         // 20: keelson.v1.ListDeadResult
+	(*ListLeased)(nil),             // 21: keelson.v1.ListLeased
+	(*ListLeasedResult)(nil),       // 22: keelson.v1.ListLeasedResult
+	(*ListQueuesResult_Entry)(nil), // 23: keelson.v1.ListQueuesResult.Entry
 }
 var file_api_queues_proto_depIdxs = []int32{
 	2,  // 0: keelson.v1.Job.undelivered:type_name -> keelson.v1.Undelivered
 	0,  // 1: keelson.v1.Undelivered.reason:type_name -> keelson.v1.Undelivered.Reason
 	1,  // 2: keelson.v1.PopResult.jobs:type_name -> keelson.v1.Job
-	22, // 3: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
-	1,  // 4: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
-	1,  // 5: keelson.v1.ListLeasedResult.jobs:type_name -> keelson.v1.Job
-	15, // 6: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	13, // 3: keelson.v1.Redrive.next:type_name -> keelson.v1.RedriveCursor
+	13, // 4: keelson.v1.RedriveResult.next:type_name -> keelson.v1.RedriveCursor
+	23, // 5: keelson.v1.ListQueuesResult.queues:type_name -> keelson.v1.ListQueuesResult.Entry
+	1,  // 6: keelson.v1.ListDeadResult.jobs:type_name -> keelson.v1.Job
+	1,  // 7: keelson.v1.ListLeasedResult.jobs:type_name -> keelson.v1.Job
+	16, // 8: keelson.v1.ListQueuesResult.Entry.jobs:type_name -> keelson.v1.QueueInfo
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_queues_proto_init() }
@@ -1790,7 +1891,7 @@ func file_api_queues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_queues_proto_rawDesc), len(file_api_queues_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

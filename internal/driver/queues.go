@@ -46,7 +46,8 @@ func addJobs(sum, part *api.QueueInfo) {
 func (d *Driver) Redrive(ctx context.Context, namespace string, r *api.Redrive) (*api.RedriveResult, error) {
 	total := new(api.RedriveResult)
 	if r.JobId != "" {
-		return total, d.redrive(ctx, namespace, 0, r, total)
+		_, err := d.redrive(ctx, namespace, 0, r, total)
+		return total, err
 	}
 	err := d.redriveMany(ctx, namespace, r, total)
 	if err != nil && total.Jobs > 0 {
@@ -55,60 +56,58 @@ func (d *Driver) Redrive(ctx context.Context, namespace string, r *api.Redrive) 
 	return total, err
 }
 
-// redriveMany counts the dead letters first. That sets an end, even if they die again as fast as they are revived.
+// redriveMany goes through each partition's dead letters once, however fast they die again.
 func (d *Driver) redriveMany(ctx context.Context, namespace string, r *api.Redrive, total *api.RedriveResult) error {
-	queue, limit := r.Queue, cmp.Or(r.Limit, math.MaxUint32)
-	counts, err := d.countDead(ctx, namespace, queue, spanOf(namespace, ""))
+	limit := cmp.Or(r.Limit, math.MaxUint32)
+	parts, err := d.partsWithDead(ctx, namespace, r.Queue)
 	if err != nil {
 		return err
 	}
-	for len(counts) > 0 {
-		if total.Jobs == limit {
-			total.More = true
-			break
-		}
-		first, before := &counts[0], total.Jobs
-		page := &api.Redrive{Queue: queue, Limit: min(first.dead, limit-total.Jobs, api.MaxPage), Discard: r.Discard}
-		if err := d.redrive(ctx, namespace, first.slot, page, total); err != nil {
+	for len(parts) > 0 && total.Jobs < limit {
+		part := parts[0]
+		parts = parts[1:]
+		page := &api.Redrive{Queue: r.Queue, Limit: min(limit-total.Jobs, api.MaxPage), Discard: r.Discard, Next: part.next, SlotEnd: part.end}
+		result, err := d.redrive(ctx, namespace, part.slot, page, total)
+		if err != nil {
 			return err
 		}
-		revived := total.Jobs - before
-		first.dead -= revived
-		if first.dead > 0 && revived > 0 {
-			continue
+		if end := result.GetSlotEnd(); end != 0 {
+			parts = append(parts, deadPart{span{end, part.end}, part.next})
+			part.end = end
 		}
-		counts = counts[1:]
-		if first.dead > 0 { // The rest may have gone in a split.
-			parts, err := d.countDead(ctx, namespace, queue, first.span)
-			if err != nil {
-				return err
-			}
-			counts = append(counts, slices.DeleteFunc(parts, func(part deadCount) bool { return part.slot == first.slot })...)
+		if part.next = result.GetNext(); part.next != nil {
+			parts = slices.Insert(parts, 0, part)
 		}
 	}
+	total.More = len(parts) > 0
 	return nil
 }
 
-// deadCount is how many dead letters a span has.
-type deadCount struct {
+// deadPart is a span whose dead letters have been handled up to next.
+type deadPart struct {
 	span
-	dead uint32
+	next *api.RedriveCursor
 }
 
-func (d *Driver) countDead(ctx context.Context, namespace, queue string, s span) ([]deadCount, error) {
-	all, err := eachPart(ctx, d, s, func(ctx context.Context, s span) (deadCount, error) {
+func (d *Driver) partsWithDead(ctx context.Context, namespace, queue string) ([]deadPart, error) {
+	all, err := eachPart(ctx, d, spanOf(namespace, ""), func(ctx context.Context, s span) (deadPart, error) {
 		info, err := d.countJobs(ctx, namespace, queue, s, 0)
-		return deadCount{s, uint32(min(info.GetDead(), math.MaxUint32))}, err
+		if info.GetDead() == 0 {
+			return deadPart{}, err
+		}
+		return deadPart{span: s}, err
 	})
-	return slices.DeleteFunc(all, func(b deadCount) bool { return b.dead == 0 }), err
+	return slices.DeleteFunc(all, func(part deadPart) bool { return part == deadPart{} }), err
 }
 
-func (d *Driver) redrive(ctx context.Context, namespace string, slot uint32, r *api.Redrive, total *api.RedriveResult) error {
+func (d *Driver) redrive(ctx context.Context, namespace string, slot uint32, r *api.Redrive, total *api.RedriveResult) (*api.RedriveResult, error) {
 	reply, err := d.Do(ctx, &api.Command{Namespace: namespace, Slot: slot, Effects: []*api.Effect{{Kind: &api.Effect_Redrive{Redrive: r}}}})
-	if err == nil {
-		total.Jobs += reply.Results[0].GetRedrive().GetJobs()
+	if err != nil {
+		return nil, err
 	}
-	return err
+	result := reply.Results[0].GetRedrive()
+	total.Jobs += result.GetJobs()
+	return result, nil
 }
 
 func (d *Driver) countJobs(ctx context.Context, namespace, queue string, s span, waitMs uint32) (*api.QueueInfo, error) {

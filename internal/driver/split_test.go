@@ -110,6 +110,33 @@ func TestAPopThatDoesNotWaitLooksInBothHalvesOfAPartitionThatItHadAsked(t *testi
 	}
 }
 
+func TestARedriveGoesOnInBothHalvesOfAPartitionThatIsSplitBetweenItsPages(t *testing.T) {
+	t.Parallel()
+	const jobs = api.MaxPage + 100
+	cluster, p := nodetest.Start(t, nodetest.Options{}), &tap{}
+	c, other := connect(t, p, cluster.Addrs...), connect(t, nil, cluster.Addrs...)
+	c.doAll(jobs, func(i int) *api.Command { return push(&api.Push{Queue: "q", Route: strconv.Itoa(i), MaxAttempts: 1}) })
+	for range 2 {
+		c.do(command(&api.Effect{Kind: &api.Effect_Pop{Pop: &api.Pop{Queue: "q", Limit: api.MaxPage, LeaseMs: 1}}}))
+	}
+	cluster.Await("all jobs to die", func() bool { return must(c.DescribeQueue(c.ctx, "", "q"))(t).Dead == jobs })
+	split := false
+	p.locked(func() {
+		p.onCall = func(r *request) *api.Error {
+			if len(r.command.Effects) > 0 && r.command.Effects[0].GetRedrive().GetNext() != nil && !split {
+				split = true
+				cluster.Split(1)
+				must(other.DescribeQueue(c.ctx, "", "q"))(t)
+			}
+			return nil
+		}
+	})
+	result := must(c.Redrive(c.ctx, "", &api.Redrive{Queue: "q"}))(t)
+	if info := must(c.DescribeQueue(c.ctx, "", "q"))(t); result.Jobs != jobs || info.Ready != jobs || len(other.Layout().DataPartitions()) != 2 {
+		t.Fatalf("it redrove %v, which left %v", result, info)
+	}
+}
+
 // startServing is for tests that count attempts. Until a partition has applied its first entry it owns no
 // slots, and answers each attempt at a stale read with MOVED.
 func startServing(t *testing.T) *nodetest.Cluster {

@@ -51,7 +51,7 @@ func TestAnswersStayWithinAPage(t *testing.T) {
 
 		p.many(c.items, func(int) proto.Message { return &api.Push{Queue: "q", Route: "r", Payload: value, MaxAttempts: 1} })
 		pop := effect(&api.Pop{Queue: "q", Route: "r", Limit: all})
-		popped := p.send(&api.Command{Effects: []*api.Effect{pop, pop}})
+		popped := p.send(&api.Command{Effects: []*api.Effect{effect(&api.Pop{Queue: "q", Route: "r"}), pop}})
 		check("two pops together", popped, len(popped.Results[0].GetPop().Jobs)+len(popped.Results[1].GetPop().Jobs))
 		p.do(pop)
 		p.pass(api.DefaultJobLease.Milliseconds() + 1)

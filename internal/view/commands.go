@@ -108,8 +108,9 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 		result.Kind = &api.Result_Push{Push: queue.Push(tx, kind.Push)}
 		return nil
 	case *api.Effect_Pop:
-		result.Kind = &api.Result_Pop{Pop: queue.Pop(tx, kind.Pop)}
-		return nil
+		popped, err := queue.Pop(tx, kind.Pop)
+		result.Kind = &api.Result_Pop{Pop: popped}
+		return err
 	case *api.Effect_Ack:
 		return queue.Ack(tx, kind.Ack)
 	case *api.Effect_Extend:

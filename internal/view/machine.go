@@ -64,7 +64,7 @@ type Applied struct {
 	CommandWork []int
 	Woken       []state.Topic
 	// Unfinished says that the first of the commands that were not applied has used up the budget itself. It has only come some
-	// way through rows of the other half of a split, and goes on from there when it is logged again.
+	// way through rows of the other half of a split, or through jobs that a new limit holds back, and goes on from there when it is logged again.
 	Unfinished bool
 	// Behind says that it left deadlines that were due.
 	Behind bool
@@ -209,6 +209,7 @@ func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool
 		return err.Encoded(), false
 	}
 	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
+	tx.Lone = len(cmd.Effects) == 1 && cmd.Step == nil
 	outer := m.beginItem(m.commandItem(cmd, poll))
 	repeated := true
 	reply = m.sessions.Once(tx, cmd, func() []byte {

@@ -97,7 +97,7 @@ func foundNoWork(reply *api.Reply) bool {
 	case *api.Result_Claim:
 		return len(result.Claim.Runs) == 0
 	case *api.Result_Redrive:
-		return result.Redrive.Jobs == 0
+		return result.Redrive.Jobs == 0 && result.Redrive.Next == nil
 	}
 	return false
 }

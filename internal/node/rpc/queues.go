@@ -63,6 +63,9 @@ func (queues) Redrive(ctx context.Context, redrive *api.Redrive) (*api.RedriveRe
 	if redrive.Discard && redrive.JobId == "" && redrive.Limit == 0 {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "a discard needs a job's id, or a limit on how many dead letters to delete")
 	}
+	if redrive.Next != nil || redrive.SlotEnd != 0 {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "next and slotEnd are for the SDKs' own protocol: leave them out, since this call goes through all pages")
+	}
 	c := callerOf(ctx)
 	if c.idempotencyKey == "" {
 		return c.Redrive(ctx, c.namespace, redrive)

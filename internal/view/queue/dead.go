@@ -41,27 +41,50 @@ func Redrive(tx *state.Tx, redrive *api.Redrive) (*api.RedriveResult, *api.Error
 		return &api.RedriveResult{Jobs: 1}, nil
 	}
 
+	result := redrivePage(tx, redrive)
+	if end := tx.Config().SlotEnd; end < redrive.SlotEnd {
+		result.SlotEnd = end
+	}
+	return result, nil
+}
+
+func redrivePage(tx *state.Tx, redrive *api.Redrive) *api.RedriveResult {
+	after, diedBefore := redrive.Next.GetAfter(), redrive.Next.GetDiedBefore()
 	var jobs []*job
 	var rest uint64
-	gaveUpAt := scanDead(tx, redrive.Queue, 0, func(j *job) bool {
-		if len(jobs) == api.PageLimit(redrive.Limit) {
+	skipped := 0
+	gaveUpAt := scanDead(tx, redrive.Queue, after, func(j *job) bool {
+		switch {
+		case len(jobs) == api.PageLimit(redrive.Limit) || skipped == api.MaxPage:
 			rest = j.number
-			return false
+		case diedBefore != 0 && j.DiedAfter >= diedBefore:
+			skipped++
+		default:
+			jobs = append(jobs, j)
 		}
-		jobs = append(jobs, j)
-		return true
+		return rest == 0
 	})
 	rest = max(rest, gaveUpAt)
 	for _, j := range jobs {
 		j.redrive(tx, redrive.Discard)
 	}
-	if rest != 0 {
-		var counts viewpb.QueueCounts
-		tx.Load(countsKey(tx, redrive.Queue), &counts)
+	result := &api.RedriveResult{Jobs: uint32(len(jobs)), More: rest != 0}
+	if !result.More {
+		return result
+	}
+	var counts viewpb.QueueCounts
+	if tx.Load(countsKey(tx, redrive.Queue), &counts); after < counts.DeadFrom && skipped == 0 {
 		counts.DeadFrom = rest
 		tx.Save(countsKey(tx, redrive.Queue), &counts)
+		if len(jobs) == 0 {
+			return result // Its scan has given up, so it is logged again.
+		}
 	}
-	return &api.RedriveResult{Jobs: uint32(len(jobs)), More: rest != 0}, nil
+	if diedBefore == 0 {
+		diedBefore = tx.Next()
+	}
+	result.Next = &api.RedriveCursor{After: rest - 1, DiedBefore: diedBefore}
+	return result
 }
 
 func (j *job) redrive(tx *state.Tx, discard bool) {

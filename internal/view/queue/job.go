@@ -19,6 +19,7 @@ const (
 	stateReady   = viewpb.JobRow_STATE_READY
 	stateLeased  = viewpb.JobRow_STATE_LEASED
 	stateDead    = viewpb.JobRow_STATE_DEAD
+	stateTaken   = viewpb.JobRow_STATE_TAKEN
 )
 
 // existsColumn is a job's one column in the census, which only has to find its queue. Describe tells the rest.
@@ -34,7 +35,7 @@ const inlineBytes = 512
 //
 // Each state has its own indexes: the lines while ready, the agenda while delayed or leased, the
 // dead letters while dead, and a count. Only enter and leave touch them, so every change is leave,
-// then enter, then save.
+// then enter, then save. A job with an order key that has become a run is taken, and in no index.
 type job struct {
 	viewpb.JobRow
 	number uint64
@@ -85,6 +86,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 	case stateDelayed, stateLeased:
 		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.DueMs)
 	case stateDead:
+		j.DiedAfter = tx.Last()
 		tx.Insert(deadKey(tx, j.Queue, j.number).In(j.slot), nil)
 	}
 	j.count(tx, +1)
@@ -224,6 +226,18 @@ func (j *job) giveBack(tx *state.Tx) {
 func (j *job) finish(tx *state.Tx) {
 	j.unblockNext(tx)
 	tx.Delete(j.key(tx, Jobs))
+	j.forget(tx)
+}
+
+// keepPlace is finish for a job whose work goes on as a run. All that is left of it is its place in the list of its order key.
+func (j *job) keepPlace(tx *state.Tx) *viewpb.OrderPlace {
+	j.forget(tx)
+	tx.Save(j.key(tx, Jobs), &viewpb.JobRow{State: stateTaken, Queue: j.Queue, OrderKey: j.OrderKey, Next: j.Next})
+	return &viewpb.OrderPlace{Job: j.number, Slot: j.slot}
+}
+
+// forget removes what a job has besides its row.
+func (j *job) forget(tx *state.Tx) {
 	tx.Count(Jobs, j.Queue, existsColumn, 0)
 	if j.PayloadBytes > inlineBytes {
 		tx.Delete(j.key(tx, payloads))

@@ -59,10 +59,33 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 	return j
 }
 
-// Pop leases ready jobs.
-func Pop(tx *state.Tx, pop *api.Pop) *api.PopResult {
+// Pop leases ready jobs. An empty result says that none is ready, so a pop that cannot get to the first is refused, or logged again.
+func Pop(tx *state.Tx, pop *api.Pop) (*api.PopResult, *api.Error) {
+	for {
+		var met obstacles
+		result := lease(tx, pop, &met)
+		switch {
+		case len(result.Jobs) > 0 || met == (obstacles{}) || tx.GaveUp():
+			return result, nil
+		case !met.heldBack:
+			return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "the next job of the queue %q does not fit beside those that the transaction or step "+
+				"has popped, which may be %d jobs of %d bytes together: pop fewer at a time", pop.Queue, api.MaxPage, api.MaxPageBytes)
+		case tx.Lone && tx.ShouldYield():
+			tx.GiveUp()
+			return result, nil
+		case tx.CheckBudget() != nil:
+			return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "a new limit holds back more jobs of the queue %q than a transaction or step "+
+				"can pass over in %d bytes of work: pop once outside of one", pop.Queue, api.MaxWorkBytes)
+		}
+	}
+}
+
+// obstacles are what may have kept takeReady from jobs that are ready.
+type obstacles struct{ heldBack, noRoom bool }
+
+func lease(tx *state.Tx, pop *api.Pop, met *obstacles) *api.PopResult {
 	result := new(api.PopResult)
-	for j := range takeReady(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage))) {
+	for j := range takeReady(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage)), met) {
 		j.Attempts++
 		j.Extended = false
 		j.Token = tx.Next()
@@ -88,16 +111,32 @@ type Taken struct {
 	Trace  *api.Trace
 	// Permits are now the taker's to return.
 	Permits []*viewpb.Permit
+	// Place is set if the job has an order key. The next job with that key waits until the taker calls Vacate.
+	Place *viewpb.OrderPlace
 }
 
 // Take pops and acks ready jobs in one go: up to n, and as many as fit in tx.Room.
 func Take(tx *state.Tx, queue string, n int) []Taken {
 	jobs := make([]Taken, 0, n)
-	for j := range takeReady(tx, queue, "", n) {
-		jobs = append(jobs, Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits})
-		j.finish(tx)
+	for j := range takeReady(tx, queue, "", n, new(obstacles)) {
+		taken := Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits, nil}
+		if j.OrderKey == "" {
+			j.finish(tx)
+		} else {
+			taken.Place = j.keepPlace(tx)
+		}
+		jobs = append(jobs, taken)
 	}
 	return jobs
+}
+
+// Vacate lets the job behind one that was taken go ahead. The place must lie in this partition.
+func Vacate(tx *state.Tx, place *viewpb.OrderPlace) {
+	// After a recovery, the place may be gone already.
+	if j, _ := load(tx, place.Job, place.Slot); j.State == stateTaken {
+		j.unblockNext(tx)
+		tx.Delete(j.key(tx, Jobs))
+	}
 }
 
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
@@ -105,10 +144,14 @@ func Ready(tx *state.Tx, queue, route string) int { return line(queue, route).Le
 
 // takeReady takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
 // is held back when it comes to the front, so a backlog needs no work at the moment of the change.
-func takeReady(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
-	fits := func(item ready.Item) bool {
+func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Seq[*job] {
+	sizeOf := func(item ready.Item) int {
 		size := state.Parts(item.Subject[8:])
-		return tx.Room.Fits(int(size.Uint()))
+		return int(size.Uint())
+	}
+	fits := func(item ready.Item) bool {
+		met.noRoom = !tx.Room.Fits(sizeOf(item))
+		return !met.noRoom
 	}
 	return func(yield func(*job) bool) {
 		// Each round after the first makes up for the jobs that the last one has held back.
@@ -119,6 +162,8 @@ func takeReady(tx *state.Tx, queue, route string, n int) iter.Seq[*job] {
 				j := loadTaken(tx, item, route)
 				if !j.permitted(tx) {
 					wanted++
+					met.heldBack = true
+					tx.Room.Free(sizeOf(item))
 					j.enter(tx, stateHeld)
 					j.save(tx)
 					wake(tx, queue) // The poll may be parked again with jobs still ready.
@@ -172,6 +217,9 @@ func Uncount(tx *state.Tx, row state.Key) {
 	tx.Namespace = row.Namespace()
 	parts := row.Parts()
 	j := mustLoad(tx, parts.Uint(), row.Slot())
+	if j.State == stateTaken {
+		return
+	}
 	tx.Count(Jobs, j.Queue, existsColumn, 0)
 	if j.State != stateReady {
 		j.count(tx, -1)

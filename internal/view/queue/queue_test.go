@@ -9,6 +9,7 @@ import (
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/state/statetest"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // The Machine's tests cover what clients can ask for. These cover what only workflows use.
@@ -21,13 +22,20 @@ func TestTakeGivesWhatARunNeedsAndLeavesNothing(t *testing.T) {
 	tx.Enter(tx.Namespace)
 
 	number, _, _ := api.ParseJobID(first.JobId)
-	want := []queue.Taken{{Number: number, Route: "r", RunID: "{r}1", FairnessKey: "f", Payload: large, Origin: []byte("the push")}}
+	want := []queue.Taken{{Number: number, Route: "r", RunID: "{r}1", FairnessKey: "f", Payload: large, Origin: []byte("the push"),
+		Place: &viewpb.OrderPlace{Job: number, Slot: api.RouteSlot(tx.Namespace, "r")}}}
 	if got := queue.Take(tx, "q", 10); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %.20v", got)
 	}
-	if got := queue.Take(tx, "q", 10); len(got) != 1 || string(got[0].Payload) != "second" {
-		t.Errorf("the job behind it is %v", got)
+	if got := queue.Take(tx, "q", 10); len(got) != 0 {
+		t.Errorf("while it keeps its place, it is followed by %v", got)
 	}
+	queue.Vacate(tx, want[0].Place)
+	got := queue.Take(tx, "q", 10)
+	if len(got) != 1 || string(got[0].Payload) != "second" {
+		t.Fatalf("the job behind it is %v", got)
+	}
+	queue.Vacate(tx, got[0].Place)
 	if rows := statetest.Rows(tx, state.QueueTables, state.WorkflowTables-1); rows != 0 {
 		t.Errorf("%d rows are left", rows)
 	}

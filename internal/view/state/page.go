@@ -77,6 +77,9 @@ func (p *Page) Fits(size int) bool {
 	return true
 }
 
+// Free gives back the room of an item that is left out after all.
+func (p *Page) Free(size int) { p.items, p.bytes = p.items-1, p.bytes-size-itemBytes }
+
 // Bytes is how much of the page is taken.
 func (p *Page) Bytes() int { return p.bytes }
 

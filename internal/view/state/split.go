@@ -105,8 +105,11 @@ func (tx *Tx) ScanAcross(from, to Key, visit func(key Key, value []byte) (more b
 	return nil
 }
 
-// GaveUp tells whether a ScanAcross of the present item has given up.
+// GaveUp tells whether a ScanAcross of the present item has given up, or GiveUp was called.
 func (tx *Tx) GaveUp() bool { return tx.meter.passed > YieldWork }
+
+// GiveUp is for a Lone command that has made progress, but found nothing yet. It is then logged again.
+func (tx *Tx) GiveUp() { tx.meter.passed = YieldWork + 1 }
 
 // Sweep deletes the next foreign rows. Before each goes, uncount takes it out of any row that counts it.
 //

@@ -27,6 +27,8 @@ type Tx struct {
 	Trace *api.Trace
 	// Room is what is left of the present command's reply, for all of its pops together. See also Page.
 	Room Page
+	// Lone says that the present command is one effect, and no step.
+	Lone bool
 	// Awaited is set by a command that has sent a step to another partition: see view.Applied.
 	Awaited Topic
 	// Tally is of the present entry.
@@ -89,7 +91,7 @@ func (tx *Tx) End() []Topic {
 // Enter turns to the next command, query or due item. Earlier keys and borrowed values are no longer valid.
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
-	tx.Room = NewPage(api.MaxPage)
+	tx.Room, tx.Lone = NewPage(api.MaxPage), false
 	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()

@@ -35,6 +35,8 @@ const (
 	JobRow_STATE_DEAD    JobRow_State = 5
 	// It has asked for a permit.
 	JobRow_STATE_HELD JobRow_State = 6
+	// It has become a run, and the row only keeps its place among the jobs of its order key.
+	JobRow_STATE_TAKEN JobRow_State = 7
 )
 
 // Enum value maps for JobRow_State.
@@ -47,6 +49,7 @@ var (
 		4: "STATE_LEASED",
 		5: "STATE_DEAD",
 		6: "STATE_HELD",
+		7: "STATE_TAKEN",
 	}
 	JobRow_State_value = map[string]int32{
 		"STATE_NONE":    0,
@@ -56,6 +59,7 @@ var (
 		"STATE_LEASED":  4,
 		"STATE_DEAD":    5,
 		"STATE_HELD":    6,
+		"STATE_TAKEN":   7,
 	}
 )
 
@@ -124,6 +128,8 @@ type JobRow struct {
 	Permits []*Permit `protobuf:"bytes,24,rep,name=permits,proto3" json:"permits,omitempty"`
 	// While leased: the lease has been extended, so it is known to have reached its holder.
 	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
+	// While dead: the partition's counter when it died.
+	DiedAfter uint64 `protobuf:"varint,26,opt,name=died_after,json=diedAfter,proto3" json:"died_after,omitempty"`
 	// For the run that it may become.
 	Trace       *api.Trace       `protobuf:"bytes,30,opt,name=trace,proto3" json:"trace,omitempty"`
 	Undelivered *api.Undelivered `protobuf:"bytes,50,opt,name=undelivered,proto3" json:"undelivered,omitempty"`
@@ -338,6 +344,13 @@ func (x *JobRow) GetExtended() bool {
 	return false
 }
 
+func (x *JobRow) GetDiedAfter() uint64 {
+	if x != nil {
+		return x.DiedAfter
+	}
+	return 0
+}
+
 func (x *JobRow) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -359,6 +372,59 @@ func (x *JobRow) GetInputDigest() []byte {
 	return nil
 }
 
+// OrderPlace names the row of a job that is taken.
+type OrderPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderPlace) Reset() {
+	*x = OrderPlace{}
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderPlace) ProtoMessage() {}
+
+func (x *OrderPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderPlace.ProtoReflect.Descriptor instead.
+func (*OrderPlace) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OrderPlace) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *OrderPlace) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 // QueueCounts are a queue's jobs that are not ready. The ready ones are counted by their line.
 type QueueCounts struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +440,7 @@ type QueueCounts struct {
 
 func (x *QueueCounts) Reset() {
 	*x = QueueCounts{}
-	mi := &file_internal_view_viewpb_queues_proto_msgTypes[1]
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +452,7 @@ func (x *QueueCounts) String() string {
 func (*QueueCounts) ProtoMessage() {}
 
 func (x *QueueCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_queues_proto_msgTypes[1]
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +465,7 @@ func (x *QueueCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueueCounts.ProtoReflect.Descriptor instead.
 func (*QueueCounts) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{1}
+	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *QueueCounts) GetWaiting() int64 {
@@ -441,7 +507,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\x80\b\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xb1\b\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -471,10 +537,12 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x05doubt\x18\x16 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x16\n" +
 	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12.\n" +
 	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1a\n" +
-	"\bextended\x18\x19 \x01(\bR\bextended\x12'\n" +
+	"\bextended\x18\x19 \x01(\bR\bextended\x12\x1d\n" +
+	"\n" +
+	"died_after\x18\x1a \x01(\x04R\tdiedAfter\x12'\n" +
 	"\x05trace\x18\x1e \x01(\v2\x11.keelson.v1.TraceR\x05trace\x129\n" +
 	"\vundelivered\x182 \x01(\v2\x17.keelson.v1.UndeliveredR\vundelivered\x12!\n" +
-	"\finput_digest\x183 \x01(\fR\vinputDigest\"\x7f\n" +
+	"\finput_digest\x183 \x01(\fR\vinputDigest\"\x90\x01\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_NONE\x10\x00\x12\x10\n" +
@@ -485,7 +553,12 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
 	"STATE_DEAD\x10\x05\x12\x0e\n" +
 	"\n" +
-	"STATE_HELD\x10\x06\"\x84\x01\n" +
+	"STATE_HELD\x10\x06\x12\x0f\n" +
+	"\vSTATE_TAKEN\x10\a\"2\n" +
+	"\n" +
+	"OrderPlace\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\x84\x01\n" +
 	"\vQueueCounts\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\x03R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
@@ -506,22 +579,23 @@ func file_internal_view_viewpb_queues_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_view_viewpb_queues_proto_goTypes = []any{
 	(JobRow_State)(0),       // 0: keelson.view.JobRow.State
 	(*JobRow)(nil),          // 1: keelson.view.JobRow
-	(*QueueCounts)(nil),     // 2: keelson.view.QueueCounts
-	(*Doubt)(nil),           // 3: keelson.view.Doubt
-	(*Permit)(nil),          // 4: keelson.view.Permit
-	(*api.Trace)(nil),       // 5: keelson.v1.Trace
-	(*api.Undelivered)(nil), // 6: keelson.v1.Undelivered
+	(*OrderPlace)(nil),      // 2: keelson.view.OrderPlace
+	(*QueueCounts)(nil),     // 3: keelson.view.QueueCounts
+	(*Doubt)(nil),           // 4: keelson.view.Doubt
+	(*Permit)(nil),          // 5: keelson.view.Permit
+	(*api.Trace)(nil),       // 6: keelson.v1.Trace
+	(*api.Undelivered)(nil), // 7: keelson.v1.Undelivered
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
 	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
-	3, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
-	4, // 2: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
-	5, // 3: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
-	6, // 4: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
+	4, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
+	5, // 2: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
+	6, // 3: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
+	7, // 4: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -542,7 +616,7 @@ func file_internal_view_viewpb_queues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_queues_proto_rawDesc), len(file_internal_view_viewpb_queues_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -207,19 +207,20 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 	}
+	notice := func() *pb.Notice { return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place} }
 	if c.spent() || job.RunID == "" && !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
-		sendStart(c.tx, start, job.Origin, &pb.Notice{Permits: job.Permits, Queue: source.Queue})
+		sendStart(c.tx, start, job.Origin, notice())
 		c.skipped++
 		return
 	}
 	r := load(c.tx, start.RunId)
 	if r.started() {
-		r.startFor(&pb.Notice{Permits: job.Permits, Queue: source.Queue}, start, job.Origin) // which cannot create one
+		r.startFor(notice(), start, job.Origin) // which cannot create one
 		c.skipped++
 		return
 	}
 	r.start(start, job.Origin)
-	r.Permits = job.Permits
+	r.Permits, r.OrderPlace = job.Permits, job.Place
 	c.give(r, source)
 }
 

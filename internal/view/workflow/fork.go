@@ -34,6 +34,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	takesOver := slices.ContainsFunc(events, couldBeUndone)
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
+		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
 	}
 	if len(r.Predecessors) > api.MaxForkDepth {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "the effects of run %q have passed through %d forks, which is the limit: "+

@@ -40,6 +40,8 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 		sendNotice(tx, takeNotice(tx, kind.Notice, message.Origin)...)
 	case *pb.Message_Probe:
 		passProbe(tx, kind.Probe, execute)
+	case *pb.Message_Vacated:
+		queue.Vacate(tx, kind.Vacated)
 	}
 }
 
@@ -240,6 +242,7 @@ func DeadLetter(tx *state.Tx, body []byte, why *api.Error) {
 	}
 	if start := message.GetNotice().GetStart(); start != nil {
 		undeliveredEffect(tx, &api.Effect{Kind: &api.Effect_Start{Start: start}}, why)
+		vacate(tx, message.GetNotice().OrderPlace)
 	} else if effect := message.GetSent(); effect != nil {
 		undeliveredEffect(tx, effect, why)
 	}

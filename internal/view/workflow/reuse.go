@@ -278,12 +278,13 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 	created, err := r.judgeStart(start, parent != nil)
 	if created {
 		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent})
-		if len(notice.Permits) > 0 { // A job has no policies, so it has found the id free.
-			r.Permits = notice.Permits
+		if len(notice.Permits) > 0 || notice.OrderPlace != nil { // A job has no policies, so it has found the id free.
+			r.Permits, r.OrderPlace = notice.Permits, notice.OrderPlace
 		}
 		return true
 	}
 	limit.Return(r.tx, notice.Permits)
+	vacate(r.tx, notice.OrderPlace)
 	switch {
 	case err != nil:
 		what := &api.Undelivered{

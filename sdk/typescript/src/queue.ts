@@ -7,7 +7,7 @@ import { DEFAULT_JOB_LEASE_MS, MAX_PAGE, storable } from "./driver/limits.js";
 import { countJobs } from "./driver/pop.js";
 import { eachPart, merge, spanOf, type Span } from "./driver/spans.js";
 import { giveUp, invalid, messageOf } from "./errors.js";
-import type { Job as JobMessage, QueueInfo as QueueCounts } from "./gen/api/queues_pb.js";
+import type { Job as JobMessage, QueueInfo as QueueCounts, RedriveCursor } from "./gen/api/queues_pb.js";
 import { rawJobOf, type Job } from "./job.js";
 import { write, type Answer, type Pending, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
@@ -23,7 +23,7 @@ export interface PushOptions extends WriteOptions {
   delayMs?: number;
   /** From 0 to 255. Higher goes first, strictly so within a partition. */
   priority?: number;
-  /** Jobs with one order key are handed out one at a time, in the order pushed. */
+  /** Jobs with one order key are handed out one at a time, in the order pushed. If one becomes a run, the next waits for its end. */
   orderKey?: string;
   /** Ready jobs of one priority take turns by this key, so that one tenant cannot starve the rest. Limits can name it. */
   fairnessKey?: string;
@@ -209,22 +209,27 @@ export class Queue<T> {
     const { jobId, signal } = options;
     const { driver } = client;
     let total = 0;
-    const revive = async (slot: number, limit: number) => {
+    const revive = async (slot: number, page: { limit?: number; slotEnd?: number; next?: RedriveCursor }) => {
       Tx.checkOutside();
-      const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, limit, discard } }, { slot }, signal);
-      const jobs = result.case === "redrive" ? result.value.jobs : 0;
-      total += jobs;
-      return jobs;
+      const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, discard, ...page } }, { slot }, signal);
+      const done = result.case === "redrive" ? result.value : undefined;
+      total += done?.jobs ?? 0;
+      return done;
     };
-    if (jobId) return revive(0, 0);
-    // Counting first sets an end, even if the jobs die again as fast as they are revived. If some are missing, they may have gone
-    // in a split: the second count then fails with MOVED, and the halves are taken in turn.
+    if (jobId) return revive(0, {}).then(() => total);
+    // The cursor sets an end, even if the jobs die again as fast as they are revived. It means the same in both halves of a split.
+    const reviveAll = async ({ slot, slotEnd }: Span, next?: RedriveCursor): Promise<void> => {
+      do {
+        const done = await revive(slot, { limit: MAX_PAGE, slotEnd, next });
+        if (done?.slotEnd) {
+          await reviveAll({ slot: done.slotEnd, slotEnd }, next);
+          slotEnd = done.slotEnd;
+        }
+        next = done?.next;
+      } while (next);
+    };
     await eachPart(driver, spanOf(client.namespace), async (part) => {
-      for (let dead = Number((await this.#count(client, part, signal)).dead); dead > 0;) {
-        const jobs = await revive(part.slot, Math.min(dead, MAX_PAGE));
-        if (jobs === 0) return void (await this.#count(client, part, signal));
-        dead -= jobs;
-      }
+      if ((await this.#count(client, part, signal)).dead > 0) await reviveAll(part);
     }).catch((error: unknown) => Promise.reject(total > 0 ? giveUp(error, true) : error));
     return total;
   }

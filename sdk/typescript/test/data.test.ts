@@ -334,6 +334,22 @@ describe("an ordinary slip", { concurrency: true }, () => {
     assert.equal(await jobs.discard(client, { jobId: id }), 1);
   });
 
+  test("redrives each dead letter once, though some die again meanwhile", async (t) => {
+    const [client, jobs] = [await open(t), queue<number>("q")];
+    const attempts = range(4000).map(() => 0);
+    await Promise.all(attempts.map((_, n) => jobs.push(client, n, { route: "r", maxAttempts: 1 })));
+    const stop = new AbortController();
+    const refuse = ({ payload }: { payload: number }) => Promise.reject(new Error(`attempt ${++attempts[payload]!}`));
+    const consuming = jobs.consume(client, refuse, { concurrency: 256, signal: stop.signal }).catch(() => {});
+    const allDead = () => eventually(async () => (await jobs.describe(client)).dead === attempts.length);
+    await allDead();
+    assert.equal(await jobs.redrive(client, { all: true }), attempts.length);
+    await allDead();
+    stop.abort();
+    await consuming;
+    assert.deepEqual(new Set(attempts), new Set([2]));
+  });
+
   test("does not give a consumer the records of another handle whose group has the same name", async (t) => {
     const [client, orders, refunds] = [await open(t), streams<number>("orders/"), streams<number>("refunds/")];
     await Promise.all([orders.append(client, "a", 1), refunds.append(client, "a", 2)]);

@@ -35,6 +35,7 @@ type Message struct {
 	//	*Message_Sent
 	//	*Message_Notice
 	//	*Message_Probe
+	//	*Message_Vacated
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// Goes with the origin.
 	Trace         *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -131,6 +132,15 @@ func (x *Message) GetProbe() *Probe {
 	return nil
 }
 
+func (x *Message) GetVacated() *viewpb.OrderPlace {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Vacated); ok {
+			return x.Vacated
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -162,6 +172,11 @@ type Message_Probe struct {
 	Probe *Probe `protobuf:"bytes,10,opt,name=probe,proto3,oneof"`
 }
 
+type Message_Vacated struct {
+	// The run that kept this place has ended.
+	Vacated *viewpb.OrderPlace `protobuf:"bytes,30,opt,name=vacated,proto3,oneof"`
+}
+
 func (*Message_Request) isMessage_Kind() {}
 
 func (*Message_Outcome) isMessage_Kind() {}
@@ -171,6 +186,8 @@ func (*Message_Sent) isMessage_Kind() {}
 func (*Message_Notice) isMessage_Kind() {}
 
 func (*Message_Probe) isMessage_Kind() {}
+
+func (*Message_Vacated) isMessage_Kind() {}
 
 // Request takes a step from its home to its site.
 type Request struct {
@@ -458,6 +475,8 @@ type Notice struct {
 	Permits []*viewpb.Permit `protobuf:"bytes,7,rep,name=permits,proto3" json:"permits,omitempty"`
 	// With a start: the queue of that job.
 	Queue string `protobuf:"bytes,50,opt,name=queue,proto3" json:"queue,omitempty"`
+	// With a start: that job's place, if it had an order key.
+	OrderPlace *viewpb.OrderPlace `protobuf:"bytes,130,opt,name=order_place,json=orderPlace,proto3" json:"order_place,omitempty"`
 	// With a cancel: the follower's predecessors, whose children it may cancel too.
 	Predecessors  [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -572,6 +591,13 @@ func (x *Notice) GetQueue() string {
 		return x.Queue
 	}
 	return ""
+}
+
+func (x *Notice) GetOrderPlace() *viewpb.OrderPlace {
+	if x != nil {
+		return x.OrderPlace
+	}
+	return nil
 }
 
 func (x *Notice) GetPredecessors() [][]byte {
@@ -826,7 +852,7 @@ var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescr
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xe3\x02\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\x99\x03\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
@@ -834,7 +860,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\v2\x12.keelson.v1.EffectH\x00R\x04sent\x127\n" +
 	"\x06notice\x18\x05 \x01(\v2\x1d.keelson.view.workflow.NoticeH\x00R\x06notice\x124\n" +
 	"\x05probe\x18\n" +
-	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x12'\n" +
+	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x124\n" +
+	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05traceB\x06\n" +
 	"\x04kind\"\xde\x01\n" +
 	"\aRequest\x12$\n" +
@@ -860,7 +887,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
-	"\x05began\x18\x05 \x01(\x04R\x05began\"\xb8\x03\n" +
+	"\x05began\x18\x05 \x01(\x04R\x05began\"\xf4\x03\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -870,7 +897,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12<\n" +
 	"\x06search\x18\b \x01(\v2\".keelson.view.workflow.CycleSearchH\x00R\x06search\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x14\n" +
-	"\x05queue\x182 \x01(\tR\x05queue\x12\"\n" +
+	"\x05queue\x182 \x01(\tR\x05queue\x12:\n" +
+	"\vorder_place\x18\x82\x01 \x01(\v2\x18.keelson.view.OrderPlaceR\n" +
+	"orderPlace\x12\"\n" +
 	"\fpredecessors\x18< \x03(\fR\fpredecessorsB\x06\n" +
 	"\x04kind\"\xa9\x01\n" +
 	"\vCycleSearch\x12\x16\n" +
@@ -904,25 +933,26 @@ func file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP() []byte 
 
 var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
-	(*Message)(nil),       // 0: keelson.view.workflow.Message
-	(*Request)(nil),       // 1: keelson.view.workflow.Request
-	(*Outcome)(nil),       // 2: keelson.view.workflow.Outcome
-	(*Visit)(nil),         // 3: keelson.view.workflow.Visit
-	(*Notice)(nil),        // 4: keelson.view.workflow.Notice
-	(*CycleSearch)(nil),   // 5: keelson.view.workflow.CycleSearch
-	(*Link)(nil),          // 6: keelson.view.workflow.Link
-	(*Probe)(nil),         // 7: keelson.view.workflow.Probe
-	(*api.Effect)(nil),    // 8: keelson.v1.Effect
-	(*api.Trace)(nil),     // 9: keelson.v1.Trace
-	(*api.Step)(nil),      // 10: keelson.v1.Step
-	(*api.Condition)(nil), // 11: keelson.v1.Condition
-	(*api.Event)(nil),     // 12: keelson.v1.Event
-	(*api.Error)(nil),     // 13: keelson.v1.Error
-	(*Follower)(nil),      // 14: keelson.view.workflow.Follower
-	(*api.Start)(nil),     // 15: keelson.v1.Start
-	(*api.Failure)(nil),   // 16: keelson.v1.Failure
-	(*Arrival)(nil),       // 17: keelson.view.workflow.Arrival
-	(*viewpb.Permit)(nil), // 18: keelson.view.Permit
+	(*Message)(nil),           // 0: keelson.view.workflow.Message
+	(*Request)(nil),           // 1: keelson.view.workflow.Request
+	(*Outcome)(nil),           // 2: keelson.view.workflow.Outcome
+	(*Visit)(nil),             // 3: keelson.view.workflow.Visit
+	(*Notice)(nil),            // 4: keelson.view.workflow.Notice
+	(*CycleSearch)(nil),       // 5: keelson.view.workflow.CycleSearch
+	(*Link)(nil),              // 6: keelson.view.workflow.Link
+	(*Probe)(nil),             // 7: keelson.view.workflow.Probe
+	(*api.Effect)(nil),        // 8: keelson.v1.Effect
+	(*viewpb.OrderPlace)(nil), // 9: keelson.view.OrderPlace
+	(*api.Trace)(nil),         // 10: keelson.v1.Trace
+	(*api.Step)(nil),          // 11: keelson.v1.Step
+	(*api.Condition)(nil),     // 12: keelson.v1.Condition
+	(*api.Event)(nil),         // 13: keelson.v1.Event
+	(*api.Error)(nil),         // 14: keelson.v1.Error
+	(*Follower)(nil),          // 15: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 16: keelson.v1.Start
+	(*api.Failure)(nil),       // 17: keelson.v1.Failure
+	(*Arrival)(nil),           // 18: keelson.view.workflow.Arrival
+	(*viewpb.Permit)(nil),     // 19: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -930,30 +960,32 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	8,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
 	7,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
-	9,  // 5: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	10, // 6: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	11, // 7: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	8,  // 8: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	10, // 9: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	12, // 10: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	13, // 11: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	10, // 12: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	14, // 13: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	15, // 14: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	16, // 15: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	17, // 16: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	5,  // 17: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	18, // 18: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	6,  // 19: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	6,  // 20: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	14, // 21: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	10, // 22: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 23: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
+	10, // 6: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	11, // 7: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	12, // 8: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	8,  // 9: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	11, // 10: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	13, // 11: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	14, // 12: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	11, // 13: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	15, // 14: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	16, // 15: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	17, // 16: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	18, // 17: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	5,  // 18: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	19, // 19: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	9,  // 20: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	6,  // 21: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	6,  // 22: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	15, // 23: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	11, // 24: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 25: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
@@ -968,6 +1000,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Message_Sent)(nil),
 		(*Message_Notice)(nil),
 		(*Message_Probe)(nil),
+		(*Message_Vacated)(nil),
 	}
 	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4].OneofWrappers = []any{
 		(*Notice_Start)(nil),

@@ -104,7 +104,9 @@ type Run struct {
 	Undoing bool `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
 	// Those of the job that it came from, and then its own. It keeps them until it ends.
 	Permits []*viewpb.Permit `protobuf:"bytes,37,rep,name=permits,proto3" json:"permits,omitempty"`
-	Trace   *api.Trace       `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
+	// That of the job that it came from, if that had an order key. It keeps it until it ends.
+	OrderPlace *viewpb.OrderPlace `protobuf:"bytes,131,opt,name=order_place,json=orderPlace,proto3" json:"order_place,omitempty"`
+	Trace      *api.Trace         `protobuf:"bytes,40,opt,name=trace,proto3" json:"trace,omitempty"`
 	// With a trace: the events that were recorded since a worker last held it.
 	Unseen uint32 `protobuf:"varint,41,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	// Once it has continued as new: the incarnation with which it began, and a hash of its first input.
@@ -477,6 +479,13 @@ func (x *Run) GetUndoing() bool {
 func (x *Run) GetPermits() []*viewpb.Permit {
 	if x != nil {
 		return x.Permits
+	}
+	return nil
+}
+
+func (x *Run) GetOrderPlace() *viewpb.OrderPlace {
+	if x != nil {
+		return x.OrderPlace
 	}
 	return nil
 }
@@ -1842,7 +1851,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xde\x11\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x9a\x12\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1896,7 +1905,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\rkept_since_ms\x18& \x01(\x03R\vkeptSinceMs\x12\x12\n" +
 	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
 	"\aundoing\x18$ \x01(\bR\aundoing\x12.\n" +
-	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12'\n" +
+	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12:\n" +
+	"\vorder_place\x18\x83\x01 \x01(\v2\x18.keelson.view.OrderPlaceR\n" +
+	"orderPlace\x12'\n" +
 	"\x05trace\x18( \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x16\n" +
 	"\x06unseen\x18) \x01(\rR\x06unseen\x12+\n" +
 	"\x11first_incarnation\x182 \x01(\fR\x10firstIncarnation\x12(\n" +
@@ -2024,33 +2035,34 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 
 var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
-	(*Run)(nil),           // 0: keelson.view.workflow.Run
-	(*KeptTimeout)(nil),   // 1: keelson.view.workflow.KeptTimeout
-	(*Losses)(nil),        // 2: keelson.view.workflow.Losses
-	(*Mailbox)(nil),       // 3: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),  // 4: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil), // 5: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),  // 6: keelson.view.workflow.PendingStart
-	(*Tape)(nil),          // 7: keelson.view.workflow.Tape
-	(*Branch)(nil),        // 8: keelson.view.workflow.Branch
-	(*Open)(nil),          // 9: keelson.view.workflow.Open
-	(*Ending)(nil),        // 10: keelson.view.workflow.Ending
-	(*Arrival)(nil),       // 11: keelson.view.workflow.Arrival
-	(*Child)(nil),         // 12: keelson.view.workflow.Child
-	(*Follower)(nil),      // 13: keelson.view.workflow.Follower
-	(*Lease)(nil),         // 14: keelson.view.workflow.Lease
-	(*Cursor)(nil),        // 15: keelson.view.workflow.Cursor
-	(*Schedule)(nil),      // 16: keelson.view.workflow.Schedule
-	(*Recheck)(nil),       // 17: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),  // 18: keelson.view.Doubt
-	(*api.Failure)(nil),   // 19: keelson.v1.Failure
-	(*viewpb.Permit)(nil), // 20: keelson.view.Permit
-	(*api.Trace)(nil),     // 21: keelson.v1.Trace
-	(api.RunStatus)(0),    // 22: keelson.v1.RunStatus
-	(*api.Start)(nil),     // 23: keelson.v1.Start
-	(*api.OpenStep)(nil),  // 24: keelson.v1.OpenStep
-	(*api.Error)(nil),     // 25: keelson.v1.Error
-	(*api.Schedule)(nil),  // 26: keelson.v1.Schedule
+	(*Run)(nil),               // 0: keelson.view.workflow.Run
+	(*KeptTimeout)(nil),       // 1: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),            // 2: keelson.view.workflow.Losses
+	(*Mailbox)(nil),           // 3: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),      // 4: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil),     // 5: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),      // 6: keelson.view.workflow.PendingStart
+	(*Tape)(nil),              // 7: keelson.view.workflow.Tape
+	(*Branch)(nil),            // 8: keelson.view.workflow.Branch
+	(*Open)(nil),              // 9: keelson.view.workflow.Open
+	(*Ending)(nil),            // 10: keelson.view.workflow.Ending
+	(*Arrival)(nil),           // 11: keelson.view.workflow.Arrival
+	(*Child)(nil),             // 12: keelson.view.workflow.Child
+	(*Follower)(nil),          // 13: keelson.view.workflow.Follower
+	(*Lease)(nil),             // 14: keelson.view.workflow.Lease
+	(*Cursor)(nil),            // 15: keelson.view.workflow.Cursor
+	(*Schedule)(nil),          // 16: keelson.view.workflow.Schedule
+	(*Recheck)(nil),           // 17: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),      // 18: keelson.view.Doubt
+	(*api.Failure)(nil),       // 19: keelson.v1.Failure
+	(*viewpb.Permit)(nil),     // 20: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil), // 21: keelson.view.OrderPlace
+	(*api.Trace)(nil),         // 22: keelson.v1.Trace
+	(api.RunStatus)(0),        // 23: keelson.v1.RunStatus
+	(*api.Start)(nil),         // 24: keelson.v1.Start
+	(*api.OpenStep)(nil),      // 25: keelson.v1.OpenStep
+	(*api.Error)(nil),         // 26: keelson.v1.Error
+	(*api.Schedule)(nil),      // 27: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	7,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -2067,30 +2079,31 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	19, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	10, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
 	20, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	21, // 14: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	6,  // 15: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
-	2,  // 16: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	18, // 17: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	7,  // 18: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	22, // 19: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	23, // 20: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	21, // 21: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	13, // 22: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	24, // 23: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	25, // 24: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	18, // 25: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	22, // 26: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	19, // 27: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	19, // 28: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	21, // 29: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	11, // 30: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	15, // 31: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	26, // 32: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	21, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	22, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	6,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	2,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	18, // 18: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	7,  // 19: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	23, // 20: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	24, // 21: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	22, // 22: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	13, // 23: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	25, // 24: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	26, // 25: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	18, // 26: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	23, // 27: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	19, // 28: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	19, // 29: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	22, // 30: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	11, // 31: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	15, // 32: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	27, // 33: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/queues.proto.
  */
 export const file_api_queues: GenFile = /*@__PURE__*/
-  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIpUCCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDEiwKC3VuZGVsaXZlcmVkGDIgASgLMhcua2VlbHNvbi52MS5VbmRlbGl2ZXJlZCLbAgoLVW5kZWxpdmVyZWQSLgoGcmVhc29uGAEgASgOMh4ua2VlbHNvbi52MS5VbmRlbGl2ZXJlZC5SZWFzb24SDAoEa2luZBgCIAEoCRIOCgZ0YXJnZXQYAyABKAkSDgoGc2lnbmFsGAQgASgJEhIKCnNpZ25hbF9rZXkYBSABKAkSEAoId29ya2Zsb3cYBiABKAkSDQoFcXVldWUYByABKAkiuAEKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fVU5SRUFEEAESFAoQUkVBU09OX1JVTl9FTkRFRBACEhgKFFJFQVNPTl9ORVZFUl9TVEFSVEVEEAMSFgoSUkVBU09OX1VOREVDT0RBQkxFEAQSEwoPUkVBU09OX0lEX1RBS0VOEAUSEQoNUkVBU09OX0ZBSUxFRBAGEhMKD1JFQVNPTl9JTl9ET1VCVBAHIr4BCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJEhQKDGlucHV0X2RpZ2VzdBgyIAEoDCIcCgpQdXNoUmVzdWx0Eg4KBmpvYl9pZBgBIAEoCSJECgNQb3ASDQoFcXVldWUYASABKAkSDQoFbGltaXQYAiABKA0SEAoIbGVhc2VfbXMYAyABKAMSDQoFcm91dGUYBCABKAkiOAoJUG9wUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYhIMCgRsb3N0GAIgASgNIh8KDkxlYXNlQ29uZGl0aW9uEg0KBWxlYXNlGAEgASgJIhQKA0FjaxINCgVsZWFzZRgBIAEoCSIpCgZFeHRlbmQSDQoFbGVhc2UYASABKAkSEAoIbGVhc2VfbXMYAiABKAMiWwoHUmVsZWFzZRINCgVsZWFzZRgBIAEoCRIVCghkZWxheV9tcxgCIAEoA0gAiAEBEg0KBWVycm9yGAMgASgJEg4KBnVuc2VlbhgEIAEoCEILCglfZGVsYXlfbXMiSAoHUmVkcml2ZRINCgVxdWV1ZRgBIAEoCRIOCgZqb2JfaWQYAiABKAkSDQoFbGltaXQYAyABKA0SDwoHZGlzY2FyZBgEIAEoCCIrCg1SZWRyaXZlUmVzdWx0EgwKBGpvYnMYASABKA0SDAoEbW9yZRgCIAEoCCJACghFbmRMZWFzZRINCgVxdWV1ZRgBIAEoCRIOCgZqb2JfaWQYAiABKAkSFQoNZmVuY2luZ190b2tlbhgDIAEoBCIeCg1EZXNjcmliZVF1ZXVlEg0KBXF1ZXVlGAEgASgJInIKCVF1ZXVlSW5mbxINCgVyZWFkeRgBIAEoBBIPCgd3YWl0aW5nGAIgASgEEg4KBmxlYXNlZBgDIAEoBBIMCgRkZWFkGAQgASgEEhMKC292ZXJjb3VudGVkGAUgASgIEgwKBGhlbGQYBiABKARKBAgyEDMiOgoKTGlzdFF1ZXVlcxIOCgZwcmVmaXgYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0ivQEKEExpc3RRdWV1ZXNSZXN1bHQSMgoGcXVldWVzGAEgAygLMiIua2VlbHNvbi52MS5MaXN0UXVldWVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkaWAoFRW50cnkSDQoFcXVldWUYASABKAkSIwoEam9icxgCIAEoCzIVLmtlZWxzb24udjEuUXVldWVJbmZvEhsKE29sZGVzdF9wdXNoZWRfYXRfbXMYAyABKAMiNwoITGlzdERlYWQSDQoFcXVldWUYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0iTAoOTGlzdERlYWRSZXN1bHQSHQoEam9icxgBIAMoCzIPLmtlZWxzb24udjEuSm9iEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkiOQoKTGlzdExlYXNlZBINCgVxdWV1ZRgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSJOChBMaXN0TGVhc2VkUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYhIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChBhcGkvcXVldWVzLnByb3RvEgprZWVsc29uLnYxIpUCCgNKb2ISCgoCaWQYASABKAkSDQoFcXVldWUYAiABKAkSDwoHcGF5bG9hZBgDIAEoDBINCgVsZWFzZRgEIAEoCRIVCg1mZW5jaW5nX3Rva2VuGAUgASgEEg8KB2F0dGVtcHQYBiABKA0SFAoMcHVzaGVkX2F0X21zGAcgASgDEhAKCHByaW9yaXR5GAggASgNEhEKCW9yZGVyX2tleRgJIAEoCRIUCgxmYWlybmVzc19rZXkYCiABKAkSEgoKbGFzdF9lcnJvchgLIAEoCRIYChBsZWFzZV9lbmRzX2F0X21zGCggASgDEiwKC3VuZGVsaXZlcmVkGDIgASgLMhcua2VlbHNvbi52MS5VbmRlbGl2ZXJlZCLbAgoLVW5kZWxpdmVyZWQSLgoGcmVhc29uGAEgASgOMh4ua2VlbHNvbi52MS5VbmRlbGl2ZXJlZC5SZWFzb24SDAoEa2luZBgCIAEoCRIOCgZ0YXJnZXQYAyABKAkSDgoGc2lnbmFsGAQgASgJEhIKCnNpZ25hbF9rZXkYBSABKAkSEAoId29ya2Zsb3cYBiABKAkSDQoFcXVldWUYByABKAkiuAEKBlJlYXNvbhIWChJSRUFTT05fVU5TUEVDSUZJRUQQABIRCg1SRUFTT05fVU5SRUFEEAESFAoQUkVBU09OX1JVTl9FTkRFRBACEhgKFFJFQVNPTl9ORVZFUl9TVEFSVEVEEAMSFgoSUkVBU09OX1VOREVDT0RBQkxFEAQSEwoPUkVBU09OX0lEX1RBS0VOEAUSEQoNUkVBU09OX0ZBSUxFRBAGEhMKD1JFQVNPTl9JTl9ET1VCVBAHIr4BCgRQdXNoEg0KBXF1ZXVlGAEgASgJEg8KB3BheWxvYWQYAiABKAwSDQoFcm91dGUYAyABKAkSEAoIZGVsYXlfbXMYBCABKAMSEAoIcHJpb3JpdHkYBSABKA0SEQoJb3JkZXJfa2V5GAYgASgJEhQKDGZhaXJuZXNzX2tleRgHIAEoCRIUCgxtYXhfYXR0ZW1wdHMYCCABKA0SDgoGcnVuX2lkGAkgASgJEhQKDGlucHV0X2RpZ2VzdBgyIAEoDCIcCgpQdXNoUmVzdWx0Eg4KBmpvYl9pZBgBIAEoCSJECgNQb3ASDQoFcXVldWUYASABKAkSDQoFbGltaXQYAiABKA0SEAoIbGVhc2VfbXMYAyABKAMSDQoFcm91dGUYBCABKAkiOAoJUG9wUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYhIMCgRsb3N0GAIgASgNIh8KDkxlYXNlQ29uZGl0aW9uEg0KBWxlYXNlGAEgASgJIhQKA0FjaxINCgVsZWFzZRgBIAEoCSIpCgZFeHRlbmQSDQoFbGVhc2UYASABKAkSEAoIbGVhc2VfbXMYAiABKAMiWwoHUmVsZWFzZRINCgVsZWFzZRgBIAEoCRIVCghkZWxheV9tcxgCIAEoA0gAiAEBEg0KBWVycm9yGAMgASgJEg4KBnVuc2VlbhgEIAEoCEILCglfZGVsYXlfbXMigwEKB1JlZHJpdmUSDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEg0KBWxpbWl0GAMgASgNEg8KB2Rpc2NhcmQYBCABKAgSJwoEbmV4dBgFIAEoCzIZLmtlZWxzb24udjEuUmVkcml2ZUN1cnNvchIQCghzbG90X2VuZBgGIAEoDSJmCg1SZWRyaXZlUmVzdWx0EgwKBGpvYnMYASABKA0SDAoEbW9yZRgCIAEoCBInCgRuZXh0GAMgASgLMhkua2VlbHNvbi52MS5SZWRyaXZlQ3Vyc29yEhAKCHNsb3RfZW5kGAQgASgNIjMKDVJlZHJpdmVDdXJzb3ISDQoFYWZ0ZXIYASABKAQSEwoLZGllZF9iZWZvcmUYAiABKAQiQAoIRW5kTGVhc2USDQoFcXVldWUYASABKAkSDgoGam9iX2lkGAIgASgJEhUKDWZlbmNpbmdfdG9rZW4YAyABKAQiHgoNRGVzY3JpYmVRdWV1ZRINCgVxdWV1ZRgBIAEoCSJyCglRdWV1ZUluZm8SDQoFcmVhZHkYASABKAQSDwoHd2FpdGluZxgCIAEoBBIOCgZsZWFzZWQYAyABKAQSDAoEZGVhZBgEIAEoBBITCgtvdmVyY291bnRlZBgFIAEoCBIMCgRoZWxkGAYgASgESgQIMhAzIjoKCkxpc3RRdWV1ZXMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNIr0BChBMaXN0UXVldWVzUmVzdWx0EjIKBnF1ZXVlcxgBIAMoCzIiLmtlZWxzb24udjEuTGlzdFF1ZXVlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGlgKBUVudHJ5Eg0KBXF1ZXVlGAEgASgJEiMKBGpvYnMYAiABKAsyFS5rZWVsc29uLnYxLlF1ZXVlSW5mbxIbChNvbGRlc3RfcHVzaGVkX2F0X21zGAMgASgDIjcKCExpc3REZWFkEg0KBXF1ZXVlGAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNIkwKDkxpc3REZWFkUmVzdWx0Eh0KBGpvYnMYASADKAsyDy5rZWVsc29uLnYxLkpvYhIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJIjkKCkxpc3RMZWFzZWQSDQoFcXVldWUYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0iTgoQTGlzdExlYXNlZFJlc3VsdBIdCgRqb2JzGAEgAygLMg8ua2VlbHNvbi52MS5Kb2ISDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
 
 /**
  * @generated from message keelson.v1.Job
@@ -514,6 +514,19 @@ export type Redrive = Message<"keelson.v1.Redrive"> & {
    * @generated from field: bool discard = 4;
    */
   discard: boolean;
+
+  /**
+   * These two are for the SDKs, which go through a partition page by page. next is that of the last page's result,
+   * and slot_end is where the sender believes that the partition ends.
+   *
+   * @generated from field: keelson.v1.RedriveCursor next = 5;
+   */
+  next?: RedriveCursor | undefined;
+
+  /**
+   * @generated from field: uint32 slot_end = 6;
+   */
+  slotEnd: number;
 };
 
 /**
@@ -536,6 +549,20 @@ export type RedriveResult = Message<"keelson.v1.RedriveResult"> & {
    * @generated from field: bool more = 2;
    */
   more: boolean;
+
+  /**
+   * Where a partition's next page begins, if it has more.
+   *
+   * @generated from field: keelson.v1.RedriveCursor next = 3;
+   */
+  next?: RedriveCursor | undefined;
+
+  /**
+   * Set if a split has made the partition end before Redrive.slot_end. The slots from here on have not had this page.
+   *
+   * @generated from field: uint32 slot_end = 4;
+   */
+  slotEnd: number;
 };
 
 /**
@@ -544,6 +571,32 @@ export type RedriveResult = Message<"keelson.v1.RedriveResult"> & {
  */
 export const RedriveResultSchema: GenMessage<RedriveResult> = /*@__PURE__*/
   messageDesc(file_api_queues, 11);
+
+/**
+ * RedriveCursor passes over the dead letters that earlier pages have had, and those that have died since the first.
+ *
+ * @generated from message keelson.v1.RedriveCursor
+ */
+export type RedriveCursor = Message<"keelson.v1.RedriveCursor"> & {
+  /**
+   * Both are on the partition's counter.
+   *
+   * @generated from field: uint64 after = 1;
+   */
+  after: bigint;
+
+  /**
+   * @generated from field: uint64 died_before = 2;
+   */
+  diedBefore: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.RedriveCursor.
+ * Use `create(RedriveCursorSchema)` to create a new message.
+ */
+export const RedriveCursorSchema: GenMessage<RedriveCursor> = /*@__PURE__*/
+  messageDesc(file_api_queues, 12);
 
 /**
  * EndLease takes a job from its holder, as if the lease had run out. It is for an admin, who does not know the lease.
@@ -574,7 +627,7 @@ export type EndLease = Message<"keelson.v1.EndLease"> & {
  * Use `create(EndLeaseSchema)` to create a new message.
  */
 export const EndLeaseSchema: GenMessage<EndLease> = /*@__PURE__*/
-  messageDesc(file_api_queues, 12);
+  messageDesc(file_api_queues, 13);
 
 /**
  * DescribeQueue counts one partition's jobs. It can wait until one is ready.
@@ -593,7 +646,7 @@ export type DescribeQueue = Message<"keelson.v1.DescribeQueue"> & {
  * Use `create(DescribeQueueSchema)` to create a new message.
  */
 export const DescribeQueueSchema: GenMessage<DescribeQueue> = /*@__PURE__*/
-  messageDesc(file_api_queues, 13);
+  messageDesc(file_api_queues, 14);
 
 /**
  * @generated from message keelson.v1.QueueInfo
@@ -641,7 +694,7 @@ export type QueueInfo = Message<"keelson.v1.QueueInfo"> & {
  * Use `create(QueueInfoSchema)` to create a new message.
  */
 export const QueueInfoSchema: GenMessage<QueueInfo> = /*@__PURE__*/
-  messageDesc(file_api_queues, 14);
+  messageDesc(file_api_queues, 15);
 
 /**
  * ListQueues lists by name the queues that have a job in one partition.
@@ -672,7 +725,7 @@ export type ListQueues = Message<"keelson.v1.ListQueues"> & {
  * Use `create(ListQueuesSchema)` to create a new message.
  */
 export const ListQueuesSchema: GenMessage<ListQueues> = /*@__PURE__*/
-  messageDesc(file_api_queues, 15);
+  messageDesc(file_api_queues, 16);
 
 /**
  * @generated from message keelson.v1.ListQueuesResult
@@ -701,7 +754,7 @@ export type ListQueuesResult = Message<"keelson.v1.ListQueuesResult"> & {
  * Use `create(ListQueuesResultSchema)` to create a new message.
  */
 export const ListQueuesResultSchema: GenMessage<ListQueuesResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 16);
+  messageDesc(file_api_queues, 17);
 
 /**
  * @generated from message keelson.v1.ListQueuesResult.Entry
@@ -731,7 +784,7 @@ export type ListQueuesResult_Entry = Message<"keelson.v1.ListQueuesResult.Entry"
  * Use `create(ListQueuesResult_EntrySchema)` to create a new message.
  */
 export const ListQueuesResult_EntrySchema: GenMessage<ListQueuesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_queues, 16, 0);
+  messageDesc(file_api_queues, 17, 0);
 
 /**
  * ListDead lists one slot range's dead letters by number.
@@ -762,7 +815,7 @@ export type ListDead = Message<"keelson.v1.ListDead"> & {
  * Use `create(ListDeadSchema)` to create a new message.
  */
 export const ListDeadSchema: GenMessage<ListDead> = /*@__PURE__*/
-  messageDesc(file_api_queues, 17);
+  messageDesc(file_api_queues, 18);
 
 /**
  * @generated from message keelson.v1.ListDeadResult
@@ -791,7 +844,7 @@ export type ListDeadResult = Message<"keelson.v1.ListDeadResult"> & {
  * Use `create(ListDeadResultSchema)` to create a new message.
  */
 export const ListDeadResultSchema: GenMessage<ListDeadResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 18);
+  messageDesc(file_api_queues, 19);
 
 /**
  * ListLeased lists one slot range's leased jobs by number. They have no index, so it reads all of the namespace's jobs.
@@ -822,7 +875,7 @@ export type ListLeased = Message<"keelson.v1.ListLeased"> & {
  * Use `create(ListLeasedSchema)` to create a new message.
  */
 export const ListLeasedSchema: GenMessage<ListLeased> = /*@__PURE__*/
-  messageDesc(file_api_queues, 19);
+  messageDesc(file_api_queues, 20);
 
 /**
  * @generated from message keelson.v1.ListLeasedResult
@@ -853,5 +906,5 @@ export type ListLeasedResult = Message<"keelson.v1.ListLeasedResult"> & {
  * Use `create(ListLeasedResultSchema)` to create a new message.
  */
 export const ListLeasedResultSchema: GenMessage<ListLeasedResult> = /*@__PURE__*/
-  messageDesc(file_api_queues, 20);
+  messageDesc(file_api_queues, 21);
 
