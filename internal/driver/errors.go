@@ -26,8 +26,7 @@ func (e *givenUpError) Unwrap() []error { return []error{e.known, e.cause} }
 // giveUp explains a request that cause has ended. last is its latest refusal, if it had one.
 func giveUp(cause error, last *api.Error, outcomeUnknown bool) error {
 	known := &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: cause.Error(), OutcomeUnknown: outcomeUnknown}
-	if isBadToken(cause) {
-		refusal := Refusal(cause)
+	if refusal := Refusal(cause); isBadToken(cause) || refusal.GetCode() == api.Code_CODE_OVERLOADED { // That is a ReplyRoom's.
 		known.Code, known.Message = refusal.Code, refusal.Message
 	} else if last != nil {
 		known.Code = last.Code

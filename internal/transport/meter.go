@@ -10,6 +10,8 @@ import (
 const (
 	progressBytes = 64 << 10
 	progressTime  = 10 * time.Second
+	// memoryPatience is how long it waits for its memory. That time is not counted against the peer.
+	memoryPatience = 30 * time.Second
 )
 
 // ErrTooSlow means that the peer has begun a message, and is not getting on with it.
@@ -66,7 +68,9 @@ func (c *Conn) meteredSize() (int, error) {
 	if wanted := r.wantedSize(); wanted > needed && (wanted <= modestBytes || !c.meter.Scarce()) && c.meter.TryReserve(wanted-r.metered) {
 		r.metered = wanted
 	} else if needed > r.metered {
-		if err := c.meter.Reserve(c.life, needed-r.metered); err != nil {
+		waiting, cancel := context.WithTimeout(c.life, memoryPatience) // The peer will send its message again.
+		defer cancel()
+		if err := c.meter.Reserve(waiting, needed-r.metered); err != nil {
 			return 0, err
 		}
 		r.metered, r.progressAt = needed, time.Time{} // The wait was not the peer's fault.

@@ -86,3 +86,16 @@ func TestAMessageThatMakesNoProgressIsTimedOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAMessageDoesNotWaitForItsMemoryForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := Pipe()
+		defer a.Close()
+		defer b.Close()
+		b.SetMeter(&testMeter{gate: make(chan struct{})})
+		wantErr(t, a.Send(make(blob, 3<<20)), nil)
+		defer time.AfterFunc(time.Minute, func() { b.Close() }).Stop()
+		_, err := b.Borrow()
+		wantErr(t, err, context.DeadlineExceeded)
+	})
+}

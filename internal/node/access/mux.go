@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/lobby"
 )
 
 // Mux is an http.ServeMux on which nothing can be mounted without saying what it needs. A request
@@ -65,6 +66,7 @@ func (m *Mux) guard(need Need, next http.Handler) http.HandlerFunc {
 			m.refuse(w, r, refusal)
 			return
 		}
+		lobby.RequestOf(r.Context()).Identified()
 		serveWhileStanding(caller, next, w, r)
 	}
 }

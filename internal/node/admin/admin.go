@@ -13,6 +13,8 @@ package admin
 import (
 	"context"
 	"log/slog"
+	"path"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,19 +51,32 @@ type Node struct {
 // Register mounts the services.
 func Register(mux *access.Mux, n *Node) {
 	const monitor, admin = access.Monitor, access.ClusterAdmin
+	options := connect.WithHandlerOptions(rpc.Options(), connect.WithInterceptors(rpc.KnownFields{}, refuseIdempotencyKey))
 	mux.Service(access.Methods{
 		"Status": monitor, "LocalStatus": monitor, "GetLayout": monitor, "ListOperations": monitor,
 		"Init": admin, "Configure": admin, "Vouch": admin, "HandOver": admin, "SetDuty": admin,
 		"SetReplicas": admin, "Split": admin, "Upgrade": admin, "Recover": admin, "Refuse": admin, "Reopen": admin,
 		"Scrub": admin, "VouchAll": admin,
-	})(apiconnect.NewClusterHandler(clusterService{n}, rpc.Options(), connect.WithInterceptors(hideTokens)))
+	})(apiconnect.NewClusterHandler(clusterService{n}, options, connect.WithInterceptors(hideTokens)))
 	mux.Service(access.Methods{
 		"WhoAmI": access.AnyToken, "Create": admin, "List": admin, "Revoke": admin,
-	})(apiconnect.NewTokensHandler(tokenService{n}, rpc.Options()))
+	})(apiconnect.NewTokensHandler(tokenService{n}, options))
 	mux.Service(access.Methods{
 		"Cut": admin, "KeepCopies": admin, "ListCopy": admin, "ReadCopy": admin,
 		"Record": admin, "Restore": admin, "StageCopy": admin, "WriteCopy": admin,
-	})(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, rpc.Options()))
+	})(apiconnect.NewBackupsHandler(backupService{n, newStagingLocks()}, options))
+}
+
+// refuseIdempotencyKey keeps a caller from counting on a key, which no method here remembers. A read is safe to repeat without one.
+var refuseIdempotencyKey connect.UnaryInterceptorFunc = func(next connect.UnaryFunc) connect.UnaryFunc {
+	reads := []string{"Status", "LocalStatus", "GetLayout", "ListOperations", "WhoAmI", "List", "ListCopy", "ReadCopy"}
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if request.Header().Get(rpc.IdempotencyHeader) != "" && !slices.Contains(reads, path.Base(request.Spec().Procedure)) {
+			return nil, api.Errorf(api.Code_CODE_INVALID, "an operator's method takes no idempotency key: "+
+				"look at what has applied before you repeat it, and give a split ifSlotEnd")
+		}
+		return next(ctx, request)
+	}
 }
 
 // change is Member.ChangeLayout with a time-out, and an error that an operator can act on.

@@ -55,6 +55,7 @@ func (l *Lobby) relieve() {
 		if l.short.Swap(false) || l.waiting.Load() > 0 {
 			calm = 0
 			l.evictStuck()
+			l.endStalled()
 		}
 	}
 	l.relieving.Store(false)
@@ -91,12 +92,12 @@ func (l *Lobby) starved() *waiter {
 
 // standing is a guest at one moment.
 type standing struct {
-	guest   *Guest
-	held    int64
-	stalled time.Duration
+	guest              *Guest
+	held, forStrangers int64
+	stalled            time.Duration
 }
 
-func (s standing) cost() float64 { return float64(s.held) * s.stalled.Seconds() }
+func (s standing) cost() float64 { return float64(s.held+s.forStrangers) * s.stalled.Seconds() }
 
 // evictWorst shows pick all guests, the worst first, and closes those that it chooses.
 func (l *Lobby) evictWorst(pick func(standing) bool) {
@@ -119,7 +120,7 @@ func (l *Lobby) worstFirst() []standing {
 	now, all := time.Since(l.began), make([]standing, 0, len(l.guests))
 	for g := range l.guests {
 		g.mu.Lock()
-		all = append(all, standing{g, g.held, now - g.movedAt})
+		all = append(all, standing{g, g.held, g.forStrangers, now - g.movedAt})
 		g.mu.Unlock()
 	}
 	l.mu.Unlock()

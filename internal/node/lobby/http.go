@@ -1,9 +1,11 @@
 package lobby
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -26,8 +28,10 @@ const (
 	// that a client announces counts for more than maxStep.
 	firstStep = 1 << 10
 	maxStep   = 2*api.MaxCommandBytes + firstStep
-	// bodyPatience is how long a request waits for the memory to read its body.
-	bodyPatience = 10 * time.Second
+	// strangersBodyBytes bounds the body of a request that has shown no credentials.
+	strangersBodyBytes = 1 << 10
+	// patience is how long a request waits for memory.
+	patience = 10 * time.Second
 	// envelopeBytes stand before each message in gRPC, and in any stream. They end with its length.
 	envelopeBytes = 5
 
@@ -39,7 +43,10 @@ const (
 	frameBytes  = 16 << 10
 )
 
-var errNoRoom = api.Errorf(api.Code_CODE_OVERLOADED, "the node has no memory to spare for a request of this size: try again")
+var (
+	errNoRoom        = api.Errorf(api.Code_CODE_OVERLOADED, "the node has no memory to spare for a request of this size: try again")
+	errStrangersBody = api.Errorf(api.Code_CODE_TOO_LARGE, "a request that needs no token may have at most %d bytes", strangersBodyBytes)
+)
 
 type (
 	socketKey  struct{}
@@ -68,11 +75,16 @@ func (l *Lobby) Watch(server *http.Server) {
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s := r.Context().Value(socketKey{}).(*socket)
 		s.seen()
-		request := &Request{guest: s.guest, socket: s}
+		request := &Request{guest: s.guest, socket: s, stranger: true, held: requestBytes + sizeOfHeaders(r)}
 		defer request.end()
-		request.held = requestBytes + sizeOfHeaders(r)
-		request.guest.Hold(request.held)
-		r = r.WithContext(context.WithValue(r.Context(), requestKey{}, request))
+		request.guest.holdForStranger(request.held)
+		ctx := context.WithValue(r.Context(), requestKey{}, request)
+		if r.ProtoMajor > 1 { // Any other has its connection to itself.
+			request.cut = &cut{w: w}
+			ctx, request.cut.cancel = context.WithCancelCause(ctx)
+			defer request.cut.close()
+		}
+		r = r.WithContext(ctx)
 		r.Body = &countedBody{ReadCloser: r.Body, of: r, request: request}
 		next.ServeHTTP(countedWriter{w, request}, r)
 	})
@@ -93,10 +105,16 @@ func sizeOfHeaders(r *http.Request) int {
 type Request struct {
 	guest  *Guest
 	socket *socket
+	cut    *cut
 
 	mu sync.Mutex
-	// held is kept until the handler returns, and forReplies until the response, or the next message of a stream, has been written.
-	held, forReplies int
+	// held is kept until the handler returns. forBody and forReplies are kept until the response, or the next
+	// message of a stream, has been written, and forWrites for as long as a write lasts.
+	held, forBody, forReplies, forWrites int
+	// stranger is set until Identified is called, and bodyRead once the whole body has come.
+	stranger, bodyRead bool
+	// movedAt is when it last got memory, or had a message taken by its client.
+	movedAt time.Time
 	// replies is the size of all the replies that the response is being made from, and largest that of the largest.
 	replies, largest int
 	// expected is the size of the replies that Await has reserved for, and that have yet to come again.
@@ -110,6 +128,33 @@ type Request struct {
 func RequestOf(ctx context.Context) *Request {
 	r, _ := ctx.Value(requestKey{}).(*Request)
 	return r
+}
+
+// Identified lets a request whose credentials are good have memory from the pool. It must come before the body is read. r may be nil.
+func (r *Request) Identified() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stranger {
+		return
+	}
+	r.guest.holdForStranger(-r.held)
+	r.guest.Hold(r.held)
+	r.stranger, r.movedAt = false, time.Now()
+	if r.cut != nil {
+		r.guest.addRequest(r)
+	}
+}
+
+// hold is Guest.Hold in the request's own account. The caller holds mu.
+func (r *Request) hold(bytes int) {
+	if r.stranger {
+		r.guest.holdForStranger(bytes)
+	} else {
+		r.guest.Hold(bytes)
+	}
 }
 
 // lacking is how much more the request must reserve to take a reply, and others of some size in all. However many
@@ -127,7 +172,7 @@ func (r *Request) Admit(reply int) bool {
 	if r.ended || lacking > 0 && !r.guest.TryReserve(lacking) {
 		return false
 	}
-	r.forReplies += lacking
+	r.forReplies, r.movedAt = r.forReplies+lacking, time.Now()
 	r.replies, r.largest = r.replies+reply, max(r.largest, reply)
 	return true
 }
@@ -160,8 +205,10 @@ func (r *Request) Await(ctx context.Context, reply int) error {
 
 // reserve adds to one of the request's accounts.
 func (r *Request) reserve(ctx context.Context, bytes int, account *int) error {
-	if err := r.guest.Reserve(ctx, bytes); err != nil {
-		return err
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if r.guest.Reserve(waiting, bytes) != nil {
+		return cmp.Or[error](ctx.Err(), errNoRoom)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -170,22 +217,31 @@ func (r *Request) reserve(ctx context.Context, bytes int, account *int) error {
 		return net.ErrClosed
 	}
 	*account += bytes
+	r.movedAt = time.Now()
 	return nil
 }
 
-// written frees what was reserved for replies.
+// written frees what was reserved for replies, and for a body that has been answered.
 func (r *Request) written() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.guest.Hold(-r.forReplies)
+	freed := r.forReplies
+	if r.bodyRead {
+		freed, r.forBody = freed+r.forBody, 0
+	}
+	if r.forBody == 0 { // Otherwise small messages could keep the memory for a large body that never comes.
+		r.movedAt = time.Now()
+	}
+	r.hold(-freed)
 	r.forReplies, r.replies, r.largest, r.expected = 0, 0, 0, 0
 }
 
 func (r *Request) end() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.guest.Hold(-r.held - r.forReplies)
-	r.held, r.forReplies, r.ended = 0, 0, true
+	r.guest.removeRequest(r)
+	r.hold(-r.held - r.forBody - r.forReplies)
+	r.held, r.forBody, r.forReplies, r.ended = 0, 0, 0, true
 }
 
 // countedBody reserves the memory for a body before it is read. If it can, it reserves for the whole at once,
@@ -201,11 +257,9 @@ type countedBody struct {
 
 func (b *countedBody) Read(p []byte) (int, error) {
 	if b.read == b.allowed {
-		step := min(b.expected()-b.read, maxStep)
-		if err := b.reserve(step * bodyCopies); err != nil {
+		if err := b.reserve(); err != nil {
 			return 0, err
 		}
-		b.allowed += step
 	}
 	n, err := b.ReadCloser.Read(p[:min(len(p), b.allowed-b.read)])
 	if b.read < envelopeBytes {
@@ -213,6 +267,13 @@ func (b *countedBody) Read(p []byte) (int, error) {
 	}
 	b.read += n
 	b.request.socket.seen()
+	if errors.Is(err, io.EOF) {
+		b.request.mu.Lock()
+		defer b.request.mu.Unlock()
+		b.request.bodyRead = true
+	} else if err != nil && errors.Is(context.Cause(b.of.Context()), errStalled) {
+		err = errStalled
+	}
 	return n, err
 }
 
@@ -230,12 +291,25 @@ func (b *countedBody) expected() int {
 	return max(2*b.read, firstStep)
 }
 
-func (b *countedBody) reserve(bytes int) error {
-	ctx, cancel := context.WithTimeout(b.of.Context(), bodyPatience)
-	defer cancel()
-	if b.request.reserve(ctx, bytes, &b.request.held) != nil {
+// reserve allows the next step.
+func (b *countedBody) reserve() error {
+	r := b.request
+	r.mu.Lock()
+	stranger := r.stranger
+	r.mu.Unlock()
+	if stranger { // Its few bytes are part of requestBytes.
+		if b.allowed > 0 || b.of.ContentLength > strangersBodyBytes {
+			return errStrangersBody
+		}
+		r.guest.lobby.awaitBudget()
+		b.allowed = strangersBodyBytes + 1
+		return nil
+	}
+	step := min(b.expected()-b.read, maxStep)
+	if r.reserve(b.of.Context(), step*bodyCopies, &r.forBody) != nil {
 		return errNoRoom
 	}
+	b.allowed += step
 	return nil
 }
 
@@ -250,11 +324,16 @@ func (w countedWriter) Write(p []byte) (int, error) {
 	r.socket.seen()
 	r.mu.Lock()
 	unreserved := max(2*len(p)-r.forReplies, 0)
-	r.mu.Unlock()
-	if unreserved > 0 {
-		r.guest.Hold(unreserved)
+	if r.forWrites += unreserved; unreserved > 0 {
+		r.hold(unreserved)
 	}
-	defer r.guest.Hold(-unreserved)
+	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.forWrites -= unreserved
+		r.hold(-unreserved)
+	}()
 	return w.ResponseWriter.Write(p)
 }
 

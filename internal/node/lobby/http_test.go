@@ -2,13 +2,17 @@ package lobby_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/lobby"
 )
 
@@ -23,7 +27,11 @@ func (oneConnection) Accept() (net.Conn, error) {
 
 // handle has a server's handler take one request, on a connection of its own.
 func handle(t *testing.T, l *lobby.Lobby, handler func(http.ResponseWriter, *lobby.Request)) {
-	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { handler(w, lobby.RequestOf(r.Context())) })}
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request := lobby.RequestOf(r.Context())
+		request.Identified()
+		handler(w, request)
+	})}
 	l.Watch(server)
 	conn, err := l.Listen(oneConnection{}).Accept()
 	if err != nil {
@@ -88,4 +96,52 @@ func TestRepliesThatWaitTogetherReserveNoMoreThanOneAfterTheOther(t *testing.T) 
 			replies.Wait()
 		})
 	})
+}
+
+// A token can announce bodies as a stranger could, and make progress with other requests of the same connection.
+func TestStalledRequestsAreEndedThoughTheirConnectionMakesProgress(t *testing.T) {
+	const budget, stalled = 48 * mib, 3
+	l := lobby.New(t.Context(), budget, func(int) {})
+	began, ended := make(chan struct{}, stalled), make(chan error, stalled)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		lobby.RequestOf(r.Context()).Identified()
+		if r.Method == http.MethodPost {
+			_, _ = r.Body.Read(make([]byte, 1))
+			began <- struct{}{}
+			_, err := io.ReadAll(r.Body)
+			ended <- err
+		}
+	}))
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	server.Config.Protocols, server.Listener = &protocols, l.Listen(server.Listener)
+	l.Watch(server.Config)
+	server.Start()
+	defer server.Close()
+	client := &http.Client{Transport: &http.Transport{Protocols: &protocols}}
+	defer client.CloseIdleConnections()
+	send := func(method string, body io.Reader, length int64) {
+		request, _ := http.NewRequestWithContext(t.Context(), method, server.URL, body)
+		request.ContentLength = length
+		if response, err := client.Do(request); err == nil {
+			response.Body.Close()
+		}
+	}
+	for range stalled {
+		body, writer := io.Pipe()
+		defer writer.Close()
+		go send(http.MethodPost, body, mib*3/4)
+		_, _ = writer.Write([]byte("x"))
+		<-began
+	}
+	// This is how a gateway asks for the room for an answer, without ever waiting in line.
+	for other, giveUp := l.Enter(func() {}), time.Now().Add(30*time.Second); !other.Fits(6 * mib); other.Hold(0) {
+		if send(http.MethodGet, nil, 0); time.Now().After(giveUp) {
+			t.Fatalf("the stalled requests keep the pool: %+v", l.Usage())
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if refusal, _ := errors.AsType[*api.Error](<-ended); refusal.GetCode() != api.Code_CODE_OVERLOADED && l.Usage().Evicted == 0 {
+		t.Errorf("a stalled request has ended with %v", refusal)
+	}
 }

@@ -1,7 +1,7 @@
 // Package lobby bounds the memory that all of a node's clients hold together.
 //
 // lobby.go keeps the accounts, reserve.go makes clients wait for memory, and evict.go closes those that will not
-// give it back. socket.go and http.go apply all that to HTTP and gRPC requests.
+// give it back. socket.go and http.go apply all that to HTTP and gRPC requests, and stalled.go ends single requests.
 package lobby
 
 import (
@@ -28,7 +28,8 @@ const (
 //
 // Closing alone would come too late for large requests and answers, which can be allocated faster than
 // connections are closed. So a guest that wants more than lightBytes is heavy, and must reserve
-// its memory beforehand, from a pool that is a third of the budget.
+// its memory beforehand, from a pool that is a third of the budget. A stranger's request, which has shown no
+// credentials, gets none of the pool, and is no progress.
 type Lobby struct {
 	budget, pool int64
 	// fee is what a guest holds just by being there.
@@ -88,10 +89,13 @@ type Guest struct {
 	// waiters are those of the lobby's that are this guest's. The lobby's mu guards them.
 	waiters []*waiter
 
-	mu      sync.Mutex
-	held    int64
-	movedAt time.Duration
-	gone    bool
+	mu sync.Mutex
+	// forStrangers is what strangers' requests hold besides held. It counts toward the budget, but not the pool.
+	held, forStrangers int64
+	movedAt            time.Duration
+	gone               bool
+	// requests are those under way that share the connection, and can be ended one by one.
+	requests map[*Request]struct{}
 }
 
 // Enter adds a guest. evict must close its connection, and not block.
@@ -138,6 +142,20 @@ func (g *Guest) add(bytes int64) {
 	if before == 0 && after > 0 {
 		g.movedAt = time.Since(l.began) // The time for which it was idle is not time for which its request has been stuck.
 	}
+	l.add(bytes)
+}
+
+// holdForStranger is Hold or Release for a stranger's request.
+func (g *Guest) holdForStranger(bytes int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.gone {
+		g.forStrangers += int64(bytes)
+		g.lobby.add(int64(bytes))
+	}
+}
+
+func (l *Lobby) add(bytes int64) {
 	if l.held.Add(bytes) > l.budget && l.evicting.CompareAndSwap(false, true) {
 		go func() {
 			l.makeRoom()
@@ -161,6 +179,7 @@ func (g *Guest) leave() (wasThere bool) {
 	g.mu.Lock()
 	if wasThere = !g.gone; wasThere {
 		g.add(-g.held)
+		l.add(-g.forStrangers)
 		g.gone = true
 		close(g.left)
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,8 +25,6 @@ const (
 	allBulkyBytes = 32 << 20
 	// bulkyPatience is how long one waits for room.
 	bulkyPatience = time.Second
-	// envelopeBytes stand before a message in gRPC, and in any stream.
-	envelopeBytes = 5
 )
 
 var errNoRoomForBulk = api.Errorf(api.Code_CODE_OVERLOADED, "the node is working on too many requests with long lists: try again")
@@ -44,7 +43,7 @@ func (b bulkRoom) guard(next http.Handler) http.Handler {
 			return
 		}
 		body, err := io.ReadAll(io.LimitReader(r.Body, envelopeBytes+maxRequestBytes))
-		if refusal, ok := errors.AsType[*api.Error](err); ok { // The lobby had no room for it.
+		if refusal, ok := errors.AsType[*api.Error](err); ok { // It is malformed, or the lobby had no room for it.
 			Refuse(w, r, refusal)
 			return
 		}
@@ -54,6 +53,11 @@ func (b bulkRoom) guard(next http.Handler) http.Handler {
 		}
 		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body), r.Body))
 		if fields := countFields(r, body); fields > bulkyFields {
+			// A method that waits or streams would keep its share for as long as it lasts. None of those has a list.
+			if input := inputOf(r); input != nil && !hasList(input) {
+				Refuse(w, r, api.Errorf(api.Code_CODE_INVALID, "the request has over %d fields, and its method takes no list", bulkyFields))
+				return
+			}
 			weight := int64(min(fields, api.MaxFields) * api.FieldBytes)
 			waiting, cancel := context.WithTimeout(r.Context(), bulkyPatience)
 			defer cancel()
@@ -61,7 +65,9 @@ func (b bulkRoom) guard(next http.Handler) http.Handler {
 				Refuse(w, r, errNoRoomForBulk)
 				return
 			}
-			defer b.bytes.Release(weight)
+			release := sync.OnceFunc(func() { b.bytes.Release(weight) })
+			defer release()
+			w = answering{w, release}
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -72,19 +78,53 @@ func countFields(r *http.Request, body []byte) int {
 	if len(body) <= shortBody {
 		return 0
 	}
-	kind := strings.ToLower(r.Header.Get("Content-Type"))
-	if strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect") {
+	if hasEnvelopes(r) {
 		body = body[envelopeBytes:]
 	}
-	if strings.Contains(kind, "json") {
+	if strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json") {
 		return api.CountJSONFields(body)
 	}
-	name := strings.ReplaceAll(strings.TrimPrefix(r.URL.Path, "/"), "/", ".")
-	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
-	method, ok := found.(protoreflect.MethodDescriptor)
-	if !ok {
+	input := inputOf(r)
+	if input == nil {
 		return 0
 	}
-	fields, _ := api.CountFields(body, method.Input())
+	fields, _ := api.CountFields(body, input)
 	return fields
 }
+
+// inputOf is nil if there is no such method.
+func inputOf(r *http.Request) protoreflect.MessageDescriptor {
+	name := strings.ReplaceAll(strings.TrimPrefix(r.URL.Path, "/"), "/", ".")
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
+	if method, ok := found.(protoreflect.MethodDescriptor); ok {
+		return method.Input()
+	}
+	return nil
+}
+
+func hasList(message protoreflect.MessageDescriptor) bool {
+	for i := range message.Fields().Len() {
+		if f := message.Fields().Get(i); f.IsList() || f.IsMap() || f.Message() != nil && hasList(f.Message()) {
+			return true
+		}
+	}
+	return false
+}
+
+// answering calls begin before a response is written, which takes as long as its client likes.
+type answering struct {
+	http.ResponseWriter
+	begin func()
+}
+
+func (w answering) Write(p []byte) (int, error) {
+	w.begin()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w answering) Flush() {
+	w.begin()
+	_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write fails too
+}
+
+func (w answering) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -61,8 +61,7 @@ func (f callers) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		defer cancel()
 		response, err := next(ctx, request)
 		if c := callerOf(ctx); c.session != nil {
-			info, _ := connect.CallInfoForHandlerContext(ctx)
-			info.ResponseHeader().Set(SessionHeader, c.session.with(c.Indexes(), c.Layout().ClusterId))
+			setSession(ctx, c.session.with(c.Indexes(), c.Layout().ClusterId))
 		}
 		return response, err
 	}
@@ -73,6 +72,9 @@ func (f callers) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect
 		ctx, err := f.enter(ctx, conn.RequestHeader())
 		if err != nil {
 			return err
+		}
+		if c := callerOf(ctx); c.session != nil {
+			setSession(ctx, c.session.with(map[uint32]uint64{everywhere: 1}, c.Layout().ClusterId))
 		}
 		return next(ctx, conn)
 	}

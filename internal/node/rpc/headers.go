@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -28,6 +30,28 @@ const (
 // session is the highest log index that a caller may have seen in each partition. The caller
 // carries it, so its stale reads never go back, whichever node it calls next.
 type session map[uint32]uint64
+
+// everywhere is a partition that no layout has. A session that has it gets no more stale answers. A stream's session does,
+// since its header is sent before all that the stream will show.
+const everywhere = math.MaxUint32
+
+type responseHeaderKey struct{}
+
+// keepSession gives a response its request's session, so that even one from the door has it. setSession replaces that.
+func keepSession(w http.ResponseWriter, r *http.Request) *http.Request {
+	text := r.Header.Get(SessionHeader)
+	if text == "" {
+		return r
+	}
+	w.Header().Set(SessionHeader, text)
+	return r.WithContext(context.WithValue(r.Context(), responseHeaderKey{}, w.Header()))
+}
+
+func setSession(ctx context.Context, text string) {
+	if header, ok := ctx.Value(responseHeaderKey{}).(http.Header); ok {
+		header.Set(SessionHeader, text)
+	}
+}
 
 // readSession gives a nil session to a caller who keeps none.
 func readSession(header http.Header, cluster string) (stale bool, s session, err error) {

@@ -1,8 +1,8 @@
 // Package rpc is the API for clients without an SDK: gRPC, and JSON over HTTP. Each call becomes
 // requests of the node's own driver, so it gets the same retries and guarantees as one from an SDK.
 //
-// Each service has a file of its name. A call first passes explain.go, bulky.go and codecs.go, which refuse what
-// is malformed or takes too much memory, and caller.go, which reads its headers. errors.go puts a failure on the wire.
+// Each service has a file of its name. A call first passes explain.go, body.go, bulky.go, codecs.go and unknown.go, which
+// refuse what is malformed or takes too much memory, and caller.go, which reads its headers. errors.go puts a failure on the wire.
 package rpc
 
 import (
@@ -24,7 +24,7 @@ const maxRequestBytes = 2 * api.MaxCommandBytes
 // Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
 func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	const read, write, admin = access.Read, access.Write, access.Admin
-	options := []connect.HandlerOption{Options(), connect.WithCodec(boundedProto{}), connect.WithInterceptors(callers(d))}
+	options := []connect.HandlerOption{Options(), connect.WithCodec(boundedProto{}), connect.WithInterceptors(KnownFields{}, callers(d))}
 	room := newBulkRoom()
 	service := func(methods access.Methods) func(string, http.Handler) {
 		return func(path string, handler http.Handler) { mux.Service(methods)(path, room.guard(handler)) }

@@ -1,0 +1,32 @@
+# Requests that made no progress kept the memory that others waited for
+
+## How it showed
+
+- X8: 160 strangers announced a health check of 256 KiB and never sent it. No value of 1 MB could be read or written.
+- T6: twelve gRPC followers that were not read did the same to every other follower.
+- X12: sixteen idle followers whose requests repeated a field 65,000 times made all long appends fail.
+
+## Cause
+
+Progress was kept for a connection, so the end of any other request on it counted. A stranger could reserve from the pool like anybody else. And a request kept what its body had needed until its handler returned, which for a stream is never.
+
+## Fix
+
+- **Progress is kept for each request.** While the pool is short, HTTP/2 requests that have had no progress for 2 s may keep an eighth of it. The largest beyond that are ended as `overloaded`, whatever they wait for. A connection is closed only if its request does not end.
+- **A request is a stranger's until its credentials are checked.** That one gets none of the pool, may have a body of 1 KiB, and is no progress of its connection.
+- **A body's memory goes back when the answer begins**, both in the lobby and in `bulkRoom`. A method without lists, which all that wait or stream are, refuses over 1,024 fields.
+- **Every wait is bounded.** That for the room for a reply over HTTP now ends after 10 s, and that for a frame of the batched protocol after 30 s. Connections that trickled a frame had stayed open for as long as they waited for its buffer.
+
+## Test
+
+`TestStrangersWhoSendAlmostNothingCannotKeepLargeValuesFromClients`, `TestStalledRequestsAreEndedThoughTheirConnectionMakesProgress`, `TestSubscriptionsThatAreNotReadKeepNoOtherReaderOut` and `TestAReadersIdleStreamsDoNotKeepAnotherNamespacesLongAppendsOut`.
+
+## Cost
+
+While memory is short, an idle watch or long poll on a crowded HTTP/2 connection can be ended, and must be made again. Speed was not measured.
+
+## Relatives
+
+- A token could do what the stranger did, and `Keys/Watch` what `Streams/Follow` did. The rule for each request covers both.
+- A token that replaces its stalled requests every second is a flood. Lighter requests still go first then, and a heavier one gets `overloaded`.
+- On the batched protocol, progress is still kept for the connection.
