@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // slowestCheck is the bytes a second that a node is given time for, to check and sync a copy.
@@ -26,16 +28,35 @@ func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api
 		Manifest: &api.Manifest{Backup: manifest.Backup, TimeMs: manifest.TimeMs, Layout: manifest.Layout}, Addrs: nodes, Replicas: replicas,
 	}
 	// The same call first gives the plan, and founds the cluster once every node has its copies.
-	restoration, err := callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish)
+	restoration, err := j.tryToFound(ctx, wish)
 	if err != nil || restoration.Founded {
 		return restoration, err
 	}
 	if err := j.stageAll(ctx, manifest, restoration.Layout); err != nil {
 		return nil, err
 	}
-	restoration, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Restore, wish)
+	restoration, err = j.tryToFound(ctx, wish)
 	if err == nil && !restoration.Founded {
 		return nil, errors.New("a node has lost what it was sent, or another restore is under way: try again")
+	}
+	return restoration, err
+}
+
+// tryToFound fails with an unknown outcome if a node has got the call and not answered, since that may have founded the cluster.
+func (j Job) tryToFound(ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
+	inDoubt := false
+	restoration, err := callAny(ctx, j, longCallTime, func(c apiconnect.BackupsClient, ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
+		restoration, err := c.Restore(ctx, wish)
+		if refusal := driver.WireRefusal(err); refusal != nil {
+			inDoubt = inDoubt || refusal.OutcomeUnknown
+		} else if op, ok := errors.AsType[*net.OpError](err); err != nil && (!ok || op.Op != "dial") {
+			inDoubt = true
+		}
+		return restoration, err
+	}, wish)
+	if err != nil && inDoubt && !driver.Refusal(err).GetOutcomeUnknown() {
+		doubt := &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: "the cluster may have been founded: run this again", OutcomeUnknown: true}
+		return nil, fmt.Errorf("%w, after: %w", doubt, err)
 	}
 	return restoration, err
 }

@@ -1,10 +1,16 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"keelson.dev/keelson/api"
 )
@@ -73,4 +79,28 @@ func parseNumber(what, text string) (uint32, error) {
 		return 0, fmt.Errorf("the %s must be a number, not %q", what, text)
 	}
 	return uint32(n), nil
+}
+
+// readDecimals has all flags for whole numbers read in base 10, as arguments are. The library takes 010 for 8.
+func readDecimals(cmd *cobra.Command) {
+	for _, flags := range []*pflag.FlagSet{cmd.Flags(), cmd.PersistentFlags()} {
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if kind := strings.TrimRight(flag.Value.Type(), "0123456789"); kind == "int" || kind == "uint" {
+				flag.Value = decimal{flag.Value}
+			}
+		})
+	}
+	for _, inner := range cmd.Commands() {
+		readDecimals(inner)
+	}
+}
+
+type decimal struct{ pflag.Value }
+
+func (d decimal) Set(text string) error {
+	n, ok := new(big.Int).SetString(text, 10)
+	if !ok {
+		return errors.New("it is not a whole number in base 10")
+	}
+	return d.Value.Set(n.String())
 }

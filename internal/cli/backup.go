@@ -38,6 +38,7 @@ func (g *globals) backupCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)
 			}
+			s.wrote = true
 			return s.printManifest(manifest, "backed up")
 		})
 	cmd.Long = `Copy the whole cluster, as it is at one instant, to a new folder on this machine.
@@ -73,6 +74,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 				return err
 			}
 			restoration, err := job.Restore(s.ctx, nodes, replicas)
+			s.wrote = err == nil
 			client, _ := s.reach() // backupJob has seen its error
 			switch {
 			case errors.Is(err, archive.ErrDamaged):

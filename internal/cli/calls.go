@@ -80,6 +80,7 @@ func callAny[Service, Request, Response any](
 		case err == nil:
 			i := slices.Index(addrs, addr)
 			s.addr = strings.Join(slices.Concat(addrs[i:], addrs[:i]), ",")
+			s.wrote = s.wrote || changes(request)
 			return response, nil
 		case refusal == nil:
 			silence = fmt.Sprintf("no answer from %s: %v", addr, errors.Unwrap(err))
@@ -96,6 +97,19 @@ func callAny[Service, Request, Response any](
 		return response, unable
 	}
 	return response, unreached(&api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: silence, OutcomeUnknown: mayHaveApplied})
+}
+
+// changes tells whether an operator's request does more than ask.
+func changes(request any) bool {
+	switch r := request.(type) {
+	case *api.Empty:
+		return false
+	case *api.Recover:
+		return r.Confirm
+	case *api.Configure:
+		return r.SizeVT() > 0
+	}
+	return true
 }
 
 // probe yields each address with the outcome of a harmless request to it, as those come in. So frozen nodes cost

@@ -56,6 +56,7 @@ func (s *session) setLimit(limit *api.Limit) error {
 	if err := s.SetLimit(ctx, s.namespace, limit); err != nil {
 		return err
 	}
+	s.wrote = true
 	return s.print(&api.Empty{}, "")
 }
 

@@ -62,6 +62,7 @@ func (g *globals) queuePop() *cobra.Command {
 			if len(jobs) == 0 {
 				return fmt.Errorf("the queue %q has no job ready: --wait waits for one", args[0])
 			}
+			s.wrote = true
 			job := jobs[0]
 			return s.printFields(job, field{"lease", job.Lease}, field{"job", job.Id}, field{"attempt", job.Attempt},
 				field{"last error", printable([]byte(job.LastError))}, field{"payload", printable(job.Payload)})
@@ -167,7 +168,7 @@ func (g *globals) deadLetterVerb(name, short string, discard bool) *cobra.Comman
 			ctx, cancel := s.bounded(0)
 			defer cancel()
 			result, err := s.Redrive(ctx, s.namespace, &api.Redrive{Queue: args[0], JobId: optional(args, 1), Discard: discard})
-			if err != nil && result.Jobs == 0 {
+			if s.wrote = result.Jobs > 0; err != nil && !s.wrote {
 				return err
 			}
 			return errors.Join(s.print(result, "%d %s", result.Jobs, choose(discard, "discarded", "redriven")), err)

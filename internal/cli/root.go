@@ -39,6 +39,14 @@ const (
 // errLogged fails a command that has said why in its log.
 var errLogged = errors.New("see the log")
 
+// afterWrite is the failure of a command that has changed something already, and so must not be blindly repeated.
+type afterWrite struct{ error }
+
+func (e afterWrite) Error() string {
+	return "the command has made a change, and then failed: " + e.error.Error()
+}
+func (e afterWrite) Unwrap() error { return e.error }
+
 const defaultTimeout = 15 * time.Second
 
 // globals are the flags that all commands share.
@@ -65,7 +73,7 @@ func Main() int {
 	if !wantsJSON(os.Args[1:]) || printJSON(os.Stderr, asMessage(err)) != nil {
 		fmt.Fprintln(os.Stderr, "keelson:", err)
 	}
-	if driver.Refusal(err).GetOutcomeUnknown() {
+	if asMessage(err).OutcomeUnknown {
 		return exitUnknown
 	}
 	return exitFailed
@@ -86,6 +94,7 @@ func asMessage(err error) *api.Error {
 	if text := err.Error(); text != message.Error() {
 		message.Message = text
 	}
+	message.OutcomeUnknown = message.OutcomeUnknown || errors.As(err, new(afterWrite))
 	return message
 }
 
@@ -96,7 +105,8 @@ func newRoot() *cobra.Command {
 		Short: "Keys, streams, work queues and durable workflows, over one connection",
 		Long: `Keys, streams, work queues and durable workflows, over one connection.
 
-The exit code is 1 for a request that was not applied, and 3 for one whose outcome is unknown.`,
+The exit code is 1 for a request that was not applied, and 3 for one whose outcome is unknown.
+It is also 3 if a command fails after it has made a change, or stops waiting for a run that may go on.`,
 		Example: `  keelson dev &
   keelson kv put greeting hello
   keelson kv get greeting`,
@@ -118,6 +128,7 @@ The exit code is 1 for a request that was not applied, and 3 for one whose outco
 		g.kvCommand(), g.streamCommand(), g.queueCommand(), g.txCommand(), g.workflowCommand(), g.limitCommand(), g.benchCommand(),
 		g.debugCommand(), g.versionCommand(),
 	)
+	readDecimals(root)
 	return root
 }
 

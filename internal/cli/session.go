@@ -28,6 +28,8 @@ type session struct {
 	out io.Writer
 	// stalled, if set, ends ctx when a long answer has made no progress for the time-out.
 	stalled *time.Timer
+	// wrote is set once a change has been made. No failure after that may say "not applied".
+	wrote bool
 }
 
 func (g *globals) connect(ctx context.Context) (*driver.Driver, error) {
@@ -95,7 +97,9 @@ func (s *session) do(cmd *api.Command, send func(context.Context, *api.Command, 
 	defer cancel()
 	cmd.Namespace = s.namespace
 	cmd.IdempotencyKey, _ = s.cmd.Flags().GetString("idempotency-key") // empty for a verb without the flag
-	return send(ctx, cmd, nil)
+	reply, err := send(ctx, cmd, nil)
+	s.wrote = s.wrote || err == nil
+	return reply, err
 }
 
 func (s *session) apply(effect *api.Effect) (*api.Result, error) {

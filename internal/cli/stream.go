@@ -131,6 +131,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		if err := s.printConsumed(r); err != nil {
 			return err
 		}
+		s.wrote = true // The group goes on after it.
 		limit--
 		if limit == 0 {
 			stop()

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // A command is made by one of these, which give it a session to run in.
@@ -46,7 +47,12 @@ func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example
 					return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 				}
 			}
-			return run(&session{globals: g, cmd: cmd, ctx: cmd.Context(), out: cmd.OutOrStdout()}, given)
+			s := &session{globals: g, cmd: cmd, ctx: cmd.Context(), out: cmd.OutOrStdout()}
+			err := run(s, given)
+			if err != nil && s.wrote && !driver.Refusal(err).GetOutcomeUnknown() {
+				return afterWrite{err}
+			}
+			return err
 		},
 	}
 }

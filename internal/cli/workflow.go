@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 func (g *globals) workflowCommand() *cobra.Command {
@@ -98,7 +99,7 @@ func (g *globals) workflowSignal() *cobra.Command {
 }
 
 func (g *globals) workflowAwait() *cobra.Command {
-	return g.verb("await RUN", cobra.ExactArgs(1), "Wait for a run to end, and print its result; fail unless it completed",
+	cmd := g.verb("await RUN", cobra.ExactArgs(1), "Wait for a run to end, and print its result; fail unless it completed",
 		"  keelson workflow await b1\n  keelson workflow await b1 --timeout 1m",
 		func(s *session, args []string) error {
 			wait := api.MaxDuration // The default time-out is for a request, and not for a run.
@@ -109,16 +110,31 @@ func (g *globals) workflowAwait() *cobra.Command {
 			defer cancel()
 			run, err := s.AwaitRun(ctx, s.namespace, args[0], s.uid())
 			if errors.Is(err, context.DeadlineExceeded) {
-				return fmt.Errorf("run %q was not seen to end within %v: `keelson workflow describe` shows what it waits for", args[0], s.timeout)
+				return api.Errorf(api.Code_CODE_UNAVAILABLE, "it was not seen to end within %v: `keelson workflow describe` shows what it waits for", s.timeout)
 			}
 			if err != nil {
 				return err
 			}
 			if run.Status == api.RunStatus_RUN_STATUS_COMPLETED {
-				return s.print(run, "%s", run.Result)
+				if err := s.print(run, "%s", run.Result); err != nil {
+					return api.Errorf(api.Code_CODE_UNAVAILABLE, "it has completed, and its result could not be printed: %v", err)
+				}
+				return nil
 			}
 			return errors.Join(s.print(run, ""), fmt.Errorf("run %q ended as %s: %s", run.RunId, statusName(run.Status), failureText(run.Failure)))
 		})
+	// "Not applied" is true of a wait that has failed, or has not even connected, but a script would take it to be about the run.
+	await := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := await(cmd, args)
+		refusal := driver.Refusal(err)
+		if refusal == nil || refusal.Code == api.Code_CODE_INVALID {
+			return err
+		}
+		message := strings.Replace(err.Error(), refusal.Error(), refusal.Message, 1)
+		return &api.Error{Code: refusal.Code, Message: fmt.Sprintf("no result of run %q, which need not have failed: %s", args[0], message), OutcomeUnknown: true}
+	}
+	return cmd
 }
 
 func (g *globals) controlVerb(name, short string, action api.Control_Action) *cobra.Command {

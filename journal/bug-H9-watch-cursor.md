@@ -1,0 +1,25 @@
+# `keelson kv watch` printed a cursor beyond a change that it had failed to print
+
+## How it showed
+
+With its output on a full disk, the watch said to go on from a cursor that skipped the change.
+
+## Cause
+
+The driver's cursor covers a change as soon as it is yielded.
+
+## Fix
+
+The verb keeps the cursor as of the last change that it has printed.
+
+## Test
+
+`TestAWatchsCursorCoversOnlyWhatWasPrinted`.
+
+## Cost
+
+The cursor is worked out for each change, which was not timed.
+
+## Relatives
+
+G8 is the same mistake in the Go SDK. `stream consume` kept its place already.
