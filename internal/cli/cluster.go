@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -66,7 +67,11 @@ func (g *globals) clusterVouch() *cobra.Command {
 			if all {
 				return s.vouchAll(without, force)
 			}
-			if !force || len(driver.ParseAddrs(s.addr)) != 1 {
+			if cmd.Flags().Changed("without") {
+				return errors.New("--without needs --all: see what `keelson cluster vouch --all` would do")
+			}
+			named := cmd.Flags().Changed("addr") || os.Getenv("KEELSON_ADDR") != ""
+			if !force || !named || len(driver.ParseAddrs(s.addr)) != 1 {
 				return errors.New("vouching for an old disk loses data: name one node with --addr, and confirm with --force; or see what --all would do")
 			}
 			var vouch api.Vouch
