@@ -35,6 +35,8 @@ const (
 	EntryItem_KIND_MESSAGE EntryItem_Kind = 4
 	// The rest of the work for a row whose time has come, such as a timer.
 	EntryItem_KIND_DUE_ROW EntryItem_Kind = 5
+	// A write from the outbox of a step that is already recorded. It is an item within the one that carries it.
+	EntryItem_KIND_SENT_WRITE EntryItem_Kind = 6
 )
 
 // Enum value maps for EntryItem_Kind.
@@ -46,14 +48,16 @@ var (
 		3: "KIND_EFFECTS",
 		4: "KIND_MESSAGE",
 		5: "KIND_DUE_ROW",
+		6: "KIND_SENT_WRITE",
 	}
 	EntryItem_Kind_value = map[string]int32{
-		"KIND_NONE":    0,
-		"KIND_COMMAND": 1,
-		"KIND_POLL":    2,
-		"KIND_EFFECTS": 3,
-		"KIND_MESSAGE": 4,
-		"KIND_DUE_ROW": 5,
+		"KIND_NONE":       0,
+		"KIND_COMMAND":    1,
+		"KIND_POLL":       2,
+		"KIND_EFFECTS":    3,
+		"KIND_MESSAGE":    4,
+		"KIND_DUE_ROW":    5,
+		"KIND_SENT_WRITE": 6,
 	}
 )
 
@@ -91,7 +95,11 @@ type EntryItem struct {
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Kind  EntryItem_Kind         `protobuf:"varint,3,opt,name=kind,proto3,enum=keelson.v1.EntryItem_Kind" json:"kind,omitempty"`
 	// Counts the entry's items in the order in which they begin, from 1.
-	Number        uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// Of an item that is refused: it is the partition's first refusal, or second, and so on.
+	Serial uint32 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	// Of an item that is refused: the nodes that did not say whether they had applied the entry. Their replicas are rebuilt.
+	Silent        []uint32 `protobuf:"varint,6,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +160,20 @@ func (x *EntryItem) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *EntryItem) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *EntryItem) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
 }
 
 // Quarantine says why a replica stays closed: its process has died twice in a row while it applied one entry.
@@ -393,19 +415,22 @@ var File_api_quarantine_proto protoreflect.FileDescriptor
 const file_api_quarantine_proto_rawDesc = "" +
 	"\n" +
 	"\x14api/quarantine.proto\x12\n" +
-	"keelson.v1\"\xeb\x01\n" +
+	"keelson.v1\"\xb1\x02\n" +
 	"\tEntryItem\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12.\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x1a.keelson.v1.EntryItem.KindR\x04kind\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\rR\x06number\"l\n" +
+	"\x06number\x18\x04 \x01(\rR\x06number\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\rR\x06serial\x12\x16\n" +
+	"\x06silent\x18\x06 \x03(\rR\x06silent\"\x81\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_NONE\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\r\n" +
 	"\tKIND_POLL\x10\x02\x12\x10\n" +
 	"\fKIND_EFFECTS\x10\x03\x12\x10\n" +
 	"\fKIND_MESSAGE\x10\x04\x12\x10\n" +
-	"\fKIND_DUE_ROW\x10\x05\"\xae\x01\n" +
+	"\fKIND_DUE_ROW\x10\x05\x12\x13\n" +
+	"\x0fKIND_SENT_WRITE\x10\x06\"\xae\x01\n" +
 	"\n" +
 	"Quarantine\x12)\n" +
 	"\x04item\x18\x01 \x01(\v2\x15.keelson.v1.EntryItemR\x04item\x12 \n" +

@@ -138,7 +138,7 @@ name. `TestReplicasOfAnotherClusterDoNotJoinEvenWithoutTheirIdentity`.
 
 A wrong suspicion: an entry from a newer program stops the replica by the same panic as a failed read, but it is not taken for damage
 (the test of that has since made way for `TestAnOlderProgramStopsAtANewerFormatAndHarmsNothing`). One thing was left as a limit, in [guarantees](../docs/guarantees.md): a
-folder that was left behind on a machine is still vouched for by that machine's witness.
+folder that was left behind on a machine is still vouched for by that machine's witness. That has since been [fixed](bug-K1-folder-left-behind.md).
 
 ## Three limits that were really bugs
 

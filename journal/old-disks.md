@@ -35,7 +35,8 @@ node answers with its term and last entry, even if it is in doubt or empty itsel
 If a leader is at work, there is a second way: join as a new member, which has promised nothing. A replica takes it
 if its disk is empty or damaged, if it was removed, or if the leader remembers more of it than it holds (Raft never
 resends that). Its old folder is deleted only when the new member is a voter with all
-the data. Status says what a replica waits for, and `Vouch` lets an operator end the wait.
+the data. Status says what a replica waits for, and `Vouch` lets an operator end the wait, which [fences the silent nodes](bug-R5-S1-silent-nodes-are-fenced.md).
+Between 1 and 2 it also claims a new [incarnation](bug-K1-folder-left-behind.md), so that a folder on its former machine does not pass for proven.
 
 ## Proof
 

@@ -48,6 +48,7 @@ the commit, and the change is a compare-and-swap on the layout under which they 
 A node that was down, or that comes back with an old folder, may apply the entry as it stands, if its build has the bug fixed. Its state then differs. Digests would find that
 within seconds, and it could answer wrongly until then. So the views count what they have refused, and each entry carries the leader's count. A replica that meets a higher
 count than its own treats its state as damaged, and is rebuilt. A replica with an old disk serves nothing until it has caught up, and so has passed such an entry first.
+That did not stop such a replica from leading, so it is now [fenced](bug-R5-S1-silent-nodes-are-fenced.md) as well.
 
 ## What we got wrong
 

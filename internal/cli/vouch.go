@@ -16,7 +16,7 @@ Every acknowledged write was synced by a majority of its group, and so by at lea
   - If one of those disks is an old copy (a restored snapshot or image), or has dropped or damaged its last writes, then what
     only it and the silent nodes had acknowledged is lost for good, in the groups above. The cluster cannot tell: only the
     silent nodes could.
-The silent nodes stay in the cluster. They catch up if they come back, and are otherwise replaced as usual.
+The silent nodes stay in the cluster. If they come back, their replicas of those groups are rebuilt. Otherwise they are replaced as usual.
 `
 
 // describeStandstill says in one sentence what is awaited.

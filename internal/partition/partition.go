@@ -59,7 +59,7 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 		out:   answers{partition: cfg.Group},
 	}
 	p.supervisor = supervisor{progress: new(witness.Progress), refused: layout.Partition(p.id).GetRefused()}
-	cfg.Placement = placement(layout.Partition(p.id))
+	cfg.Placement, cfg.Refusals = placement(layout.Partition(p.id)), refusals(layout, p.id)
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
 		return nil, err
@@ -76,6 +76,7 @@ func (p *Partition) SetLayout(layout *api.Layout) {
 	if place := layout.Partition(p.id); place != nil {
 		p.Place(placement(place))
 		p.supervisor.refused = place.Refused
+		p.SetRefusals(refusals(layout, p.id))
 	}
 	if p.leader != nil && p.leader.courier.isOutdated() {
 		p.leader.courier = newCourier(p)

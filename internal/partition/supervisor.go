@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -17,6 +18,22 @@ type supervisor struct {
 	// These are of the present entry: the numbers of its refused items, and whether a process has already died on it.
 	numbers []uint32
 	suspect bool
+}
+
+// refusals is what a partition's replica must know of the refused items.
+func refusals(layout *api.Layout, partition uint32) replica.Refusals {
+	of := func(p *api.Partition) (list []replica.Refusal) {
+		for _, item := range p.GetRefused() {
+			list = append(list, replica.Refusal{Index: item.Index, Serial: item.Serial, Silent: item.Silent})
+		}
+		return list
+	}
+	p := layout.Partition(partition)
+	all := replica.Refusals{Own: of(p)}
+	if p.GetParent() != 0 {
+		all.Parents = of(layout.Partition(p.Parent))
+	}
+	return all
 }
 
 // Track has the partition record its progress in p, which outlives the process. Call it before the first Advance.

@@ -98,6 +98,7 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	if here.index > r.writer.durable() {
 		r.noteAhead(here)
 	}
+	r.noteRefusals(here.index, here.index)
 	if len(data) == 0 { // Raft's own, at the start of a term
 		r.applied = here
 		return nil

@@ -52,6 +52,8 @@ type Config struct {
 	Dir   string
 	// Placement is the first that it is told (Place). An empty disk has no other way to find its group.
 	Placement *Placement
+	// Refusals are the first that it is told (SetRefusals).
+	Refusals Refusals
 
 	// Deliver must call Settle with the child's Config, while that replica is not open, and then have
 	// it opened. It runs off the loop. Only a group that forks needs it.

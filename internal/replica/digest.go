@@ -35,6 +35,9 @@ func (r *Replica) requestDigests() {
 
 func (r *Replica) shareDigest() {
 	r.digests.stale = false
+	if r.isFenced() {
+		return
+	}
 	digest := &replicapb.Digest{Index: r.applied.index, Sum: r.store.Digest()}
 	for _, node := range nodesOf(r.members) {
 		r.send(node, &replicapb.Message{Digest: digest})
@@ -43,6 +46,9 @@ func (r *Replica) shareDigest() {
 }
 
 func (r *Replica) recordDigest(node NodeID, digest *replicapb.Digest) {
+	if r.isFenced() { // Its state is known to be of no use.
+		return
+	}
 	d := &r.digests
 	i := slices.IndexFunc(d.recent, func(c comparison) bool { return c.index == digest.Index })
 	if i < 0 {

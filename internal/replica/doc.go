@@ -12,6 +12,7 @@
 //   - The state is what the applied entries have made, in a store. A flush writes it to disk, and a
 //     checkpoint is a copy of it: a snapshot if it is for a peer, a copy if for a backup. A fork clones it for a new group.
 //   - A disk is proven if it surely holds all that its member ever acknowledged. Otherwise it is in doubt.
+//   - An incarnation is a member's time from one end of doubt to the next. An era is a range of terms, and each vouch begins one.
 //
 // # Where to look
 //
@@ -22,7 +23,7 @@
 //	reads and time      barrier.go, clock.go
 //	who leads           election.go, handover.go, stall.go; rest.go for idle groups
 //	lagging followers   catchup.go from the log; offer.go, fetch.go and install.go from a snapshot
-//	old and bad disks   witness.go, doubt.go, rollcall.go, digest.go, failure.go
+//	old and bad disks   witness.go, doubt.go, rollcall.go, roster.go, digest.go, failure.go; fence.go after an operator's override
 //	changing shape      members.go, move.go, fork.go with offspring.go, raise.go; refound.go after a lost majority
 //	backups             copies.go
 package replica

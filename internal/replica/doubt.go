@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/witness"
 )
 
@@ -15,8 +17,8 @@ import (
 //
 // As the same member: it stands aside until every other node on the roll has
 // reported, in a round that began after each of them had started, and after the
-// newest table was heard of. Then it adopts the highest term, with its vote
-// spent, and takes appends. Until its own log has reached the best one reported,
+// newest table was heard of. It claims a new incarnation, which each of them saves (roster.go).
+// Then it adopts the highest term, with its vote spent, and takes appends. Until its own log has reached the best one reported,
 // the floor, it helps to elect no log below that, its own included.
 //
 // As a new member: if the group cannot take it back as it is, a leader adds it
@@ -32,7 +34,15 @@ type doubt struct {
 
 	lost     bool     // it is certain that the disk is old or empty
 	promised position // if so, the last entry that it is known to have acknowledged
-	vouched  bool     // see Vouch
+	fenced   bool     // an operator has overridden the group without it (fence.go)
+	began    int64    // tick
+
+	vouched   bool     // see Vouch
+	vouchedAt int64    // tick
+	floorless bool     // it was vouched for while it waited to reach its floor
+	givenUp   []NodeID // the silent nodes that its claim fences
+
+	claim uint64 // its next incarnation, or 0 before it has heard enough to choose one
 
 	resumed bool     // it no longer stands aside
 	term    uint64   // the highest that was reported by then
@@ -40,7 +50,7 @@ type doubt struct {
 }
 
 func (r *Replica) newDoubt(why string) *doubt {
-	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]report{}}
+	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]report{}, began: r.ticks}
 }
 
 // startDoubt takes a running replica out of Raft.
@@ -62,11 +72,15 @@ func (r *Replica) mayElect(last position) bool {
 
 // Vouch is an operator's word that no node which has yet to report holds
 // anything that is needed, so the replica goes on with what it has heard. If
-// that is wrong, acknowledged writes may be lost. An empty disk still waits.
+// that is wrong, acknowledged writes may be lost. It begins a new era, and fences
+// the nodes that are silent (fence.go). An empty disk still waits.
 func (r *Replica) Vouch() {
 	if d := r.doubt; d != nil {
 		r.logger.Warn("an operator vouched for this disk")
-		d.vouched, d.floor = true, position{}
+		d.vouched, d.vouchedAt = true, r.ticks
+		if d.resumed {
+			d.resumed, d.floorless, d.claim = false, true, 0
+		}
 		for _, report := range d.reports {
 			report.Acknowledged = nil // a leader that is still there will say so again
 		}
@@ -88,7 +102,7 @@ func (r *Replica) settleDoubt() {
 		return
 	}
 	if !d.resumed {
-		if !r.mayResume() || !r.syncLog() {
+		if !r.mayResume() || !r.claimIncarnation() || !r.syncLog() {
 			return
 		}
 		r.resume()
@@ -114,14 +128,71 @@ func (r *Replica) mayResume() bool {
 	return r.doubt.vouched || len(r.unheard()) == 0 && r.loneVoterWaits() == "" && !r.beyondRepair()
 }
 
+// vouchTicks is how long a node must have been silent for a vouch to give it up.
+const vouchTicks = 2 * second
+
+// isGivenUp is true of a node that has not been heard since the vouch, nor for a while.
+func (r *Replica) isGivenUp(node NodeID) bool {
+	d := r.doubt
+	heardAt := max(d.reports[node].heardAt, d.began)
+	return d.vouched && node != r.cfg.Node && heardAt <= d.vouchedAt && r.ticks-heardAt > vouchTicks
+}
+
+// claimIncarnation reports whether every node on the roll has saved this member's next incarnation, or is given up.
+// The claim also fences those that are given up, so that whoever comes to lead knows of them.
+func (r *Replica) claimIncarnation() bool {
+	d := r.doubt
+	var silent, present []NodeID
+	for _, node := range r.roll() {
+		if r.isGivenUp(node) {
+			silent = append(silent, node)
+		} else if node != r.cfg.Node {
+			present = append(present, node)
+		}
+	}
+	if slices.ContainsFunc(present, func(node NodeID) bool { return d.reports[node].GetRound() != d.round }) {
+		return false
+	}
+	own := r.incarnationOf(r.home.member)
+	if d.claim == 0 || d.claim != own || slices.ContainsFunc(silent, func(node NodeID) bool { return !slices.Contains(d.givenUp, node) }) {
+		d.claim, d.givenUp = own+1, silent
+		r.raiseStanding(&replicapb.Standing{Member: r.home.member, Incarnation: d.claim})
+		for _, m := range r.newestTable.List {
+			if slices.Contains(silent, nodeOf(m.Id)) && !r.isLoneVoter() {
+				r.raiseStanding(&replicapb.Standing{Member: m.Id, FencedBelow: r.nextEra(r.highestTerm())})
+			}
+		}
+		r.callRoll()
+	}
+	return r.roster.isSaved() && !slices.ContainsFunc(present, func(node NodeID) bool { return !r.hasSavedClaim(d.reports[node].Report) })
+}
+
+// highestTerm is of all that this replica has been in or heard of.
+func (r *Replica) highestTerm() uint64 {
+	// A founder votes unasked in its group's first term. The candidate may not have reached that term, so no report need show it.
+	term := max(r.log.HardState().GetTerm(), r.forks.firstTerm)
+	for _, report := range r.doubt.reports {
+		term = max(term, report.Term)
+	}
+	return term
+}
+
 // resume goes back into Raft, in the highest term that was reported and with its vote there spent.
 func (r *Replica) resume() {
 	d, hard := r.doubt, r.log.HardState()
-	// A founder votes unasked in its group's first term. The candidate may not have reached that term, so no report need show it.
-	d.resumed, d.term, d.floor = true, max(hard.GetTerm(), r.forks.firstTerm), r.bestLog()
+	d.resumed, d.term = true, r.highestTerm()
+	if d.vouched && !r.isLoneVoter() { // A lone voter has no peer to leave behind.
+		d.term = r.nextEra(d.term)
+	}
+	maps.DeleteFunc(d.reports, func(node NodeID, _ report) bool { return r.isGivenUp(node) })
+	if d.floor = r.bestLog(); d.floorless {
+		d.floor, r.servesFrom = position{}, max(r.commit, r.forks.born.index)
+	}
 	for _, report := range d.reports {
-		d.term = max(d.term, report.Term)
-		r.servesFrom = max(r.servesFrom, report.Commit)
+		// What was committed in an earlier era than the floor's may have been given up.
+		if !d.floorless && eraOf(report.Last.GetTerm()) >= eraOf(d.floor.term) {
+			r.servesFrom = max(r.servesFrom, report.Commit)
+		}
 	}
 	r.forks.newAbove = max(r.forks.newAbove, d.floor.index)
 	// From here on it acknowledges things that the witness does not hear of.
@@ -135,7 +206,7 @@ func (r *Replica) resume() {
 // disowned reports whether the group cannot take this member back as it is.
 // A Raft leader never resends what a follower has once acknowledged.
 func (r *Replica) disowned() bool {
-	if r.isRemoved(r.home.member) {
+	if r.doubt.fenced || r.isRemoved(r.home.member) {
 		return true
 	}
 	for _, report := range r.doubt.reports {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -42,6 +43,7 @@ type incoming struct {
 type stream struct {
 	file    int
 	at      int64
+	sum     *xxhash.Digest // of the bytes before at
 	writing bool
 	askAt   int64 // the tick from which it may be asked for, or again
 }
@@ -49,9 +51,14 @@ type stream struct {
 func (in *incoming) left() int { return len(in.missing) + len(in.streams) }
 
 func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
-	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) {
+	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) || offer.Refusals != r.cfg.Refusals.count() {
 		return
 	}
+	if offer.Id == r.badOffer {
+		r.rejectOffer(offer)
+		return
+	}
+	r.hearStandings(offer.Roster...)
 	if err := format.CheckUpTo(r.cfg.Knows, "the offered snapshot", offer.State.Format); err != nil {
 		r.Fail(err)
 	} else if r.wantsOffer(offer) {
@@ -60,8 +67,17 @@ func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 		r.commitHeldFork(offer)
 		// If we have it all: to an append from below its commit index, Raft answers by
 		// acknowledging that index, which is what the leader is waiting to hear.
-		r.receiveRaft(from, &replicapb.Raft{Type: uint32(raftpb.MsgApp), From: offer.From, To: offer.To, Term: offer.Term})
+		r.receiveRaft(from, &replicapb.Raft{
+			Type: uint32(raftpb.MsgApp), From: offer.From, To: offer.To, Term: offer.Term,
+			FromIncarnation: standingOf(offer.Roster, offer.From).GetIncarnation(), Refusals: offer.Refusals,
+		})
 	}
+}
+
+// rejectOffer has the sender make and check another snapshot.
+func (r *Replica) rejectOffer(offer *replicapb.Offer) {
+	r.badOffer = offer.Id
+	r.send(nodeOf(offer.From), &replicapb.Message{Fetch: &replicapb.Fetch{Offer: offer.Id, Mismatch: true}})
 }
 
 func wellFormedOffer(offer *replicapb.Offer) bool {
@@ -74,7 +90,7 @@ func wellFormedOffer(offer *replicapb.Offer) bool {
 
 // wantsOffer reports whether the offer brings this member ahead, or makes it the new member that it asked to be.
 func (r *Replica) wantsOffer(offer *replicapb.Offer) bool {
-	if r.forks.due != nil || r.heldFork(offer) != nil {
+	if offer.Id == r.badOffer || r.forks.due != nil || r.heldFork(offer) != nil {
 		return false
 	}
 	if r.standsAside() {
@@ -138,7 +154,7 @@ func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 func (r *Replica) fetch() {
 	in := r.incoming
 	for len(in.streams) < fetchStreams+in.extra && len(in.missing) > 0 {
-		in.streams = append(in.streams, &stream{file: in.missing[0]})
+		in.streams = append(in.streams, &stream{file: in.missing[0], sum: xxhash.New()})
 		in.missing = in.missing[1:]
 	}
 	for _, s := range in.streams {
@@ -210,10 +226,17 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	}
 	s.writing = true
 	path := r.folder().path(incomingName, file.Name)
-	r.background(func() error { return writeAt(r.cfg.FS, path, chunk.Data, fetch.GetOffset()) }, func() {
+	r.background(func() error {
+		_, _ = s.sum.Write(chunk.Data) // never fails
+		return writeAt(r.cfg.FS, path, chunk.Data, fetch.GetOffset())
+	}, func() {
 		s.writing, s.askAt, in.heardAt = false, 0, r.ticks
 		s.at += size
-		if s.at == file.Size {
+		if s.at == file.Size && s.sum.Sum64() != file.Sum {
+			// The stream stays, so that nothing is installed, until a tick finds that the offer is not wanted.
+			r.logger.Warn("a file of a snapshot is not the one that its sender has checked", "peer", nodeOf(in.offer.From), "file", file.Name)
+			r.rejectOffer(in.offer)
+		} else if s.at == file.Size {
 			in.streams = slices.DeleteFunc(in.streams, func(other *stream) bool { return other == s })
 		}
 		r.fetch()

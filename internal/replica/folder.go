@@ -20,7 +20,8 @@ import (
 //	member-ID-DISK/log/      the Raft log
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
-//	diverged-member-ID-DISK/ was run alone after its group had grown; only an operator deletes it
+//	diverged-member-ID-DISK/ has a history that is not its group's; only an operator deletes it
+//	roster                   the members' incarnations, and who is fenced
 //	incoming/                a snapshot on its way here, or what came of the last
 //	scratch/                 snapshots for others, copies for backups, and drafts; emptied at each start
 const (
@@ -30,6 +31,7 @@ const (
 	damagedPrefix  = "damaged-"
 	divergedPrefix = "diverged-"
 	logName        = "log"
+	rosterName     = "roster"
 	incomingName   = "incoming"
 	scratchName    = "scratch"
 )

@@ -41,6 +41,8 @@ type forks struct {
 	born position
 	// newborn is true while the state is the one that a parent made.
 	newborn bool
+	// forkedAt is the index of that state, while newborn is true.
+	forkedAt uint64
 	// firstTerm is the group's first, if this member was opened blank or newborn.
 	firstTerm uint64
 }
@@ -108,7 +110,7 @@ func (r *Replica) startFork() {
 // as when it came in a snapshot.
 func (r *Replica) loadForks(state *replicapb.State) {
 	f := &r.forks
-	f.made, f.born, f.newborn = state.Forks, positionOf(state.Born), false
+	f.made, f.born, f.newborn, f.forkedAt = state.Forks, positionOf(state.Born), false, 0
 	f.newAbove = max(f.newAbove, r.applied.index)
 	r.servesFrom = max(r.servesFrom, f.born.index)
 	if f.born.index > 0 {
@@ -120,6 +122,7 @@ func (r *Replica) loadForks(state *replicapb.State) {
 	switch last := f.made[len(f.made)-1]; {
 	case last.Child == r.cfg.Group:
 		f.made, f.newborn, f.firstTerm, state.Members = nil, true, last.At.Term+1, last.Founders
+		f.forkedAt = last.At.Index
 	case last.At.Index == r.applied.index:
 		r.beginFork(last)
 	}
@@ -140,6 +143,7 @@ func (r *Replica) commitHeldFork(offer *replicapb.Offer) {
 	if fork := r.heldFork(offer); fork != nil {
 		r.receiveRaft(nodeOf(offer.From), &replicapb.Raft{
 			Type: uint32(raftpb.MsgHeartbeat), From: offer.From, To: offer.To, Term: offer.Term, LogTerm: fork.At.Term, Commit: fork.At.Index,
+			FromIncarnation: standingOf(offer.Roster, offer.From).GetIncarnation(), Refusals: offer.Refusals,
 		})
 	}
 }

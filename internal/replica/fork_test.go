@@ -60,6 +60,7 @@ func (f *family) proposeFork() uint32 {
 // becomeChild stops the parent, and starts the child on some nodes.
 func (f *family) becomeChild(ids ...uint32) {
 	f.kill(f.ids...)
+	f.Run(10 * time.Millisecond) // Here both groups share a network, and the parent's last messages are not for the child.
 	f.asChild, f.history, f.acked, f.leaders = true, f.history[:f.inherited], f.inherited, map[uint64]uint32{}
 	f.start(ids...)
 }

@@ -38,6 +38,7 @@ type group struct {
 
 	placement *replica.Placement            // the newest
 	told      map[uint32]*replica.Placement // what each node knows
+	refusals  map[uint32]replica.Refusals   // likewise
 
 	history  []applied         // every proposal that any replica has applied
 	proposed []time.Duration   // the true time of each proposal, by its number
@@ -47,6 +48,7 @@ type group struct {
 	barriers int
 	padding  int
 	losses   []loss
+	givenUp  map[uint32]uint64 // by node: a member whose history a vouch has given up
 }
 
 type applied struct {
@@ -58,7 +60,7 @@ func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)
 	cryptotest.SetGlobalRandom(t, seed)
 	g := &group{
 		World: virtual.New(seed, maxNodes), t: t, padding: 200, told: map[uint32]*replica.Placement{},
-		procs: map[uint32]*proc{}, refused: map[uint64]bool{}, leaders: map[uint64]uint32{},
+		procs: map[uint32]*proc{}, refused: map[uint64]bool{}, leaders: map[uint64]uint32{}, refusals: map[uint32]replica.Refusals{},
 	}
 	g.tune = func(cfg *replica.Config) {
 		for _, f := range tune {
@@ -258,8 +260,11 @@ func (g *group) files(id uint32, part string) []string {
 	return slices.DeleteFunc(g.Node(id).Files(dataDir), func(path string) bool { return !strings.Contains(path, part) })
 }
 
-// deliver hands a node a message, past the network.
+// deliver hands a node a message, past the network. It passes for one from the sender's latest incarnation, or Raft would never see it.
 func (g *group) deliver(from, to uint32, m *replicapb.Message) {
+	if m.Raft != nil {
+		m.Raft.FromIncarnation = g.procs[to].r.IncarnationOf(m.Raft.From)
+	}
 	g.procs[to].Do(func() { g.procs[to].r.Receive(from, m) })
 }
 

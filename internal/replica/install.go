@@ -22,7 +22,7 @@ func (r *Replica) startInstall() {
 		}
 		r.stopRaft()
 	}
-	if !r.syncLog() || r.flusher.running || r.forks.unsettled {
+	if !r.syncLog() || r.flusher.running || r.forks.unsettled || !r.roster.isSaved() {
 		return
 	}
 	h, joining := r.home, in.offer.To != r.home.member

@@ -136,7 +136,7 @@ func confChanges(old, next *replicapb.Members) (changes []*raftpb.ConfChangeV2) 
 
 // hearOf takes note of a committed table, which may be ahead of the log here.
 func (r *Replica) hearOf(members *replicapb.Members) {
-	if members.GetVersion() <= r.newestTable.GetVersion() {
+	if compareTables(members, r.newestTable) <= 0 || r.isVoid(members) {
 		return
 	}
 	r.newestTable = members
@@ -144,6 +144,13 @@ func (r *Replica) hearOf(members *replicapb.Members) {
 		r.startRound()
 	} else if !r.isRemoved(r.home.member) {
 		r.checkStrayed(members.Version)
+	}
+}
+
+// dropVoidTable forgets a table that was heard of before a vouch turned out to have given it up.
+func (r *Replica) dropVoidTable() {
+	if r.isVoid(r.newestTable) {
+		r.newestTable = r.members
 	}
 }
 

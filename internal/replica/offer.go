@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,12 +59,16 @@ func (r *Replica) takeUnmadeSnapshots() (unmade []*outgoing) {
 }
 
 // inspectSnapshot sees to it that damage never spreads. A checkpoint's files are links to the live
-// ones, so damage here is damage there.
+// ones, so damage here is damage there. The sums of the rows' files are taken first, so that they are of bytes which have
+// then passed the check, and the receiver compares what it gets with them.
 func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 	var files []*replicapb.File
 	r.background(func() (err error) {
-		if err = store.Verify(r.cfg.FS, s.dir); err == nil {
-			files, err = listFiles(r.cfg.FS, s.dir)
+		if files, err = listFiles(r.cfg.FS, s.dir, nil); err == nil {
+			err = store.Verify(r.cfg.FS, s.dir)
+		}
+		if err == nil {
+			files, err = listFiles(r.cfg.FS, s.dir, files)
 		}
 		return err
 	}, func() {
@@ -72,10 +77,16 @@ func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 	})
 }
 
-func listFiles(fs vfs.FS, dir string) (files []*replicapb.File, err error) {
+// listFiles does not read a file of rows again that an earlier list has.
+func listFiles(fs vfs.FS, dir string, earlier []*replicapb.File) (files []*replicapb.File, err error) {
 	names, err := fs.List(dir)
 	slices.Sort(names)
 	for _, name := range names {
+		i, found := slices.BinarySearchFunc(earlier, name, func(f *replicapb.File, name string) int { return strings.Compare(f.Name, name) })
+		if found && store.HoldsRows(name) {
+			files = append(files, earlier[i])
+			continue
+		}
 		file, err := describeFile(fs, dir, name)
 		if err != nil {
 			return nil, err
@@ -107,6 +118,7 @@ func (r *Replica) offerSnapshots(progress []progress) {
 			r.withdrawSnapshot(p.peer)
 		default:
 			offer := &replicapb.Offer{Id: s.id, From: r.home.member, To: p.id, Term: r.term, State: s.state, Files: s.files}
+			offer.Roster, offer.Refusals = r.roster.known, r.cfg.Refusals.count()
 			r.send(nodeOf(p.id), &replicapb.Message{Offer: offer})
 		}
 	}
@@ -118,6 +130,11 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 		return
 	}
 	s := r.peers[i].snapshot
+	if fetch.Mismatch { // The check of the next snapshot finds the damage, if it lasts.
+		r.logger.Warn("a snapshot's file has changed since it was checked", "peer", nodeOf(r.peers[i].id))
+		r.withdrawSnapshot(r.peers[i])
+		return
+	}
 	if s.users >= maxFetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
 		return
 	}

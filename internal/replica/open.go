@@ -50,6 +50,9 @@ func (r *Replica) openDisk() error {
 	if _, err := r.cfg.FS.Stat(r.folder().path(incomingName)); err == nil {
 		r.partial.removeAt = partialTicks
 	}
+	if err := r.loadRoster(); err != nil {
+		return err
+	}
 	if n := r.cfg.Newborn; n != nil && n.store != nil {
 		return r.openNewborn(n)
 	}
@@ -104,6 +107,7 @@ func (r *Replica) openEmpty() error {
 func (r *Replica) openNewborn(n *Newborn) error {
 	r.home, r.log, r.store, r.stateDir, r.election.first = n.home, n.log, n.store, n.stateDir, n.election
 	n.files = files{}
+	r.accepted = true // its parent has only just applied the fork
 	if err := r.startFromFiles(); err != nil {
 		return errors.Join(err, r.closeFiles())
 	}
@@ -151,6 +155,7 @@ func (r *Replica) loadState() error {
 	r.flusher = flusher{flushed: r.applied.index}
 	r.scheduleFlush()
 	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
+	r.refused = refusalMark{state.RefusedIndex, state.RefusedSerial}
 	r.loadForks(state)
 	r.copies.forgetDue()
 	r.setMembers(state.Members)
@@ -171,6 +176,7 @@ func (r *Replica) start() {
 	r.servesFrom = max(r.servesFrom, r.log.HardState().GetCommit())
 	r.machine.Load(r.store)
 	r.startRaft()
+	r.checkRefusals()
 }
 
 // fitLogToState stages what makes the log go on from the last applied entry, and count that as committed.
@@ -225,7 +231,7 @@ func (r *Replica) Close() error {
 		err = errors.Join(err, r.folder().removeIncoming())
 	}
 	switch {
-	case errors.Is(r.err, errStrayed):
+	case errors.Is(r.err, errStrayed), errors.Is(r.err, errGivenUp):
 		return r.setAside(divergedPrefix)
 	case damaged && r.log != nil && r.hasPeers() && !r.votesAlone():
 		return r.setAside(damagedPrefix)

@@ -101,7 +101,7 @@ func newProc(g *group, id uint32, process *virtual.Process) *proc {
 func (p *proc) open() {
 	h := host{virtual.Host{Process: p.Process}, p}
 	cfg := replica.Config{
-		Node: p.id, FS: p.FS, Dir: dataDir, Placement: p.g.told[p.id], Witness: h,
+		Node: p.id, FS: p.FS, Dir: dataDir, Placement: p.g.told[p.id], Witness: h, Refusals: p.g.refusals[p.id],
 		Logger: slog.New(tracer{p}), Log: raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 	}
 	p.g.tune(&cfg)
@@ -206,7 +206,7 @@ func (p *proc) Load(s *store.Store) {
 
 func (p *proc) Apply(index uint64, at replica.Stamp, data []byte) {
 	g, entry := p.g, applied{index, binary.BigEndian.Uint64(data), at}
-	if g.isLost(p.id, index) {
+	if member, ok := g.givenUp[p.id]; g.isLost(p.id, index) || ok && member == p.r.Status().Member {
 		return
 	}
 	if p.count == len(g.history) {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
@@ -90,6 +92,7 @@ func (r *Replica) leap() {
 	// An earlier heir, lost in its turn, may have leapt from further on.
 	times := placement.Recoveries - r.members.Recoveries
 	r.machine.Leap(uint64(times))
+	r.noteRefusals(0, math.MaxUint64) // what the heir has is the group's state now
 	state := r.state()
 	state.Applied = position{r.term + 1, r.applied.index + uint64(times)*LeapSize}.proto()
 	state.Members = &replicapb.Members{

@@ -59,6 +59,9 @@ type Replica struct {
 	applying   bool            // on a follower: from ApplyNow until it has caught up
 	servesFrom uint64          // the index to apply before answering stale reads
 	ahead      position        // the last entry that was applied ahead of the disk, perhaps by an earlier process
+	refused    refusalMark     // as of applied
+	// accepted is true once a leader has counted this replica's log since Open. Before, it may be fenced and not know.
+	accepted bool
 
 	writer   writer
 	flusher  flusher
@@ -71,12 +74,14 @@ type Replica struct {
 	forks    forks
 	counts   Counts
 	timing   timing
+	roster   roster
 	copies   copies
 
 	life     uint64    // tells this Open from every other
 	doubt    *doubt    // nil once the disk is proven
 	incoming *incoming // the snapshot being fetched
 	partial  partial
+	badOffer uint64   // the last whose files did not have their sums
 	heir     uint32   // the recovery in which it has yet to make the group anew, or 0
 	leftover []string // folders set aside, to delete once this replica is whole
 }
@@ -164,6 +169,7 @@ func (r *Replica) advance() {
 		r.settleDoubt()
 		r.drain()
 		r.apply()
+		r.dropVoidTable()
 		r.startFork()
 		r.startFlush()
 		r.followLeadership()
@@ -172,6 +178,7 @@ func (r *Replica) advance() {
 		r.checkIndexes()
 	}
 	r.timing.acks = r.timing.acks[:0]
+	r.saveRoster()
 	r.startInstall()
 	r.refound()
 	r.checkRest()

@@ -15,6 +15,7 @@ import (
 type report struct {
 	*replicapb.Report
 	mustApply uint64
+	heardAt   int64 // tick; once there is a claim, only reports that have saved it move this
 }
 
 func (r *Replica) startRound() {
@@ -32,7 +33,10 @@ func (r *Replica) tickRollCall() {
 }
 
 func (r *Replica) callRoll() {
-	call := &replicapb.RollCall{Member: r.home.member, Members: r.newestTable, Knows: r.cfg.Knows}
+	call := &replicapb.RollCall{Member: r.home.member, Members: r.newestTable, Knows: r.cfg.Knows, Roster: r.roster.known}
+	if r.log != nil {
+		call.Past = r.past()
+	}
 	if r.doubt != nil {
 		call.Round = r.doubt.round
 	}
@@ -98,35 +102,50 @@ func (r *Replica) isLoneVoter() bool {
 
 func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearOf(call.Members)
+	r.hearStandings(call.Roster...)
+	r.report(from, call)
+	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format {
+		r.admit(from, call.Ticket)
+	}
+}
+
+func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
+	if !r.roster.isSaved() {
+		r.roster.callers[to] = call
+	}
 	report := &replicapb.Report{
 		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.mayReplaceDeleted(),
 		Members: r.newestTable, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
+		Roster: r.roster.saved, Refusals: r.cfg.Refusals.count(), Verdict: r.judge(call.Member, call.Past), Term: r.term,
 	}
-	if r.log != nil {
-		report.Term, report.Commit, report.Last = r.term, r.commit, r.last().proto()
+	if r.log != nil && !r.isFenced() { // A fenced log can never be elected, so it must be nobody's floor.
+		report.Commit, report.Last = r.commit, r.last().proto()
 	}
 	for _, p := range r.progress() {
 		if term, err := r.log.Term(p.match); err == nil && p.id == call.Member {
 			report.Acknowledged = position{term, p.match}.proto()
 		}
 	}
-	r.send(from, &replicapb.Message{Report: report})
-	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format {
-		r.admit(from, call.Ticket)
-	}
+	r.send(to, &replicapb.Message{Report: report})
 }
 
 func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
 	r.hearOf(m.Members)
+	r.hearStandings(m.Roster...)
+	r.obeyVerdict(m)
 	d := r.doubt
-	if d == nil || m.Round != d.round {
+	// A replica that has yet to hear of a refusal must not leave doubt, or it could help a fenced one to lead.
+	if d == nil || m.Round != d.round || m.Refusals > r.cfg.Refusals.count() {
 		return
 	}
 	last := d.reports[from]
 	if last.GetRound() != m.Round {
 		last.mustApply = m.Commit
 	}
-	d.reports[from] = report{m, last.mustApply}
+	if r.hasSavedClaim(m) {
+		last.heardAt = r.ticks
+	}
+	d.reports[from] = report{m, last.mustApply, last.heardAt}
 	if m.Life != last.GetLife() {
 		// That node's last process may have committed something after the others reported.
 		r.startRound()
@@ -140,13 +159,29 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
 
 // bestLog leaves out the logs of removed members, which can never be elected.
 func (r *Replica) bestLog() position {
-	best := positionOf(r.newestTable.GetAt())
+	var best position
+	if !r.doubt.vouched { // A vouch may give up the newest table too.
+		best = positionOf(r.newestTable.GetAt())
+	}
 	for _, report := range r.doubt.reports {
 		if last := positionOf(report.Last); best.before(last) && !r.isRemoved(report.Member) {
 			best = last
 		}
 	}
 	return best
+}
+
+// hasSavedClaim is true of any report while there is no claim.
+func (r *Replica) hasSavedClaim(m *replicapb.Report) bool {
+	return standingOf(m.GetRoster(), r.home.member).GetIncarnation() >= r.doubt.claim
+}
+
+// awaited lists the nodes that the replica waits for: for their reports, or to save its claim.
+func (r *Replica) awaited() []NodeID {
+	unheard := r.unheard()
+	return slices.DeleteFunc(r.roll(), func(node NodeID) bool {
+		return node == r.cfg.Node || !slices.Contains(unheard, node) && r.hasSavedClaim(r.doubt.reports[node].Report)
+	})
 }
 
 // unheard lists the nodes on the roll whose reports do not count yet.

@@ -78,7 +78,7 @@ func (r *Replica) Stopped() bool { return r.err != nil }
 
 // Serving is false while the replica may not answer even stale reads.
 func (r *Replica) Serving() bool {
-	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter() && !r.applied.before(r.ahead)
+	return r.err == nil && r.raft != nil && r.doubt == nil && r.applied.index >= r.servesFrom && r.isVoter() && !r.applied.before(r.ahead) && r.accepted
 }
 
 // Leader returns the node that leads the group, or 0 if none is known.
@@ -104,7 +104,7 @@ func (r *Replica) Status() Status {
 		s.Digest = r.store.Digest()
 	}
 	if d := r.doubt; r.err == nil && d != nil && !d.lost && (!d.resumed || d.vouched) {
-		s.Awaited = r.unheard()
+		s.Awaited = r.awaited()
 	}
 	if r.incoming != nil {
 		s.SnapshotFilesLeft = r.incoming.left()
@@ -158,8 +158,8 @@ func (r *Replica) waiting() string {
 		return "the group is being recovered; if no replica comes to lead, run `keelson cluster recover` again"
 	case r.mustJoin():
 		return d.why + "; waiting for a leader to add this node as a new member"
-	case r.standsAside() && len(r.unheard()) > 0:
-		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.unheard())
+	case r.standsAside() && len(r.awaited()) > 0:
+		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.awaited())
 	case r.standsAside() && r.loneVoterWaits() != "":
 		return d.why + "; " + r.loneVoterWaits()
 	case r.standsAside() && r.beyondRepair():

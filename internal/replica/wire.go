@@ -20,7 +20,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		return
 	}
 	r.checkStrayed(addedBy(w.From))
-	if r.err != nil || r.ignores(w) {
+	if r.err != nil || w.Refusals != r.cfg.Refusals.count() || !r.checkIncarnations(from, w) || !r.checkPast(from, w) || r.ignores(w) {
 		return
 	}
 	if raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat {
@@ -29,6 +29,7 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 			return
 		}
 		r.election.leaderSeen = r.ticks
+		r.accepted = r.accepted || w.Term >= r.term && w.Commit > 0
 	}
 	r.restAfter(w)
 	if p := r.peer(w.From); p != nil {
@@ -67,6 +68,10 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	}
 	w := toWire(m)
 	w.Applied, w.Knows = r.applied.index, r.cfg.Knows
+	w.FromIncarnation, w.ToIncarnation, w.Refusals = r.incarnationOf(w.From), r.incarnationOf(w.To), r.cfg.Refusals.count()
+	if eraOf(r.applied.term) < eraOf(w.Term) {
+		w.Past = r.past()
+	}
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !r.mayCampaign() {

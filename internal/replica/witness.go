@@ -32,6 +32,7 @@ func (r *Replica) noteSynced(synced witness.Mark) {
 	if r.doubt == nil {
 		synced.AheadTerm, synced.AheadIndex = r.ahead.term, r.ahead.index
 		synced.SeenTerm, synced.SeenIndex, synced.SeenAt = r.clock.newest.term, r.clock.newest.index, r.clock.arrived
+		synced.Incarnation, synced.RosterSaves = r.incarnationOf(r.home.member), r.roster.saves
 		r.cfg.Witness.Store(synced)
 	}
 }
@@ -74,6 +75,8 @@ func (r *Replica) checkWitness() {
 		r.doubt = r.newDoubt("this disk has lost writes that it acknowledged")
 		r.doubt.lost, r.doubt.promised = true, promised
 		r.logger.Warn(r.doubt.why, "acknowledged", seen.Index, "holds", have.Index)
+	case seen.Incarnation != r.incarnationOf(r.home.member) || seen.RosterSaves > r.roster.saves:
+		r.doubt = r.newDoubt("this folder is not the one that last ran on this machine")
 	default:
 		r.ahead = position{seen.AheadTerm, seen.AheadIndex}
 	}

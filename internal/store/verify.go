@@ -32,6 +32,11 @@ func Verify(fs vfs.FS, dir string) (err error) {
 	return s.disk.verifyValues()
 }
 
+// HoldsRows is true of a store's tables and blob files. They never change, whereas Verify and Open rewrite the others.
+func HoldsRows(name string) bool {
+	return strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)
+}
+
 func (d *disk) verifyTable(fs vfs.FS, path string) error {
 	f, err := fs.Open(path)
 	if err != nil {

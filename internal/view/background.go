@@ -56,8 +56,8 @@ func offer(tx *state.Tx, grant *limit.Grant) bool {
 }
 
 // executeGuarded makes a step's effects an item of their own, so that a bug in them fails only the step, and its run goes on.
-func (m *Machine) executeGuarded(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
-	err = m.applyItem(Item{Kind: api.EntryItem_KIND_EFFECTS, effects: effects}, func() (err *api.Error) {
+func (m *Machine) executeGuarded(tx *state.Tx, kind api.EntryItem_Kind, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
+	err = m.applyItem(Item{Kind: kind, effects: effects}, func() (err *api.Error) {
 		results, err = execute(tx, conditions, effects)
 		return err
 	})

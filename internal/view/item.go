@@ -10,8 +10,8 @@ import (
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// Item is one piece of an entry's work: a command, a message from another partition, a due row, or the effects
-// of a workflow's step within one of those. Every replica numbers an entry's items alike.
+// Item is one piece of an entry's work: a command, a message from another partition, a due row, or within one of those
+// the effects of a workflow's step or a write from its outbox. Every replica numbers an entry's items alike.
 type Item struct {
 	Kind   api.EntryItem_Kind
 	Number uint32
@@ -99,6 +99,8 @@ func (i Item) String() string {
 		return fmt.Sprintf("poll %d, of namespace %q with %s", i.position, i.namespace, describeEffects(i.effects))
 	case api.EntryItem_KIND_EFFECTS:
 		return fmt.Sprintf("a workflow's step, of namespace %q with %s", i.namespace, describeEffects(i.effects))
+	case api.EntryItem_KIND_SENT_WRITE:
+		return fmt.Sprintf("a write from a step's outbox, of namespace %q with %s", i.namespace, describeEffects(i.effects))
 	case api.EntryItem_KIND_MESSAGE:
 		return fmt.Sprintf("message %d from partition %d, in namespace %q", i.message.Number, i.message.From, i.namespace)
 	case api.EntryItem_KIND_DUE_ROW:

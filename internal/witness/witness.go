@@ -28,6 +28,8 @@ type Mark struct {
 	// It need not be on the disk.
 	SeenIndex, SeenTerm uint64
 	SeenAt              int64
+	// Incarnation is the member's on this machine, and RosterSaves is how often it has saved what it knows of its peers'.
+	Incarnation, RosterSaves uint64
 }
 
 // page is the mapped file. A process may be killed between any two stores, so a

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"keelson.dev/keelson/api"
 )
 
@@ -38,14 +36,40 @@ func Refuse(layout *api.Layout, statuses Statuses, wish *api.Refuse) (*api.Quara
 			"restart them with a build that has the bug fixed, and run `keelson cluster reopen %d`", p.Id)
 	case api.EntryItem_KIND_MESSAGE, api.EntryItem_KIND_DUE_ROW:
 		risk = fmt.Sprintf("the replicas died in %s, which an earlier entry had promised, and which would be dropped", q.Description)
+	case api.EntryItem_KIND_SENT_WRITE:
+		risk = fmt.Sprintf("the replicas died in %s, whose step is recorded as done, and which would become a dead letter", q.Description)
+	}
+	silent := slices.DeleteFunc(slices.Clone(p.Hosts()), func(id uint32) bool { return s.nodes[id].replica(p.Id).GetEverApplied() != nil })
+	if mayBeMajority(silent, p.Nodes) || mayBeMajority(silent, slices.DeleteFunc(slices.Clone(p.Hosts()), func(id uint32) bool { return slices.Contains(p.Arriving, id) })) {
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "nodes %v do not say whether they have applied entry %d, and the others are no majority of partition %d, "+
+			"so those nodes could go on without the refusal: bring one back, or see `keelson cluster recover`", silent, q.Item.Index, p.Id)
 	}
 	if risk != "" && !wish.Force {
 		return nil, api.Errorf(api.Code_CODE_CONFLICT, "%s: a fixed build and `keelson cluster reopen %d` lose nothing, and --force accepts the risk", risk, p.Id)
 	}
-	if !slices.ContainsFunc(p.Refused, func(item *api.EntryItem) bool { return proto.Equal(item, q.Item) }) {
-		p.Refused = append(p.Refused[max(len(p.Refused)+1-maxRefused, 0):], q.Item)
-	}
+	addRefusal(p, q.Item, silent)
 	return q, nil
+}
+
+// mayBeMajority is true if the voters have no majority without the silent nodes.
+func mayBeMajority(silent, voters []uint32) bool {
+	others := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool { return slices.Contains(silent, id) })
+	return len(voters) > 0 && 2*len(others) <= len(voters)
+}
+
+// addRefusal drops the same entry's refusals of later items, since this one can renumber those. No replica
+// has applied the entry, so that is safe, and if such an item still kills, it is named again.
+func addRefusal(p *api.Partition, item *api.EntryItem, silent []uint32) {
+	sameEntry := func(other *api.EntryItem) bool { return other.Term == item.Term && other.Index == item.Index }
+	if slices.ContainsFunc(p.Refused, func(other *api.EntryItem) bool { return sameEntry(other) && other.Number == item.Number }) {
+		return
+	}
+	added := &api.EntryItem{Term: item.Term, Index: item.Index, Kind: item.Kind, Number: item.Number, Serial: 1, Silent: silent}
+	if len(p.Refused) > 0 {
+		added.Serial += p.Refused[len(p.Refused)-1].Serial
+	}
+	kept := slices.DeleteFunc(slices.Clone(p.Refused), func(other *api.EntryItem) bool { return sameEntry(other) && other.Number > item.Number })
+	p.Refused = append(kept[max(len(kept)+1-maxRefused, 0):], added)
 }
 
 // Reopen ends the quarantine of all of a partition's replicas.

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,7 +54,11 @@ func TestAnItemIsRefusedOnlyIfNobodyCanHaveHeardOfIt(t *testing.T) {
 		"it is outside any command": {func(p *poisoned) { p.replica(2).Quarantine.Item = &api.EntryItem{Index: 10} }, "nothing to refuse", false},
 		"one is silent":             {func(p *poisoned) { p.statuses[3] = &api.NodeStatus{Error: "down"} }, "node 3 does not say", true},
 		"one has rebooted":          {func(p *poisoned) { p.replica(3).EverApplied.AtMost = 10 }, "node 3 has rebooted", true},
-		"it is a timer":             {func(p *poisoned) { p.replica(2).Quarantine.Item.Kind = api.EntryItem_KIND_DUE_ROW }, "would be dropped", true},
+		"it is an outbox's write":   {func(p *poisoned) { p.replica(2).Quarantine.Item.Kind = api.EntryItem_KIND_SENT_WRITE }, "dead letter", true},
+		"most are silent": {func(p *poisoned) {
+			p.statuses[1], p.statuses[3] = &api.NodeStatus{Error: "down"}, &api.NodeStatus{Error: "down"}
+		}, "no majority", false},
+		"it is a timer": {func(p *poisoned) { p.replica(2).Quarantine.Item.Kind = api.EntryItem_KIND_DUE_ROW }, "would be dropped", true},
 	} {
 		p := newPoisoned()
 		test.change(p)
@@ -64,6 +69,18 @@ func TestAnItemIsRefusedOnlyIfNobodyCanHaveHeardOfIt(t *testing.T) {
 		if _, err := placement.Refuse(p.layout, p.statuses, p.wish); (err == nil) != test.mayForce {
 			t.Errorf("%s: with force, got %v", name, err)
 		}
+	}
+}
+
+func TestAForcedRefusalNamesTheSilentNodes(t *testing.T) {
+	p := newPoisoned()
+	p.layout.Partitions[0].Refused = []*api.EntryItem{{Term: 2, Index: 10, Number: 9, Serial: 3}}
+	p.statuses[3], p.wish.Force = &api.NodeStatus{Error: "down"}, true
+	if _, err := placement.Refuse(p.layout, p.statuses, p.wish); err != nil {
+		t.Fatal(err)
+	}
+	if refused := p.layout.Partitions[0].Refused; len(refused) != 1 || refused[0].Serial != 4 || !slices.Equal(refused[0].Silent, []uint32{3}) {
+		t.Errorf("the layout refuses %v", refused)
 	}
 }
 

@@ -45,6 +45,7 @@ var frailFaults = []fault{
 	{"wipe", (*nemesis).wipe},
 	{"rewind", (*nemesis).rewind},
 	{"rewind, with the newest writes out of reach,", (*nemesis).rewindUnseen},
+	{"move to another machine, and back to the folder left behind,", (*nemesis).relocate},
 	{"damage", (*nemesis).damage},
 	{"skew the clock of", (*nemesis).skewClock},
 }

@@ -107,14 +107,32 @@ func (n *nemesis) restore(id uint32, backup *vfs.MemFS) {
 // rewindUnseen lets a bare majority of a group write. Then the frail one forgets that, and the
 // others who know go down: those that are left would make a majority that has never heard of it.
 func (n *nemesis) rewindUnseen(id uint32) {
+	if hosted := n.servers[id].hosted; len(hosted) > 0 {
+		backup := n.Node(id).CopyDisk()
+		n.forgetUnseen(id, pick(n.cluster, hosted).Group, func() { n.restore(id, backup) })
+	}
+}
+
+// relocate is rewindUnseen with an old folder that still matches its machine's witness.
+func (n *nemesis) relocate(id uint32) {
 	hosted := n.servers[id].hosted
 	if len(hosted) == 0 {
 		return
 	}
-	peers := without(n.layout.Partition(pick(n.cluster, hosted).Group).Hosts(), id)
+	goBack := n.Node(id).Relocate()
+	n.start(id)
+	n.Run(n.Draw(virtual.Span{Max: 2 * time.Second}))
+	n.forgetUnseen(id, pick(n.cluster, hosted).Group, func() {
+		n.note("node %d goes back to its first machine", id)
+		goBack()
+		n.restartLater(id)
+	})
+}
+
+func (n *nemesis) forgetUnseen(id, partition uint32, forget func()) {
+	peers := without(n.layout.Partition(partition).Hosts(), id)
 	n.Rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	ignorant, knowing := peers[:len(peers)/2], peers[len(peers)/2:]
-	backup := n.Node(id).CopyDisk()
 	for _, peer := range ignorant {
 		n.Node(peer).Kill()
 	}
@@ -122,7 +140,7 @@ func (n *nemesis) rewindUnseen(id uint32) {
 	for _, peer := range knowing {
 		n.kill(peer)
 	}
-	n.restore(id, backup)
+	forget()
 	n.start(ignorant...)
 }
 

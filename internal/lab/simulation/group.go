@@ -13,6 +13,8 @@ type group struct {
 	shown, compared map[uint32]uint64
 	// committed is the highest index that any has answered from.
 	committed uint64
+	// overridden is a member that an operator has gone on without. Its state may rightly differ.
+	overridden uint64
 }
 
 func newGroup() *group {
@@ -54,6 +56,9 @@ func (h *hosted) checkAnswer(answer *api.Answer) {
 
 func (h *hosted) checkDigest(digest *replicapb.Digest) {
 	c, g := h.s.c, h.s.c.groups[h.Group]
+	if g.overridden != 0 && h.partition.Status().Member == g.overridden {
+		return
+	}
 	sum, known := g.digests[digest.Index]
 	c.require(!known || sum == digest.Sum, agreement, "node %d has another digest at index %d of partition %d", h.s.id, digest.Index, h.Group)
 	if known && g.compared[h.s.id] != digest.Index {

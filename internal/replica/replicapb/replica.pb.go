@@ -146,6 +146,13 @@ type Raft struct {
 	Knows uint32 `protobuf:"varint,13,opt,name=knows,proto3" json:"knows,omitempty"`
 	// In a heartbeat: the group is idle, and the next may be a rest away.
 	Rest bool `protobuf:"varint,15,opt,name=rest,proto3" json:"rest,omitempty"`
+	// The incarnations of the sender and of the receiver, as the sender knows them.
+	FromIncarnation uint64 `protobuf:"varint,16,opt,name=from_incarnation,json=fromIncarnation,proto3" json:"from_incarnation,omitempty"`
+	ToIncarnation   uint64 `protobuf:"varint,17,opt,name=to_incarnation,json=toIncarnation,proto3" json:"to_incarnation,omitempty"`
+	// How many refusals the sender has been told of.
+	Refusals uint32 `protobuf:"varint,18,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// Set while the sender has applied nothing of the era that term is in.
+	Past *Past `protobuf:"bytes,19,opt,name=past,proto3" json:"past,omitempty"`
 	// In an acknowledgment: for how long the entries waited for the sender's disk, and for its loop. These only explain slow entries.
 	SyncingUs     uint32 `protobuf:"varint,30,opt,name=syncing_us,json=syncingUs,proto3" json:"syncing_us,omitempty"`
 	StalledUs     uint32 `protobuf:"varint,31,opt,name=stalled_us,json=stalledUs,proto3" json:"stalled_us,omitempty"`
@@ -281,6 +288,34 @@ func (x *Raft) GetRest() bool {
 	return false
 }
 
+func (x *Raft) GetFromIncarnation() uint64 {
+	if x != nil {
+		return x.FromIncarnation
+	}
+	return 0
+}
+
+func (x *Raft) GetToIncarnation() uint64 {
+	if x != nil {
+		return x.ToIncarnation
+	}
+	return 0
+}
+
+func (x *Raft) GetRefusals() uint32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Raft) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
 func (x *Raft) GetSyncingUs() uint32 {
 	if x != nil {
 		return x.SyncingUs
@@ -367,7 +402,11 @@ type RollCall struct {
 	// The newest table that the caller has heard of.
 	Members *Members `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
 	// The newest format that the caller knows.
-	Knows         uint32 `protobuf:"varint,5,opt,name=knows,proto3" json:"knows,omitempty"`
+	Knows uint32 `protobuf:"varint,5,opt,name=knows,proto3" json:"knows,omitempty"`
+	// All that the caller knows. The node saves it, and answers again when it has.
+	Roster []*Standing `protobuf:"bytes,6,rep,name=roster,proto3" json:"roster,omitempty"`
+	// Unset if the caller's disk is empty.
+	Past          *Past `protobuf:"bytes,7,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +476,255 @@ func (x *RollCall) GetKnows() uint32 {
 	return 0
 }
 
+func (x *RollCall) GetRoster() []*Standing {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *RollCall) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+// Standing is what is known of a member outside the log. Both numbers only rise.
+type Standing struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	// Rises each time that the member leaves doubt.
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Unless 0, the member was silent at a vouch, and this is the first term of the era that the vouch began.
+	FencedBelow   uint64 `protobuf:"varint,3,opt,name=fenced_below,json=fencedBelow,proto3" json:"fenced_below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Standing) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Standing) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Standing) GetFencedBelow() uint64 {
+	if x != nil {
+		return x.FencedBelow
+	}
+	return 0
+}
+
+// Roster is the file in which a replica keeps the standings.
+type Roster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How often the file has been written.
+	Saves         uint64      `protobuf:"varint,1,opt,name=saves,proto3" json:"saves,omitempty"`
+	List          []*Standing `protobuf:"bytes,2,rep,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roster) Reset() {
+	*x = Roster{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roster) ProtoMessage() {}
+
+func (x *Roster) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
+func (*Roster) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Roster) GetSaves() uint64 {
+	if x != nil {
+		return x.Saves
+	}
+	return 0
+}
+
+func (x *Roster) GetList() []*Standing {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+// Past is what a leader judges a member from an earlier era by.
+type Past struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last entry that the member knows to be committed.
+	Committed *Position `protobuf:"bytes,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The term of its last entry.
+	LastTerm      uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Past) Reset() {
+	*x = Past{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Past) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Past) ProtoMessage() {}
+
+func (x *Past) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Past.ProtoReflect.Descriptor instead.
+func (*Past) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Past) GetCommitted() *Position {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *Past) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+// Verdict tells a member that the group has gone on without it, and that it must be rebuilt.
+type Verdict struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint64                 `protobuf:"fixed64,1,opt,name=member,proto3" json:"member,omitempty"`
+	// What was judged. The verdict is void if the member has moved on since.
+	Past *Past `protobuf:"bytes,2,opt,name=past,proto3" json:"past,omitempty"`
+	// It has committed entries that the group has given up.
+	Diverged      bool `protobuf:"varint,3,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Verdict) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Verdict) GetPast() *Past {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+func (x *Verdict) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 // Report answers a RollCall.
 type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -458,14 +746,20 @@ type Report struct {
 	// What the node was last told.
 	Placement *Placement `protobuf:"bytes,11,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Its folder may stand in for one that was deleted: it is empty, or unproven and fresh from a fork.
-	Anew          bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
+	Anew bool `protobuf:"varint,12,opt,name=anew,proto3" json:"anew,omitempty"`
+	// What the node has saved.
+	Roster []*Standing `protobuf:"bytes,13,rep,name=roster,proto3" json:"roster,omitempty"`
+	// How many refusals it has been told of.
+	Refusals uint32 `protobuf:"varint,14,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// Only from a leader.
+	Verdict       *Verdict `protobuf:"bytes,15,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +771,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +784,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -577,6 +871,27 @@ func (x *Report) GetAnew() bool {
 	return false
 }
 
+func (x *Report) GetRoster() []*Standing {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Report) GetRefusals() uint32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Report) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -587,7 +902,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +914,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +927,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -631,20 +946,24 @@ func (x *Position) GetIndex() uint64 {
 
 // Offer tells a member that the leader has a snapshot for it.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	From          uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	State         *State                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Files         []*File                `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	From  uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
+	Term  uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	State *State                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Files []*File                `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	// All that the leader knows. The member saves it before it installs the snapshot.
+	Roster []*Standing `protobuf:"bytes,7,rep,name=roster,proto3" json:"roster,omitempty"`
+	// How many refusals the leader has been told of.
+	Refusals      uint32 `protobuf:"varint,8,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +975,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +988,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Offer) GetId() uint64 {
@@ -714,6 +1033,20 @@ func (x *Offer) GetFiles() []*File {
 	return nil
 }
 
+func (x *Offer) GetRoster() []*Standing {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Offer) GetRefusals() uint32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
 type File struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -725,7 +1058,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +1070,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +1083,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *File) GetName() string {
@@ -776,17 +1109,19 @@ func (x *File) GetSum() uint64 {
 
 // Fetch asks for the next part of an offered file.
 type Fetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Offer         uint64                 `protobuf:"fixed64,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	File          uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
-	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Offer  uint64                 `protobuf:"fixed64,1,opt,name=offer,proto3" json:"offer,omitempty"`
+	File   uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	Offset int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// It asks for nothing: the file that came does not have the sum that was offered.
+	Mismatch      bool `protobuf:"varint,4,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +1133,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +1146,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetch) GetOffer() uint64 {
@@ -835,6 +1170,13 @@ func (x *Fetch) GetOffset() int64 {
 	return 0
 }
 
+func (x *Fetch) GetMismatch() bool {
+	if x != nil {
+		return x.Mismatch
+	}
+	return false
+}
+
 // Chunk answers a Fetch.
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +1189,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1201,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1214,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetFetch() *Fetch {
@@ -908,7 +1250,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +1262,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1275,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Clock) GetRound() uint64 {
@@ -961,7 +1303,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1315,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1328,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1017,14 +1359,17 @@ type State struct {
 	// Those that the group has logged, oldest first.
 	Forks []*Fork `protobuf:"bytes,10,rep,name=forks,proto3" json:"forks,omitempty"`
 	// Set in a blank member's state, which holds nothing: the entry at which its group began.
-	Born          *Position `protobuf:"bytes,11,opt,name=born,proto3" json:"born,omitempty"`
+	Born *Position `protobuf:"bytes,11,opt,name=born,proto3" json:"born,omitempty"`
+	// The last refusal that was in force when its entry was applied: that entry, and its serial number.
+	RefusedIndex  uint64 `protobuf:"varint,20,opt,name=refused_index,json=refusedIndex,proto3" json:"refused_index,omitempty"`
+	RefusedSerial uint32 `protobuf:"varint,21,opt,name=refused_serial,json=refusedSerial,proto3" json:"refused_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1381,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1394,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *State) GetFormat() uint32 {
@@ -1108,6 +1453,20 @@ func (x *State) GetBorn() *Position {
 	return nil
 }
 
+func (x *State) GetRefusedIndex() uint64 {
+	if x != nil {
+		return x.RefusedIndex
+	}
+	return 0
+}
+
+func (x *State) GetRefusedSerial() uint32 {
+	if x != nil {
+		return x.RefusedSerial
+	}
+	return 0
+}
+
 // Fork is an entry at which another group began, with a copy of this one's state.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1120,7 +1479,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1491,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1504,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fork) GetChild() uint32 {
@@ -1189,7 +1548,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1560,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1573,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Members) GetVersion() uint32 {
@@ -1275,7 +1634,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1646,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1659,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1355,7 +1714,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1726,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1739,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -1424,7 +1783,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12,\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
-	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xa2\x03\n" +
+	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xbb\x04\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1441,7 +1800,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aentries\x18\v \x03(\v2\x16.keelson.replica.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05knows\x18\r \x01(\rR\x05knows\x12\x12\n" +
-	"\x04rest\x18\x0f \x01(\bR\x04rest\x12\x1d\n" +
+	"\x04rest\x18\x0f \x01(\bR\x04rest\x12)\n" +
+	"\x10from_incarnation\x18\x10 \x01(\x04R\x0ffromIncarnation\x12%\n" +
+	"\x0eto_incarnation\x18\x11 \x01(\x04R\rtoIncarnation\x12\x1a\n" +
+	"\brefusals\x18\x12 \x01(\rR\brefusals\x12)\n" +
+	"\x04past\x18\x13 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\x1d\n" +
 	"\n" +
 	"syncing_us\x18\x1e \x01(\rR\tsyncingUs\x12\x1d\n" +
 	"\n" +
@@ -1449,13 +1812,29 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9a\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf8\x01\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x16\n" +
 	"\x06member\x18\x03 \x01(\x04R\x06member\x122\n" +
 	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\x12\x14\n" +
-	"\x05knows\x18\x05 \x01(\rR\x05knows\"\x94\x03\n" +
+	"\x05knows\x18\x05 \x01(\rR\x05knows\x121\n" +
+	"\x06roster\x18\x06 \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12)\n" +
+	"\x04past\x18\a \x01(\v2\x15.keelson.replica.PastR\x04past\"g\n" +
+	"\bStanding\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x06R\x06member\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
+	"\ffenced_below\x18\x03 \x01(\x04R\vfencedBelow\"M\n" +
+	"\x06Roster\x12\x14\n" +
+	"\x05saves\x18\x01 \x01(\x04R\x05saves\x12-\n" +
+	"\x04list\x18\x02 \x03(\v2\x19.keelson.replica.StandingR\x04list\"\\\n" +
+	"\x04Past\x127\n" +
+	"\tcommitted\x18\x01 \x01(\v2\x19.keelson.replica.PositionR\tcommitted\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\"h\n" +
+	"\aVerdict\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x06R\x06member\x12)\n" +
+	"\x04past\x18\x02 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\x1a\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\x97\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1469,25 +1848,31 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x128\n" +
 	"\tplacement\x18\v \x01(\v2\x1a.keelson.replica.PlacementR\tplacement\x12\x12\n" +
-	"\x04anew\x18\f \x01(\bR\x04anew\"4\n" +
+	"\x04anew\x18\f \x01(\bR\x04anew\x121\n" +
+	"\x06roster\x18\r \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12\x1a\n" +
+	"\brefusals\x18\x0e \x01(\rR\brefusals\x122\n" +
+	"\averdict\x18\x0f \x01(\v2\x18.keelson.replica.VerdictR\averdict\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xaa\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf9\x01\n" +
 	"\x05Offer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12,\n" +
 	"\x05state\x18\x05 \x01(\v2\x16.keelson.replica.StateR\x05state\x12+\n" +
-	"\x05files\x18\x06 \x03(\v2\x15.keelson.replica.FileR\x05files\"@\n" +
+	"\x05files\x18\x06 \x03(\v2\x15.keelson.replica.FileR\x05files\x121\n" +
+	"\x06roster\x18\a \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12\x1a\n" +
+	"\brefusals\x18\b \x01(\rR\brefusals\"@\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"I\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"e\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\x06R\x05offer\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"a\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1a\n" +
+	"\bmismatch\x18\x04 \x01(\bR\bmismatch\"a\n" +
 	"\x05Chunk\x12,\n" +
 	"\x05fetch\x18\x01 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
@@ -1498,7 +1883,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05_wall\"0\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xaa\x02\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xf6\x02\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +
@@ -1508,7 +1893,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aceiling\x18\x06 \x01(\x03R\aceiling\x12+\n" +
 	"\x05forks\x18\n" +
 	" \x03(\v2\x15.keelson.replica.ForkR\x05forks\x12-\n" +
-	"\x04born\x18\v \x01(\v2\x19.keelson.replica.PositionR\x04born\"}\n" +
+	"\x04born\x18\v \x01(\v2\x19.keelson.replica.PositionR\x04born\x12#\n" +
+	"\rrefused_index\x18\x14 \x01(\x04R\frefusedIndex\x12%\n" +
+	"\x0erefused_serial\x18\x15 \x01(\rR\rrefusedSerial\"}\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +
@@ -1548,58 +1935,71 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Message)(nil),   // 0: keelson.replica.Message
 	(*Raft)(nil),      // 1: keelson.replica.Raft
 	(*Entry)(nil),     // 2: keelson.replica.Entry
 	(*RollCall)(nil),  // 3: keelson.replica.RollCall
-	(*Report)(nil),    // 4: keelson.replica.Report
-	(*Position)(nil),  // 5: keelson.replica.Position
-	(*Offer)(nil),     // 6: keelson.replica.Offer
-	(*File)(nil),      // 7: keelson.replica.File
-	(*Fetch)(nil),     // 8: keelson.replica.Fetch
-	(*Chunk)(nil),     // 9: keelson.replica.Chunk
-	(*Clock)(nil),     // 10: keelson.replica.Clock
-	(*Digest)(nil),    // 11: keelson.replica.Digest
-	(*State)(nil),     // 12: keelson.replica.State
-	(*Fork)(nil),      // 13: keelson.replica.Fork
-	(*Members)(nil),   // 14: keelson.replica.Members
-	(*Member)(nil),    // 15: keelson.replica.Member
-	(*Placement)(nil), // 16: keelson.replica.Placement
+	(*Standing)(nil),  // 4: keelson.replica.Standing
+	(*Roster)(nil),    // 5: keelson.replica.Roster
+	(*Past)(nil),      // 6: keelson.replica.Past
+	(*Verdict)(nil),   // 7: keelson.replica.Verdict
+	(*Report)(nil),    // 8: keelson.replica.Report
+	(*Position)(nil),  // 9: keelson.replica.Position
+	(*Offer)(nil),     // 10: keelson.replica.Offer
+	(*File)(nil),      // 11: keelson.replica.File
+	(*Fetch)(nil),     // 12: keelson.replica.Fetch
+	(*Chunk)(nil),     // 13: keelson.replica.Chunk
+	(*Clock)(nil),     // 14: keelson.replica.Clock
+	(*Digest)(nil),    // 15: keelson.replica.Digest
+	(*State)(nil),     // 16: keelson.replica.State
+	(*Fork)(nil),      // 17: keelson.replica.Fork
+	(*Members)(nil),   // 18: keelson.replica.Members
+	(*Member)(nil),    // 19: keelson.replica.Member
+	(*Placement)(nil), // 20: keelson.replica.Placement
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
 	3,  // 1: keelson.replica.Message.roll_call:type_name -> keelson.replica.RollCall
-	4,  // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
-	6,  // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
-	8,  // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
-	9,  // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
-	10, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
-	11, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
+	8,  // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
+	10, // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
+	12, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
+	13, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
+	14, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
+	15, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
 	2,  // 8: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
-	14, // 9: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
-	5,  // 10: keelson.replica.Report.last:type_name -> keelson.replica.Position
-	14, // 11: keelson.replica.Report.members:type_name -> keelson.replica.Members
-	5,  // 12: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
-	16, // 13: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
-	12, // 14: keelson.replica.Offer.state:type_name -> keelson.replica.State
-	7,  // 15: keelson.replica.Offer.files:type_name -> keelson.replica.File
-	8,  // 16: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
-	5,  // 17: keelson.replica.State.applied:type_name -> keelson.replica.Position
-	14, // 18: keelson.replica.State.members:type_name -> keelson.replica.Members
-	13, // 19: keelson.replica.State.forks:type_name -> keelson.replica.Fork
-	5,  // 20: keelson.replica.State.born:type_name -> keelson.replica.Position
-	5,  // 21: keelson.replica.Fork.at:type_name -> keelson.replica.Position
-	14, // 22: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
-	15, // 23: keelson.replica.Members.list:type_name -> keelson.replica.Member
-	5,  // 24: keelson.replica.Members.at:type_name -> keelson.replica.Position
-	16, // 25: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 9: keelson.replica.Raft.past:type_name -> keelson.replica.Past
+	18, // 10: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
+	4,  // 11: keelson.replica.RollCall.roster:type_name -> keelson.replica.Standing
+	6,  // 12: keelson.replica.RollCall.past:type_name -> keelson.replica.Past
+	4,  // 13: keelson.replica.Roster.list:type_name -> keelson.replica.Standing
+	9,  // 14: keelson.replica.Past.committed:type_name -> keelson.replica.Position
+	6,  // 15: keelson.replica.Verdict.past:type_name -> keelson.replica.Past
+	9,  // 16: keelson.replica.Report.last:type_name -> keelson.replica.Position
+	18, // 17: keelson.replica.Report.members:type_name -> keelson.replica.Members
+	9,  // 18: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
+	20, // 19: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
+	4,  // 20: keelson.replica.Report.roster:type_name -> keelson.replica.Standing
+	7,  // 21: keelson.replica.Report.verdict:type_name -> keelson.replica.Verdict
+	16, // 22: keelson.replica.Offer.state:type_name -> keelson.replica.State
+	11, // 23: keelson.replica.Offer.files:type_name -> keelson.replica.File
+	4,  // 24: keelson.replica.Offer.roster:type_name -> keelson.replica.Standing
+	12, // 25: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
+	9,  // 26: keelson.replica.State.applied:type_name -> keelson.replica.Position
+	18, // 27: keelson.replica.State.members:type_name -> keelson.replica.Members
+	17, // 28: keelson.replica.State.forks:type_name -> keelson.replica.Fork
+	9,  // 29: keelson.replica.State.born:type_name -> keelson.replica.Position
+	9,  // 30: keelson.replica.Fork.at:type_name -> keelson.replica.Position
+	18, // 31: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
+	19, // 32: keelson.replica.Members.list:type_name -> keelson.replica.Member
+	9,  // 33: keelson.replica.Members.at:type_name -> keelson.replica.Position
+	20, // 34: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1607,14 +2007,14 @@ func file_internal_replica_replicapb_replica_proto_init() {
 	if File_internal_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_replica_replicapb_replica_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_replica_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -228,7 +228,7 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 	case *api.Effect_Start:
 		takeNotice(tx, &pb.Notice{RunId: kind.Start.RunId, Kind: &pb.Notice_Start{Start: kind.Start}}, tx.Origin)
 	default:
-		if _, err := execute(tx, nil, []*api.Effect{effect}); err != nil {
+		if _, err := execute(tx, api.EntryItem_KIND_SENT_WRITE, nil, []*api.Effect{effect}); err != nil {
 			undeliveredEffect(tx, effect, err)
 		}
 	}

@@ -246,7 +246,7 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (event *ap
 	event = newEvent(tx, request.Step)
 	event.TimeMs = tx.Now
 	if len(request.Conditions)+len(request.Effects) > 0 {
-		results, err := execute(tx, request.Conditions, request.Effects)
+		results, err := execute(tx, api.EntryItem_KIND_EFFECTS, request.Conditions, request.Effects)
 		if err.GetCode() == api.Code_CODE_INTERNAL {
 			// The effects have met a bug, which may be one that kills replicas. A worker would record the failure, but if it
 			// has lost the run meanwhile, the next one would send the same effects again. So it is recorded here.

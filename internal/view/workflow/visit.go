@@ -56,7 +56,7 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 	var outcome *pb.Outcome
 	if room := int(visit.Room) - eventBytes(step); room < 0 {
 		// The attempt's size may come from a stale read, and then it is only a conflict.
-		if _, err := execute(tx, cmd.Conditions, nil); err.GetCode() == api.Code_CODE_CONFLICT {
+		if _, err := execute(tx, api.EntryItem_KIND_EFFECTS, cmd.Conditions, nil); err.GetCode() == api.Code_CODE_CONFLICT {
 			return nil, err
 		}
 		outcome = &pb.Outcome{Step: visit.Step, Refusal: errHistoryFull(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}

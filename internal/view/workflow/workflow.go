@@ -59,8 +59,8 @@ const (
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
-// to every view, this one included.
-type Executor func(*state.Tx, []*api.Condition, []*api.Effect) ([]*api.Result, *api.Error)
+// to every view, this one included. The kind says what an operator would give up by refusing them.
+type Executor func(*state.Tx, api.EntryItem_Kind, []*api.Condition, []*api.Effect) ([]*api.Result, *api.Error)
 
 // Due is the state.Due of this view's tables.
 func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {

@@ -72,6 +72,20 @@ var bugs = []bug{
 		// It takes part at once, and still answers nothing before it has caught up.
 		{"internal/replica/doubt.go", "r.doubt.vouched || len(r.unheard()) == 0", "true || len(r.unheard()) == 0"},
 	}},
+	{"left-behind-folder-votes", []edit{
+		{"internal/replica/roster.go", "if r.incarnationOf(r.home.member) > own && !r.standsAside() {", "if own < 0 {"},
+		{"internal/replica/roster.go", "return w.FromIncarnation >= sender && w.ToIncarnation <= own", "return true"},
+	}},
+	{"vouch-begins-no-era", []edit{
+		{"internal/replica/doubt.go", "d.term = r.nextEra(d.term)", ""},
+	}},
+	{"silent-node-is-not-judged", []edit{
+		{"internal/replica/fence.go", "if diverged || past.LastTerm < below && below <= r.applied.term {", "if below < 0 {"},
+		{"internal/replica/fence.go", " && !r.contradicts(w.Past)", ""},
+	}},
+	{"refusal-fences-nobody", []edit{
+		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
+	}},
 
 	{"old-disk-answers", []edit{
 		{"internal/replica/status.go", "r.doubt == nil && r.applied.index >= r.servesFrom && ", ""},
@@ -171,6 +185,9 @@ type pointedTest struct{ pkg, name string }
 
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
+	"vouch-begins-no-era":            {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
+	"silent-node-is-not-judged":      {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
+	"refusal-fences-nobody":          {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
 	"move-turns-back":                {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
 	"restarted-leader-answers-early": {"./internal/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
 	"fork-ahead-of-the-log":          {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},

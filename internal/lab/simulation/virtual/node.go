@@ -87,6 +87,18 @@ func (n *Node) SwapDisk(backup *vfs.MemFS) {
 	n.end(everything(backup), false)
 }
 
+// Relocate kills the process, and moves the node to another machine with a copy of its disk. The first machine keeps its
+// disk and its shared memory. goBack kills the process again, and returns the node to what it has left there.
+func (n *Node) Relocate() (goBack func()) {
+	n.Kill()
+	disk, marks := n.CopyDisk(), n.marks
+	n.marks = map[uint32]witness.Mark{}
+	return func() {
+		n.SwapDisk(disk)
+		n.marks = marks
+	}
+}
+
 // StallDisk holds back all work off the loop for d.
 func (n *Node) StallDisk(d time.Duration) { n.stalled = n.world.now + d }
 

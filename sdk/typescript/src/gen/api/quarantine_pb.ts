@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/quarantine.proto.
  */
 export const file_api_quarantine: GenFile = /*@__PURE__*/
-  fileDesc("ChRhcGkvcXVhcmFudGluZS5wcm90bxIKa2VlbHNvbi52MSLQAQoJRW50cnlJdGVtEgwKBHRlcm0YASABKAQSDQoFaW5kZXgYAiABKAQSKAoEa2luZBgDIAEoDjIaLmtlZWxzb24udjEuRW50cnlJdGVtLktpbmQSDgoGbnVtYmVyGAQgASgNImwKBEtpbmQSDQoJS0lORF9OT05FEAASEAoMS0lORF9DT01NQU5EEAESDQoJS0lORF9QT0xMEAISEAoMS0lORF9FRkZFQ1RTEAMSEAoMS0lORF9NRVNTQUdFEAQSEAoMS0lORF9EVUVfUk9XEAUihgEKClF1YXJhbnRpbmUSIwoEaXRlbRgBIAEoCzIVLmtlZWxzb24udjEuRW50cnlJdGVtEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhIKCnJlb3BlbmluZ3MYAyABKA0SKgoHYXBwbGllZBgEIAEoCzIZLmtlZWxzb24udjEuQXBwbGllZEJvdW5kcyIyCg1BcHBsaWVkQm91bmRzEhAKCGF0X2xlYXN0GAEgASgEEg8KB2F0X21vc3QYAiABKAQiOQoGUmVmdXNlEhEKCXBhcnRpdGlvbhgBIAEoDRINCgVpbmRleBgCIAEoBBINCgVmb3JjZRgDIAEoCCIbCgZSZW9wZW4SEQoJcGFydGl0aW9uGAEgASgNQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChRhcGkvcXVhcmFudGluZS5wcm90bxIKa2VlbHNvbi52MSKGAgoJRW50cnlJdGVtEgwKBHRlcm0YASABKAQSDQoFaW5kZXgYAiABKAQSKAoEa2luZBgDIAEoDjIaLmtlZWxzb24udjEuRW50cnlJdGVtLktpbmQSDgoGbnVtYmVyGAQgASgNEg4KBnNlcmlhbBgFIAEoDRIOCgZzaWxlbnQYBiADKA0igQEKBEtpbmQSDQoJS0lORF9OT05FEAASEAoMS0lORF9DT01NQU5EEAESDQoJS0lORF9QT0xMEAISEAoMS0lORF9FRkZFQ1RTEAMSEAoMS0lORF9NRVNTQUdFEAQSEAoMS0lORF9EVUVfUk9XEAUSEwoPS0lORF9TRU5UX1dSSVRFEAYihgEKClF1YXJhbnRpbmUSIwoEaXRlbRgBIAEoCzIVLmtlZWxzb24udjEuRW50cnlJdGVtEhMKC2Rlc2NyaXB0aW9uGAIgASgJEhIKCnJlb3BlbmluZ3MYAyABKA0SKgoHYXBwbGllZBgEIAEoCzIZLmtlZWxzb24udjEuQXBwbGllZEJvdW5kcyIyCg1BcHBsaWVkQm91bmRzEhAKCGF0X2xlYXN0GAEgASgEEg8KB2F0X21vc3QYAiABKAQiOQoGUmVmdXNlEhEKCXBhcnRpdGlvbhgBIAEoDRINCgVpbmRleBgCIAEoBBINCgVmb3JjZRgDIAEoCCIbCgZSZW9wZW4SEQoJcGFydGl0aW9uGAEgASgNQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * EntryItem names one piece of the work that a log entry does.
@@ -39,6 +39,20 @@ export type EntryItem = Message<"keelson.v1.EntryItem"> & {
    * @generated from field: uint32 number = 4;
    */
   number: number;
+
+  /**
+   * Of an item that is refused: it is the partition's first refusal, or second, and so on.
+   *
+   * @generated from field: uint32 serial = 5;
+   */
+  serial: number;
+
+  /**
+   * Of an item that is refused: the nodes that did not say whether they had applied the entry. Their replicas are rebuilt.
+   *
+   * @generated from field: repeated uint32 silent = 6;
+   */
+  silent: number[];
 };
 
 /**
@@ -91,6 +105,13 @@ export enum EntryItem_Kind {
    * @generated from enum value: KIND_DUE_ROW = 5;
    */
   DUE_ROW = 5,
+
+  /**
+   * A write from the outbox of a step that is already recorded. It is an item within the one that carries it.
+   *
+   * @generated from enum value: KIND_SENT_WRITE = 6;
+   */
+  SENT_WRITE = 6,
 }
 
 /**

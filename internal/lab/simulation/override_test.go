@@ -1,0 +1,137 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/partition"
+)
+
+var overrides = flag.Uint64("overrides", 4, "how many seeds, from the first, each test of a silent node's return plays")
+
+// What an operator gives up is written before the load begins, and is in no record. All that follows is under every promise.
+func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
+	for seed := *first; seed < *first+*overrides; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		log := io.Discard
+		if *overrides == 1 {
+			log = os.Stdout
+		}
+		s := shape{nodes: 3, partitions: 2, replicas: 3, sizes: []int{3}, flushBytes: 32 << 20, wander: 0.2}
+		c := newCluster(newWorld(seed), s, log)
+		err := c.play(func() {
+			c.runWhile(c.unwell)
+			n := newNemesis(c)
+			comeBack := override(n)
+			c.Node(auditorID).Kill() // It has seen what was given up.
+			delete(c.clients, auditorID)
+			c.backups = backups{}
+			c.startLoad()
+			comeBack()
+			for range 6 {
+				n.Run(n.upTo(2 * time.Second))
+				n.strike(pick(c, []fault{{"kill", (*nemesis).kill}, {"pause", (*nemesis).pause}, {"cut from its peers", (*nemesis).isolate}}), n.someServer())
+			}
+			n.Run(longestFault)
+			c.windDown()
+			c.audit()
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// putUnrecorded writes to partition 1.
+func (t *task) putUnrecorded() {
+	t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: within(t.c.routes[0], "given-up")}}}))
+}
+
+// An old disk and a lagging one go on after a vouch. The silent node has more entries, and in some seeds a later term.
+func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) {
+	playOverride(t, func(n *nemesis) func() {
+		order := n.Rand.Perm(3)
+		silent, old, lagging := uint32(order[0]+1), uint32(order[1]+1), uint32(order[2]+1)
+		backup := n.Node(old).CopyDisk()
+		n.Node(lagging).Kill()
+		for range 1 + n.Rand.IntN(4) {
+			n.asAuditor(func(t *task) {
+				for range 100 {
+					t.putUnrecorded()
+				}
+			})
+			n.Node(silent).Kill()
+			n.Node(old).Kill()
+			n.start(silent, old)
+		}
+		n.asAuditor((*task).putUnrecorded)
+		for id := range n.groups {
+			n.groups[id] = newGroup()
+			n.groups[id].overridden = n.replica(silent, id).partition.Status().Member
+		}
+		pick(n.cluster, []func(){n.Node(silent).Kill, n.Node(silent).PowerCut})()
+		n.Node(old).SwapDisk(backup)
+		n.Node(old).PowerCut()
+		n.Node(lagging).PowerCut()
+		n.start(old, lagging)
+		n.down[silent] = true
+		for _, id := range []uint32{old, lagging} {
+			n.Run(n.upTo(3 * time.Second))
+			n.onReplicas(id, (*partition.Partition).Vouch)
+		}
+		return func() {
+			n.runWhile(func() string {
+				for _, p := range n.layout.DataPartitions() {
+					if n.groups[p.Id].committed == 0 {
+						return fmt.Sprint("a commit in partition ", p.Id)
+					}
+				}
+				return ""
+			})
+			n.Run(n.upTo(time.Second))
+			delete(n.down, silent)
+			n.start(silent)
+		}
+	})
+}
+
+// The leader applies an entry that ends the other two nodes, and is frozen while an operator has that refused.
+// It wakes before they have a leader, and hears of the refusal late.
+func TestANodeThatWasSilentAtARefusalBreaksNoPromise(t *testing.T) {
+	playOverride(t, func(n *nemesis) func() {
+		leader := n.leader(1)
+		silent, others := leader.s.id, without(n.serverIDs(), leader.s.id)
+		n.onWrite = func(uint32) {
+			for _, id := range others {
+				n.Node(id).Kill()
+			}
+		}
+		n.asAuditor((*task).putUnrecorded)
+		status, process := leader.partition.Status(), n.Node(silent).Process()
+		n.groups[1].overridden, n.deaf[silent] = status.Member, true
+		item := &api.EntryItem{
+			Term: status.Term, Index: n.groups[1].committed, Kind: api.EntryItem_KIND_COMMAND, Number: 1, Serial: 1, Silent: []uint32{silent},
+		}
+		process.Pause()
+		n.publish(func(l *api.Layout) { l.Partition(1).Refused = []*api.EntryItem{item} }, "entry %d is refused", item.Index)
+		for _, id := range others {
+			n.require(saveLayout(n.Node(id).Disk(), n.layout) == nil, protocol, "save node %d's layout", id)
+		}
+		if n.Chance(0.5) {
+			n.Node(others[0]).PowerCut()
+		}
+		n.start(others...)
+		return func() {
+			process.Resume()
+			n.Run(n.Draw(virtual.Span{Min: time.Second, Max: 4 * time.Second}))
+			delete(n.deaf, silent)
+		}
+	})
+}

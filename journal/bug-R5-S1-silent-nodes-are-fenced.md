@@ -1,0 +1,70 @@
+# R5, S1: a node that was silent at a vouch or a refusal came back as if nothing had happened
+
+## How it showed
+
+After a `vouch` for an old disk, the silent node returned. The leader counted it as having entries that it had never seen, or it was elected, and writes made since the vouch were lost (R5).
+After `refuse --force`, the silent node had applied the entry as it stood. It led with another state, and what it acknowledged vanished at the next comparison of digests (S1).
+
+## Cause
+
+Both commands break what Raft takes for granted, that a committed entry means the same for ever. Nothing kept out the one member that had not been told.
+
+## Fix
+
+One rule: **whoever was silent when an operator overrode a group is fenced, and comes back only by being rebuilt** (`replica/fence.go`).
+A fenced replica takes no part in Raft, serves nothing, reports no log in a roll call, and joins as a new member.
+
+### A vouch
+
+1. A vouched replica resumes in a new **era**: its term leaps to a multiple of 2²¹ that is above all it has heard of, and no less than that many times the Unix time in seconds.
+   A lone voter does not leap, since it has no peer to leave behind.
+2. The claim of its [incarnation](bug-K1-folder-left-behind.md) names the members that have not answered since the vouch, nor for two seconds. All the others save that before it resumes.
+3. A member that has applied nothing of the present era sends the position of its last committed entry with each message. A leader whose log contradicts that counts none of its answers.
+4. Once the leader has committed an entry of a later era, it tells each member that is named, or that it contradicts, to be rebuilt. One that it contradicts keeps its folder as `diverged-…`.
+5. Tables are ordered by era before version. A table of an era that a replica has applied its way past, without meeting it, is void.
+
+**Why writes made since are kept.** The vouch only matters to an election or a commit that needs the vouched replica, and that is then in the new era. No silent member has been in those terms, so
+each term still has one leader, and log matching holds across eras. A write made since is on a majority with a term of the new era, and Raft's rule for votes lets no log of an earlier era win against that.
+The silent member's own vote is that of a lagging member, and does no harm.
+
+That leaves what Raft does unseen: it acknowledges an append from below its commit index. That is right if the leader has the member's last committed entry, since log matching then covers all before it. By 3 it
+counts only then. If that entry is from before the leader's log, the acknowledgment commits nothing, and a snapshot replaces the member's whole state. So safety rests on 1 and 3, and not on the list of names.
+
+**Why the fence waits for a commit.** A vouch on the wrong side of a cut network names the working majority. If that alone fenced them, it would destroy the group. As it is, the vouched replica causes one election,
+and the best log wins. For the same reason a silent node that is back before the first commit is a member like any other, and nothing is given up.
+
+### A refusal
+
+1. Each refused item has a serial number, and lists the nodes that were silent. The others must be a majority, or the command is refused even with `--force`.
+2. Raft's messages and offers carry the number of refusals that the sender knows of, and are dropped if the receiver's differs. A replica in doubt does not count a report with a higher one.
+3. The state records the last refusal that was in force when its entry was applied. A replica is fenced if it lacks a refusal, and has applied that entry or is listed as silent.
+   So is the new half of a split whose first state is from after the entry, and lacks the refusal.
+
+**Why writes made since are kept.** The replicas are reopened only when all that answered know of the refusal. Every majority has one of those, and by 2 it neither elects nor follows one that does not know.
+One that knows has checked its own state by 3, before it sent anything with the new number. So every later leader and follower has refused the item, or has yet to apply the entry.
+
+## Test
+
+`replica/fence_test.go` has the stories. The simulator plays both returns under load and further faults, with all its checks: `TestANodeThatWasSilentAtAVouchBreaksNoPromise` and
+`TestANodeThatWasSilentAtARefusalBreaksNoPromise`. The mutants are `vouch-begins-no-era`, `silent-node-is-not-judged` and `refusal-fences-nobody`.
+
+## Cost
+
+- A silent node's replicas are rebuilt even if its disk was sound, and the group lacks that vote until then. If another replica is lost meanwhile, it needs a recovery.
+- A vouch costs an election, and waits until a node has been silent for two seconds. Terms have sixteen digits after it.
+- A restarted replica serves no stale reads until a leader has accepted it.
+- Messages, the state's row and the layout's refused items have new fields. The effect on speed was not measured.
+
+## Relatives
+
+- `vouch --addr` takes the same path as `vouch --all`.
+- A node that died once on an entry, and came back with a mended build, applied the entry and served stale reads of it before it heard of the refusal. It now serves nothing before a leader has accepted it,
+  and no leader that knows of the refusal does. `TestARestartedReplicaServesOnlyOnceALeaderHasAcceptedIt`.
+- Two silent nodes of three could go on without the refusal, or be set aside by the third. That refusal is no longer allowed.
+- A silent node that was only cut off, and never restarted, serves stale reads of what was given up until it reaches a peer. It has had no message, so no rule can tell it, short of a bound on the age of stale reads.
+- A wrong vouch is reported as two histories only if both sides have changed the layout. The runbook now says so.
+
+## What is assumed
+
+- Two vouches that know nothing of each other get their eras from the clock. If the second machine's clock is behind the first vouch, and only a silent node knows that era, its log could still win.
+- If one replica is quarantined, one is open and the third returns in the moment before the open one hears of the refusal, those two can apply the entry. Both are then fenced with their folders kept, and the group waits for an operator.
