@@ -31,8 +31,11 @@ Whatever a partition acknowledged after the time of its heir may be lost. If any
   - a run does its lost steps again, so their effects in other partitions may apply twice. Where that is
     known or suspected the run is paused: see "keelson workflow ls --status paused"
   - a limit that had just been changed may differ between partitions until it is set again
+Runs that were under way are paused before a call whose idempotency key may have been used for another:
+"keelson workflow release" resumes them all, and its help says when that is right.
 Limits count afresh, so for a while more work may go on at once than they allow.
 Unconfirmed entries are kept, so a request that ended with an unknown outcome may turn out to be applied.
+If the heir was a deposed leader, so may one that was answered as not applied.
 `
 
 const lostLayout = `

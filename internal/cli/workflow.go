@@ -20,7 +20,7 @@ func (g *globals) workflowCommand() *cobra.Command {
 		g.controlVerb("cancel", "Fail a run's waits and further steps, so that it compensates and ends", api.Control_ACTION_CANCEL),
 		g.workflowTerminate(),
 		g.controlVerb("pause", "Keep a run from going on", api.Control_ACTION_PAUSE),
-		g.controlVerb("resume", "Let a paused run go on", api.Control_ACTION_RESUME),
+		g.controlVerb("resume", "Let a paused run go on", api.Control_ACTION_RESUME), g.workflowRelease(),
 		g.workflowFork(), noun("schedule", "Start runs by the clock", g.scheduleSet(), g.scheduleList(), g.scheduleRemove()))
 	cmd.Aliases = []string{"wf"}
 	return cmd
@@ -145,6 +145,38 @@ func (g *globals) controlVerb(name, short string, action api.Control_Action) *co
 	})
 	cmd.Flags().StringVar(&reason, "reason", "", "why, for whoever looks at the run later")
 	return withUID(cmd)
+}
+
+func (g *globals) workflowRelease() *cobra.Command {
+	var workflow string
+	cmd := g.verb("release", cobra.NoArgs, "Resume all runs whose idempotency keys a restore or a recovery has put in doubt",
+		"  keelson workflow release --workflow booking",
+		func(s *session, _ []string) error {
+			released := 0
+			list := &api.ListRuns{Workflow: workflow, Status: api.RunStatus_RUN_STATUS_PAUSED, Limit: api.MaxPage}
+			for run, err := range s.Runs(s.ctx, s.namespace, list) {
+				if err == nil && run.HasKeyInDoubt() {
+					resume := &api.Control{RunId: run.RunId, Uid: run.Uid, Action: api.Control_ACTION_RESUME}
+					if _, err = s.apply(&api.Effect{Kind: &api.Effect_Control{Control: resume}}); err == nil {
+						released++
+					} else if driver.Refusal(err).GetCode() == api.Code_CODE_WRONG_STATUS {
+						continue // It has ended since it was listed.
+					}
+				}
+				if err != nil {
+					return fmt.Errorf("after %s had been released: %w", counted(released, "run"), err)
+				}
+			}
+			return s.print(&api.Empty{}, "released %s", counted(released, "run"))
+		})
+	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore or a recovery has put in doubt.
+
+Such a run is paused before a call, since it may have taken another path than the one that was lost. Once it is
+released, its calls have the keys that they had then. That is right for a workflow in which a call of one name always
+asks for the same thing, such as the one charge of a booking. It is wrong for one that charges for each signal,
+unless the signals have come again in their old order. Runs that are paused for other reasons stay so.`
+	cmd.Flags().StringVar(&workflow, "workflow", "", "only runs of this workflow")
+	return cmd
 }
 
 func (g *globals) workflowTerminate() *cobra.Command {

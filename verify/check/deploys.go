@@ -74,9 +74,9 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 	for _, found := range h.ops[record.Paused] {
 		f.require(!unexplained(found, true), "%v came after %v", found, controls[found.Name])
 	}
-	if h.restored != nil { // the backup may be from between a pause and its resume
+	if h.restored != nil { // the backup may be from between a pause and its resume, and a restore pauses runs whose keys are in doubt
 		for _, found := range h.restored.ops[record.Paused] {
-			f.require(!unexplained(found, false), "in the restored cluster, %v came after %v", found, controls[found.Name])
+			f.require(strings.Contains(found.Value, record.KeyInDoubt) || !unexplained(found, false), "in the restored cluster, %v came after %v", found, controls[found.Name])
 		}
 	}
 }

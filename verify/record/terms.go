@@ -144,3 +144,6 @@ func StepOf(result string) string {
 	step, _, _ := strings.Cut(result, ":")
 	return step
 }
+
+// KeyInDoubt is in the reason of a run that a restore has paused before a call.
+const KeyInDoubt = "an idempotency key is in doubt"

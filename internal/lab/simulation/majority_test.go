@@ -28,6 +28,7 @@ func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
 			c.startLoad()
 			n := newNemesis(c)
 			n.loseMajority(c.layout.Partition(1).Nodes)
+			c.clients[firstUserID].spawn((*task).keepReleasing)
 			n.runController()
 			n.awaitWishes()
 			c.Run(time.Second)
@@ -36,6 +37,21 @@ func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
 		})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// keepReleasing is an operator who resumes the runs whose idempotency keys the recovery has put in doubt.
+func (t *task) keepReleasing() {
+	for ended := map[*run]bool{}; ; t.sleep(100 * time.Millisecond) {
+		for _, r := range t.c.runs.all {
+			if ended[r] {
+				continue
+			}
+			info := t.ask(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.id}}}, api.Code_CODE_NOT_FOUND).GetRun()
+			if ended[r] = info.GetStatus().Ended(); info.HasKeyInDoubt() {
+				t.control(r, api.Control_ACTION_RESUME)
+			}
 		}
 	}
 }

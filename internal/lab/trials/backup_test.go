@@ -194,6 +194,7 @@ func TestBookingsThatWereBackedUpUnderLoadFinishInANewClusterWithNoStepLostOrApp
 	defer source.Driver.Close()
 	_, stopWorkers := b.open(source.Client, payments, func(int) {})
 
+	t.keepReleasing(addrs) // Each booking has one charge, so its old key is right whichever way its wait ends.
 	books := audit.New(b.Schedule)
 	t.check(books.AwaitEnds(t.ctx, source, time.Now().Add(giveUp/2)))
 	stopWorkers() // A run's end can be read before its worker has heard that the last step is recorded.

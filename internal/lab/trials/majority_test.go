@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
@@ -16,7 +19,9 @@ import (
 	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
+	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
 // recoverWithout does as the report says, once the survivors miss their leaders.
@@ -30,6 +35,21 @@ func (t *trial) recoverWithout(lost ...*cluster.Node) {
 	confirm := strings.TrimSpace(strings.Trim(fmt.Sprint(ids), "[]") + " --force")
 	t.await("the report names the lost nodes", func() bool { return t.says(t.command("recover"), "keelson cluster recover "+confirm) })
 	t.operate("recover", confirm)
+}
+
+// keepReleasing is an operator who releases the runs whose idempotency keys are in doubt, until the trial ends.
+func (t *trial) keepReleasing(addrs []string) {
+	program, err := process.Program(process.Keelson)
+	t.check(err)
+	ctx, stop := context.WithCancel(t.ctx)
+	var releasing sync.WaitGroup
+	t.Cleanup(func() { stop(); releasing.Wait() })
+	releasing.Go(func() {
+		for ; ctx.Err() == nil; wait.For(ctx, 500*time.Millisecond) {
+			// It may fail while nodes are down. A run that stays paused fails the trial.
+			_ = exec.CommandContext(ctx, program, "workflow", "release", "--addr", strings.Join(addrs, ",")).Run()
+		}
+	})
 }
 
 // The first node dies well before the second, so the survivor has every write, and every promise must hold.
@@ -51,6 +71,7 @@ func TestTheLastNodeOfThreeCarriesOnAndTheOthersCannotComeBack(tt *testing.T) {
 		t.Fatal("the layout has changed without a recovery")
 	}
 	t.recoverWithout(first, second)
+	t.keepReleasing(t.Addrs())
 	t.progress(load)
 	t.check(texts.Put(t.ctx, t.connect(survivor), "k", "new"))
 

@@ -154,7 +154,12 @@ func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
 	}
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
+	tx.head.LastLoss = tx.head.Counter
 }
+
+// LastLoss rises with each restore, and each recovery of this partition. It is 0 if there has been none.
+// Numbers that Next gave before the loss are not above it, and all later ones are.
+func (tx *Tx) LastLoss() uint64 { return tx.head.LastLoss }
 
 // Lost tells whether a number is one that a Leap has passed over.
 func (tx *Tx) Lost(number uint64) bool {
@@ -180,6 +185,12 @@ func (tx *Tx) RecoveredSince(recovered uint64) bool {
 	// A cluster that is restored from a backup has had no recovery, whatever its partitions remember.
 	return recovered < min(tx.head.LostEntriesIn, tx.config.Recovered)
 }
+
+// NoteInheritedMessages notes that a recovery has found messages in the outbox.
+func (tx *Tx) NoteInheritedMessages() { tx.head.InheritedMessages = true }
+
+// InheritedMessages tells whether any recovery has.
+func (tx *Tx) InheritedMessages() bool { return tx.head.InheritedMessages }
 
 // VoidLeases voids all workers' leases that there are.
 func (tx *Tx) VoidLeases() { tx.head.LastVoidLease = tx.head.Counter }

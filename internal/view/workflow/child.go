@@ -207,7 +207,7 @@ func (r *run) follow(notice *pb.Notice, uid string, origin []byte) {
 }
 
 func (r *run) startChild(start *api.Start, origin []byte) {
-	r.follow(&pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}}, uidFor(origin, start.RunId), origin)
+	r.follow(r.childStart(start), uidFor(origin, start.RunId), origin)
 }
 
 // childsEnd gives a run's end if it has arrived, and otherwise makes sure that it will.

@@ -207,7 +207,10 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 	}
-	notice := func() *pb.Notice { return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place} }
+	again := job.Number <= c.tx.LastLoss()
+	notice := func() *pb.Notice {
+		return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place, StartedAgain: again}
+	}
 	if c.spent() || job.RunID == "" && !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
 		sendStart(c.tx, start, job.Origin, notice())
 		c.skipped++
@@ -220,7 +223,7 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 		return
 	}
 	r.start(start, job.Origin)
-	r.Permits, r.OrderPlace = job.Permits, job.Place
+	r.Permits, r.OrderPlace, r.StartedAgain = job.Permits, job.Place, again
 	c.give(r, source)
 }
 
@@ -292,7 +295,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
-		a.OpenCallsFirst = r.Blocks > 0
+		a.OpenCallsFirst = r.repeatsLostSteps() || r.Blocks > 0
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace
 		a.Probation = r.probationTerms()

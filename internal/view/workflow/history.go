@@ -23,6 +23,8 @@ func (r *run) record(event *api.Event) {
 	event.TimeMs = cmp.Or(event.TimeMs, r.tx.Now)
 	place := event.Place
 	event.Version = r.versionAt(place)
+	r.noteOutcome(event)
+	r.forgetRefusal(place)
 	r.extendHistory(event)
 	if place.Branch == "" && r.Lease != 0 {
 		r.Unsettled = false // The holder has got past every place at which a former one may have begun a call.

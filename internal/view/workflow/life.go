@@ -14,6 +14,7 @@ func (r *run) start(s *api.Start, origin []byte) {
 	r.Incarnation, r.InputDigest = hash(origin, r.id), s.InputDigest
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
 	r.Wanted, r.Trace = true, r.tx.Trace
+	r.endDoubt()
 	r.tx.Tally.Started++
 	r.extendTape(r.Input, s.Input)
 	if s.DelayMs > 0 {
@@ -103,7 +104,7 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	r.Open, r.Branches, r.KeptTimeouts = nil, nil, nil
+	r.Open, r.Branches, r.KeptTimeouts, r.RefusedPlaces = nil, nil, nil, nil
 	r.forgetChildren()
 	if !r.endDecided() {
 		r.continueAsNew()

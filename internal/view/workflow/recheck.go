@@ -3,8 +3,10 @@ package workflow
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -24,6 +26,8 @@ import (
 //
 //   - A recovered site skips each request that was sent before home knew of the recovery. If home had been told of a
 //     refusal, it has since sent another attempt or recorded a failure, and the old request must not succeed as well.
+//   - So it does with the next request for a place that it had refused. Its heir may be a deposed leader, in whose log the
+//     refused request has succeeded. That outcome is then ahead of the skip, and home records it in place of another attempt.
 //   - If such a request, or a visit that the site still has, is that of a step which home has recorded as a success,
 //     then its effects are lost, and the run is paused.
 //   - So it is if the worker goes on from a step that was closed as lost. It was told of a success, and may have made a call
@@ -41,6 +45,10 @@ func NoteLostEntries(tx *state.Tx) {
 	tx.Load(recheckKey, &recheck)
 	recheck.LostEntries = true
 	tx.Save(recheckKey, &recheck)
+	for range relay.Unsent(tx, 0) {
+		tx.NoteInheritedMessages()
+		break
+	}
 }
 
 // BeginRecheck follows a recovery anywhere in the cluster.
@@ -146,6 +154,12 @@ func takeAskForProbe(tx *state.Tx, ended *pb.Visit) {
 	}
 }
 
+// mustSkip tells whether the site may have answered a request in its lost entries, or may have a success of an earlier one on its way.
+func mustSkip(tx *state.Tx, request *pb.Request) bool {
+	return tx.RecoveredSince(request.Recovered) ||
+		request.RefusedUnder != nil && tx.InheritedMessages() && tx.RecoveredSince(*request.RefusedUnder)
+}
+
 // skipRequest is the part of a recovered site that cannot know whether it has answered a request before.
 func skipRequest(tx *state.Tx, request *pb.Request, execute Executor) {
 	step := &api.Step{Hold: request.Step.Hold, Place: request.Step.Place}
@@ -157,9 +171,29 @@ func (r *run) takeSkip(skip *pb.Outcome) {
 	if o := r.remoteStepOf(skip.Step); o != nil && o.Request == skip.Skipped {
 		r.closeAsLost(o, false)
 		r.save()
+	} else if i := slices.Index(r.OvertakenRequests, skip.Skipped); i >= 0 {
+		r.OvertakenRequests = slices.Delete(r.OvertakenRequests, i, i+1)
+		r.save()
 	} else if event := r.successAt(skip.Step.Place, skip.Origin); event != nil {
 		r.pauseOverLostEffects(event)
 	}
+}
+
+// noteRefusal has further requests for an open step's place say how old the refused one is.
+func (r *run) noteRefusal(o *pb.Open) {
+	if r.refusalAt(o.Step.Place) < 0 {
+		r.RefusedPlaces = append(r.RefusedPlaces, &pb.RefusedPlace{Place: o.Step.Place, Recovered: o.Recovered})
+	}
+}
+
+func (r *run) forgetRefusal(place *api.Place) {
+	if i := r.refusalAt(place); i >= 0 {
+		r.RefusedPlaces = slices.Delete(r.RefusedPlaces, i, i+1)
+	}
+}
+
+func (r *run) refusalAt(place *api.Place) int {
+	return slices.IndexFunc(r.RefusedPlaces, func(refused *pb.RefusedPlace) bool { return samePlace(refused.Place, place) })
 }
 
 // successAt gives the event of a step that has succeeded, or nil. The origin tells the step from those of other runs with this id.
@@ -203,6 +237,7 @@ func (r *run) giveUpOn(probe *pb.Probe) {
 
 // closeAsLost frees the place of a remote step for another attempt. doubtful says that it may have had its effects all the same.
 func (r *run) closeAsLost(o *pb.Open, doubtful bool) {
+	r.forgetRefusal(o.Step.Place) // What has closed the step came behind all that its site had for it.
 	o.Step.Remote, o.ReservedBytes, o.LostUnder = false, 0, r.Epoch
 	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
 	r.addNews()
@@ -252,12 +287,18 @@ func (r *run) pauseOverLostEffects(event *api.Event) {
 	r.save()
 }
 
-// takeStrayOutcome takes the outcome of a step that is not out: the entry that sent it was lost.
+// takeStrayOutcome takes the outcome of a step that is not out: the entry that sent it was lost, or a recovery has brought back an earlier attempt.
 func (r *run) takeStrayOutcome(outcome *pb.Outcome) {
-	if outcome.Event != nil && r.started() {
-		r.pauseInDoubt(outcome.Event.Name, "has")
-		r.save()
+	if outcome.Event == nil || !r.started() {
+		return
 	}
+	if r.eventAt(outcome.Step.Place) != nil {
+		r.pauseOverRecovery("step %q is recorded, but a recovery has brought back the effects of an attempt that may not be the recorded one: "+
+			"resume the run to go on past the step, or terminate it", outcome.Event.Name)
+	} else {
+		r.pauseInDoubt(outcome.Event.Name, "has")
+	}
+	r.save()
 }
 
 func (r *run) pauseInDoubt(step, has string) {

@@ -74,7 +74,11 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	step := request.Step
 	o := r.open(step)
 	o.Step.Remote, o.Site, o.Request = true, site, r.tx.Last()
-	request.Number, request.Recovered = o.Request, r.tx.Config().Recovered
+	o.Recovered = r.tx.Config().Recovered
+	if i := r.refusalAt(step.Place); i >= 0 {
+		request.RefusedUnder = new(r.RefusedPlaces[i].Recovered)
+	}
+	request.Number, request.Recovered = o.Request, o.Recovered
 	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin = r.origin(step.Place)
@@ -113,7 +117,7 @@ var errTooLittleReserved = api.Errorf(api.Code_CODE_CONFLICT, "the step needs mo
 
 // serveRequest is the site's part. A request that asks for it, or loses a conflict on a key, begins a visit.
 func serveRequest(tx *state.Tx, request *pb.Request, execute Executor) {
-	if tx.RecoveredSince(request.Recovered) {
+	if mustSkip(tx, request) {
 		skipRequest(tx, request, execute)
 		return
 	}
@@ -134,6 +138,7 @@ func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Out
 	outcome := state.Borrow[pb.Outcome](tx)
 	step := state.Borrow[api.Step](tx)
 	outcome.Step, step.Hold, step.Place = step, request.Step.Hold, request.Step.Place
+	outcome.Request = request.Number
 	outcome.Refusal = tx.Atomically(func() (err *api.Error) {
 		outcome.Event, outcome.ExcessBytes, err = applyAtSite(tx, request, execute)
 		return err
@@ -182,12 +187,19 @@ func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 		r.takeStrayOutcome(outcome)
 		return
 	}
+	if outcome.Request < o.Request { // A recovery has brought back an earlier attempt.
+		if outcome.Refusal != nil {
+			return
+		}
+		r.OvertakenRequests = append(r.OvertakenRequests, o.Request)
+	}
 	r.addNews()
 	if outcome.Refusal == nil {
 		r.recordSuccess(outcome.Event, outcome.Step.Sent, execute)
 		return
 	}
 	o.Refusal = outcome.Refusal
+	r.noteRefusal(o)
 	if outcome.ExcessBytes > 0 && mayReserveMore(o) {
 		o.Refusal, o.NeededBytes = errTooLittleReserved, o.ReservedBytes+outcome.ExcessBytes
 	}

@@ -208,7 +208,7 @@ func (r *run) begin(next *pb.PendingStart) {
 		r.retire()
 	}
 	r.start(next.Start, origin)
-	r.Trace = next.Trace
+	r.Trace, r.StartedAgain = next.Trace, next.StartedAgain
 	if next.Parent != nil {
 		r.IsChild, r.Followers = true, []*pb.Follower{next.Parent}
 	}
@@ -277,7 +277,7 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 	}
 	created, err := r.judgeStart(start, parent != nil)
 	if created {
-		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent})
+		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent, StartedAgain: notice.StartedAgain})
 		if len(notice.Permits) > 0 || notice.OrderPlace != nil { // A job has no policies, so it has found the id free.
 			r.Permits, r.OrderPlace = notice.Permits, notice.OrderPlace
 		}

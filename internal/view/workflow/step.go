@@ -38,7 +38,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
 	}
-	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) {
+	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) || r.pauseIfKeyInDoubt(cmd) {
 		return tooEarly, nil
 	}
 	if readsTime(step) && tx.Uncertain() {
@@ -162,7 +162,7 @@ func (r *run) open(step *api.Step) *pb.Open {
 	o.Refusal = nil
 	o.Probe = 0
 	o.Doubtful = false
-	o.Request, o.LostUnder = 0, 0
+	o.Request, o.Recovered, o.LostUnder = 0, 0, 0
 	r.Undoing = r.Undoing || step.Compensating
 	return o
 }

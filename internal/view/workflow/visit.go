@@ -26,7 +26,7 @@ func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	step, key := request.Step, visitKey(tx, request.Step, slot)
 	visit := &pb.Visit{
 		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin,
-		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(),
+		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(), Request: request.Number,
 	}
 	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
 	earlier := state.Borrow[pb.Visit](tx)
@@ -59,9 +59,9 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 		if _, err := execute(tx, api.EntryItem_KIND_EFFECTS, cmd.Conditions, nil); err.GetCode() == api.Code_CODE_CONFLICT {
 			return nil, err
 		}
-		outcome = &pb.Outcome{Step: visit.Step, Refusal: errHistoryFull(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
+		outcome = &pb.Outcome{Step: visit.Step, Request: visit.Request, Refusal: errHistoryFull(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
 	} else {
-		outcome = attemptRequest(tx, &pb.Request{Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
+		outcome = attemptRequest(tx, &pb.Request{Step: step, Number: visit.Request, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
 	}
 	if outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
 		return nil, outcome.Refusal
@@ -97,5 +97,5 @@ func refuseVisit(tx *state.Tx, key state.Key, visit *pb.Visit, execute Executor)
 		return
 	}
 	refusal := api.Errorf(api.Code_CODE_CONFLICT, "no attempt at the step's site succeeded in time")
-	sendHome(tx, &pb.Outcome{Step: visit.Step, Refusal: refusal}, execute)
+	sendHome(tx, &pb.Outcome{Step: visit.Step, Request: visit.Request, Refusal: refusal}, execute)
 }

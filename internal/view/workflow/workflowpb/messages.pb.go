@@ -201,7 +201,9 @@ type Request struct {
 	// Home's Config.recovered. A site that has lost entries in a later recovery skips the request.
 	Recovered uint64 `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Home's counter, which tells this request from the others for its place.
-	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// If a site has refused an earlier request for this place: the recovered of the first such.
+	RefusedUnder  *uint64 `protobuf:"varint,30,opt,name=refused_under,json=refusedUnder,proto3,oneof" json:"refused_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Request) GetNumber() uint64 {
 	return 0
 }
 
+func (x *Request) GetRefusedUnder() uint64 {
+	if x != nil && x.RefusedUnder != nil {
+		return *x.RefusedUnder
+	}
+	return 0
+}
+
 // Outcome answers a Request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -291,8 +300,10 @@ type Outcome struct {
 	// With a refusal: by how much the event was too large for the room that it was given.
 	ExcessBytes uint32 `protobuf:"varint,5,opt,name=excess_bytes,json=excessBytes,proto3" json:"excess_bytes,omitempty"`
 	// Set in place of an event or a refusal if a recovered site has skipped the request: its number, and its origin.
-	Skipped       uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	Origin        []byte `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Skipped uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Origin  []byte `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Otherwise: the number of the request that it answers.
+	Request       uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +387,13 @@ func (x *Outcome) GetOrigin() []byte {
 	return nil
 }
 
+func (x *Outcome) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
 // Visit is the row of a step that is open at its site.
 type Visit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +404,9 @@ type Visit struct {
 	Room    uint32 `protobuf:"varint,3,opt,name=room,proto3" json:"room,omitempty"`
 	UntilMs int64  `protobuf:"varint,4,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
 	// The partition's counter when the visit began.
-	Began         uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
+	Began uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
+	// The number of the request that began it.
+	Request       uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +476,13 @@ func (x *Visit) GetBegan() uint64 {
 	return 0
 }
 
+func (x *Visit) GetRequest() uint64 {
+	if x != nil {
+		return x.Request
+	}
+	return 0
+}
+
 // Notice passes between a run and one that follows it, such as its parent.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -478,7 +505,9 @@ type Notice struct {
 	// With a start: that job's place, if it had an order key.
 	OrderPlace *viewpb.OrderPlace `protobuf:"bytes,130,opt,name=order_place,json=orderPlace,proto3" json:"order_place,omitempty"`
 	// With a cancel: the follower's predecessors, whose children it may cancel too.
-	Predecessors  [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Predecessors [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// With a start: as in Run.
+	StartedAgain  bool `protobuf:"varint,70,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +634,13 @@ func (x *Notice) GetPredecessors() [][]byte {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *Notice) GetStartedAgain() bool {
+	if x != nil {
+		return x.StartedAgain
+	}
+	return false
 }
 
 type isNotice_Kind interface {
@@ -863,7 +899,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x124\n" +
 	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05traceB\x06\n" +
-	"\x04kind\"\xde\x01\n" +
+	"\x04kind\"\x9a\x02\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
 	"\n" +
@@ -872,7 +908,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\aeffects\x18\x03 \x03(\v2\x12.keelson.v1.EffectR\aeffects\x12\x12\n" +
 	"\x04room\x18\x04 \x01(\rR\x04room\x12\x1c\n" +
 	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"\xfc\x01\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x12(\n" +
+	"\rrefused_under\x18\x1e \x01(\x04H\x00R\frefusedUnder\x88\x01\x01B\x10\n" +
+	"\x0e_refused_under\"\x96\x02\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
@@ -881,13 +919,15 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"openAtSite\x12!\n" +
 	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\x12\x18\n" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
-	"\x06origin\x18\a \x01(\fR\x06origin\"\x8a\x01\n" +
+	"\x06origin\x18\a \x01(\fR\x06origin\x12\x18\n" +
+	"\arequest\x18\x1e \x01(\x04R\arequest\"\xa4\x01\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
-	"\x05began\x18\x05 \x01(\x04R\x05began\"\xf4\x03\n" +
+	"\x05began\x18\x05 \x01(\x04R\x05began\x12\x18\n" +
+	"\arequest\x18\x1e \x01(\x04R\arequest\"\x99\x04\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -900,7 +940,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05queue\x182 \x01(\tR\x05queue\x12:\n" +
 	"\vorder_place\x18\x82\x01 \x01(\v2\x18.keelson.view.OrderPlaceR\n" +
 	"orderPlace\x12\"\n" +
-	"\fpredecessors\x18< \x03(\fR\fpredecessorsB\x06\n" +
+	"\fpredecessors\x18< \x03(\fR\fpredecessors\x12#\n" +
+	"\rstarted_again\x18F \x01(\bR\fstartedAgainB\x06\n" +
 	"\x04kind\"\xa9\x01\n" +
 	"\vCycleSearch\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
@@ -1002,6 +1043,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Message_Probe)(nil),
 		(*Message_Vacated)(nil),
 	}
+	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4].OneofWrappers = []any{
 		(*Notice_Start)(nil),
 		(*Notice_Follow)(nil),

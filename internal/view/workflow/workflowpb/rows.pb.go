@@ -126,9 +126,20 @@ type Run struct {
 	// Of a fork: the incarnations of the runs whose effects it has taken over, the oldest first.
 	Predecessors [][]byte `protobuf:"bytes,61,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// No run that follows this one stays lower. See cycle.go.
-	Height        uint64 `protobuf:"varint,62,opt,name=height,proto3" json:"height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Height uint64 `protobuf:"varint,62,opt,name=height,proto3" json:"height,omitempty"`
+	// These say whether a lost history may have used its next idempotency keys. See doubt.go.
+	// Head.last_loss when it started, or when it was last paused for that reason.
+	LossSeen uint64 `protobuf:"varint,110,opt,name=loss_seen,json=lossSeen,proto3" json:"loss_seen,omitempty"`
+	// It comes from a job or a step that a lost history may have started it from too.
+	StartedAgain bool `protobuf:"varint,111,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
+	// Since the loss it has recorded a step that may have ended otherwise before.
+	MayHaveDiverged bool `protobuf:"varint,112,opt,name=may_have_diverged,json=mayHaveDiverged,proto3" json:"may_have_diverged,omitempty"`
+	// The places at which a site has refused a request, and which are not yet written.
+	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
+	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
+	OvertakenRequests []uint64 `protobuf:"varint,114,rep,packed,name=overtaken_requests,json=overtakenRequests,proto3" json:"overtaken_requests,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -581,6 +592,94 @@ func (x *Run) GetHeight() uint64 {
 	return 0
 }
 
+func (x *Run) GetLossSeen() uint64 {
+	if x != nil {
+		return x.LossSeen
+	}
+	return 0
+}
+
+func (x *Run) GetStartedAgain() bool {
+	if x != nil {
+		return x.StartedAgain
+	}
+	return false
+}
+
+func (x *Run) GetMayHaveDiverged() bool {
+	if x != nil {
+		return x.MayHaveDiverged
+	}
+	return false
+}
+
+func (x *Run) GetRefusedPlaces() []*RefusedPlace {
+	if x != nil {
+		return x.RefusedPlaces
+	}
+	return nil
+}
+
+func (x *Run) GetOvertakenRequests() []uint64 {
+	if x != nil {
+		return x.OvertakenRequests
+	}
+	return nil
+}
+
+type RefusedPlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Place *api.Place             `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	// The Request.recovered of the first such request.
+	Recovered     uint64 `protobuf:"varint,2,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedPlace) Reset() {
+	*x = RefusedPlace{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedPlace) ProtoMessage() {}
+
+func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedPlace.ProtoReflect.Descriptor instead.
+func (*RefusedPlace) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RefusedPlace) GetPlace() *api.Place {
+	if x != nil {
+		return x.Place
+	}
+	return nil
+}
+
+func (x *RefusedPlace) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
 // KeptTimeout is the time-out of a wait that began while clocks disagreed, and that a signal has ended. If the signal is set aside,
 // the next wait takes the time-out over. No one time could stand for it, since log time may or may not jump.
 type KeptTimeout struct {
@@ -595,7 +694,7 @@ type KeptTimeout struct {
 
 func (x *KeptTimeout) Reset() {
 	*x = KeptTimeout{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +706,7 @@ func (x *KeptTimeout) String() string {
 func (*KeptTimeout) ProtoMessage() {}
 
 func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +719,7 @@ func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptTimeout.ProtoReflect.Descriptor instead.
 func (*KeptTimeout) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *KeptTimeout) GetBranch() string {
@@ -664,7 +763,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +775,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +788,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Losses) GetLeases() uint32 {
@@ -755,7 +854,7 @@ type Mailbox struct {
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +866,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +879,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mailbox) GetNumber() uint64 {
@@ -822,7 +921,7 @@ type OldSignalKey struct {
 
 func (x *OldSignalKey) Reset() {
 	*x = OldSignalKey{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +933,7 @@ func (x *OldSignalKey) String() string {
 func (*OldSignalKey) ProtoMessage() {}
 
 func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +946,7 @@ func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldSignalKey.ProtoReflect.Descriptor instead.
 func (*OldSignalKey) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OldSignalKey) GetSinceMs() int64 {
@@ -876,7 +975,7 @@ type ClosedMailbox struct {
 
 func (x *ClosedMailbox) Reset() {
 	*x = ClosedMailbox{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +987,7 @@ func (x *ClosedMailbox) String() string {
 func (*ClosedMailbox) ProtoMessage() {}
 
 func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1000,7 @@ func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
 func (*ClosedMailbox) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClosedMailbox) GetRunId() string {
@@ -926,14 +1025,16 @@ type PendingStart struct {
 	Trace  *api.Trace             `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
 	Parent *Follower              `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The name of the signal that it came with.
-	Signal        string `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	Signal string `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	// As in Run.
+	StartedAgain  bool `protobuf:"varint,30,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingStart) Reset() {
 	*x = PendingStart{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1046,7 @@ func (x *PendingStart) String() string {
 func (*PendingStart) ProtoMessage() {}
 
 func (x *PendingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1059,7 @@ func (x *PendingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
 func (*PendingStart) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingStart) GetStart() *api.Start {
@@ -996,6 +1097,13 @@ func (x *PendingStart) GetSignal() string {
 	return ""
 }
 
+func (x *PendingStart) GetStartedAgain() bool {
+	if x != nil {
+		return x.StartedAgain
+	}
+	return false
+}
+
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
 type Tape struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1011,7 +1119,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1131,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1144,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -1084,7 +1192,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1204,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1217,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Branch) GetName() string {
@@ -1150,6 +1258,8 @@ type Open struct {
 	Request uint64 `protobuf:"varint,11,opt,name=request,proto3" json:"request,omitempty"`
 	// Once a recovery has closed the step: the epoch of the holder then, which may have been told that the step succeeded.
 	LostUnder uint64 `protobuf:"varint,12,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
+	// Of a remote step: its Request.recovered.
+	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative      bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1158,7 +1268,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1280,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1293,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -1270,6 +1380,13 @@ func (x *Open) GetLostUnder() uint64 {
 	return 0
 }
 
+func (x *Open) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
 func (x *Open) GetRelative() bool {
 	if x != nil {
 		return x.Relative
@@ -1291,7 +1408,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1420,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1433,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -1362,7 +1479,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1491,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1504,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -1436,7 +1553,7 @@ type Child struct {
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1565,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1578,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -1493,7 +1610,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1622,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1635,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Follower) GetRunId() string {
@@ -1570,7 +1687,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1699,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1712,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetWorker() string {
@@ -1672,7 +1789,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1801,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1814,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -1728,7 +1845,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1857,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1870,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -1798,7 +1915,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1927,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1940,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -1851,7 +1968,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x9a\x12\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x83\x14\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -1920,7 +2037,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0frepeated_starts\x189 \x01(\rR\x0erepeatedStarts\x125\n" +
 	"\x06losses\x18< \x01(\v2\x1d.keelson.view.workflow.LossesR\x06losses\x12\"\n" +
 	"\fpredecessors\x18= \x03(\fR\fpredecessors\x12\x16\n" +
-	"\x06height\x18> \x01(\x04R\x06height\"h\n" +
+	"\x06height\x18> \x01(\x04R\x06height\x12\x1b\n" +
+	"\tloss_seen\x18n \x01(\x04R\blossSeen\x12#\n" +
+	"\rstarted_again\x18o \x01(\bR\fstartedAgain\x12*\n" +
+	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12J\n" +
+	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
+	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\"U\n" +
+	"\fRefusedPlace\x12'\n" +
+	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
+	"\trecovered\x18\x02 \x01(\x04R\trecovered\"h\n" +
 	"\vKeptTimeout\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12)\n" +
@@ -1943,13 +2068,14 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xc9\x01\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xee\x01\n" +
 	"\fPendingStart\x12'\n" +
 	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
 	"\x05trace\x18\x03 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x127\n" +
 	"\x06parent\x18\x04 \x01(\v2\x1f.keelson.view.workflow.FollowerR\x06parent\x12\x16\n" +
-	"\x06signal\x18\x05 \x01(\tR\x06signal\"{\n" +
+	"\x06signal\x18\x05 \x01(\tR\x06signal\x12#\n" +
+	"\rstarted_again\x18\x1e \x01(\bR\fstartedAgain\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -1959,7 +2085,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xac\x03\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xca\x03\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -1974,7 +2100,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bdoubtful\x18\b \x01(\bR\bdoubtful\x12\x18\n" +
 	"\arequest\x18\v \x01(\x04R\arequest\x12\x1d\n" +
 	"\n" +
-	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1a\n" +
+	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1c\n" +
+	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
@@ -2033,77 +2160,81 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),               // 0: keelson.view.workflow.Run
-	(*KeptTimeout)(nil),       // 1: keelson.view.workflow.KeptTimeout
-	(*Losses)(nil),            // 2: keelson.view.workflow.Losses
-	(*Mailbox)(nil),           // 3: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),      // 4: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil),     // 5: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),      // 6: keelson.view.workflow.PendingStart
-	(*Tape)(nil),              // 7: keelson.view.workflow.Tape
-	(*Branch)(nil),            // 8: keelson.view.workflow.Branch
-	(*Open)(nil),              // 9: keelson.view.workflow.Open
-	(*Ending)(nil),            // 10: keelson.view.workflow.Ending
-	(*Arrival)(nil),           // 11: keelson.view.workflow.Arrival
-	(*Child)(nil),             // 12: keelson.view.workflow.Child
-	(*Follower)(nil),          // 13: keelson.view.workflow.Follower
-	(*Lease)(nil),             // 14: keelson.view.workflow.Lease
-	(*Cursor)(nil),            // 15: keelson.view.workflow.Cursor
-	(*Schedule)(nil),          // 16: keelson.view.workflow.Schedule
-	(*Recheck)(nil),           // 17: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),      // 18: keelson.view.Doubt
-	(*api.Failure)(nil),       // 19: keelson.v1.Failure
-	(*viewpb.Permit)(nil),     // 20: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil), // 21: keelson.view.OrderPlace
-	(*api.Trace)(nil),         // 22: keelson.v1.Trace
-	(api.RunStatus)(0),        // 23: keelson.v1.RunStatus
-	(*api.Start)(nil),         // 24: keelson.v1.Start
-	(*api.OpenStep)(nil),      // 25: keelson.v1.OpenStep
-	(*api.Error)(nil),         // 26: keelson.v1.Error
-	(*api.Schedule)(nil),      // 27: keelson.v1.Schedule
+	(*RefusedPlace)(nil),      // 1: keelson.view.workflow.RefusedPlace
+	(*KeptTimeout)(nil),       // 2: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),            // 3: keelson.view.workflow.Losses
+	(*Mailbox)(nil),           // 4: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),      // 5: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil),     // 6: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),      // 7: keelson.view.workflow.PendingStart
+	(*Tape)(nil),              // 8: keelson.view.workflow.Tape
+	(*Branch)(nil),            // 9: keelson.view.workflow.Branch
+	(*Open)(nil),              // 10: keelson.view.workflow.Open
+	(*Ending)(nil),            // 11: keelson.view.workflow.Ending
+	(*Arrival)(nil),           // 12: keelson.view.workflow.Arrival
+	(*Child)(nil),             // 13: keelson.view.workflow.Child
+	(*Follower)(nil),          // 14: keelson.view.workflow.Follower
+	(*Lease)(nil),             // 15: keelson.view.workflow.Lease
+	(*Cursor)(nil),            // 16: keelson.view.workflow.Cursor
+	(*Schedule)(nil),          // 17: keelson.view.workflow.Schedule
+	(*Recheck)(nil),           // 18: keelson.view.workflow.Recheck
+	(*viewpb.Doubt)(nil),      // 19: keelson.view.Doubt
+	(*api.Failure)(nil),       // 20: keelson.v1.Failure
+	(*viewpb.Permit)(nil),     // 21: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil), // 22: keelson.view.OrderPlace
+	(*api.Trace)(nil),         // 23: keelson.v1.Trace
+	(*api.Place)(nil),         // 24: keelson.v1.Place
+	(api.RunStatus)(0),        // 25: keelson.v1.RunStatus
+	(*api.Start)(nil),         // 26: keelson.v1.Start
+	(*api.OpenStep)(nil),      // 27: keelson.v1.OpenStep
+	(*api.Error)(nil),         // 28: keelson.v1.Error
+	(*api.Schedule)(nil),      // 29: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	7,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	7,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	9,  // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	7,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	3,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
-	3,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
-	8,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	13, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	18, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	1,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	19, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	19, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	10, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	20, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	21, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	22, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	6,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
-	2,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	18, // 18: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	7,  // 19: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	23, // 20: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	24, // 21: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	22, // 22: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	13, // 23: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	25, // 24: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	26, // 25: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	18, // 26: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	23, // 27: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	19, // 28: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	19, // 29: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	22, // 30: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	11, // 31: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	15, // 32: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	27, // 33: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	8,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	10, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	8,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	4,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
+	4,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
+	9,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	14, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	19, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	2,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
+	20, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	20, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	11, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	21, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	22, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	23, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	1,  // 18: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
+	24, // 19: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	19, // 20: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	8,  // 21: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	25, // 22: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	26, // 23: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	23, // 24: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	14, // 25: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	27, // 26: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	28, // 27: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	19, // 28: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	25, // 29: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	20, // 30: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	20, // 31: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	23, // 32: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	12, // 33: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
+	16, // 34: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	29, // 35: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
@@ -2117,7 +2248,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

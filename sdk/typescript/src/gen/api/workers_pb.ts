@@ -453,7 +453,7 @@ export type Activation = Message<"keelson.v1.Activation"> & {
   needsVersion: number;
 
   /**
-   * The run has been blocked, so each call must be opened before its code starts: see Retry.postponed.
+   * The run has been blocked, or goes on after a restore or a recovery, so each call must be opened before its code starts: see Retry.postponed.
    *
    * @generated from field: bool open_calls_first = 72;
    */

@@ -1,0 +1,16 @@
+package api
+
+import "slices"
+
+const (
+	// KeyInDoubt begins the reason of a run that is paused because a lost history may have used its next idempotency key for another call.
+	KeyInDoubt = "an idempotency key is in doubt"
+	// KeyInDoubtCode is the code of that reason's cause.
+	KeyInDoubtCode = "keelson.key_in_doubt"
+)
+
+// HasKeyInDoubt tells whether the run is paused for that reason.
+func (r *RunInfo) HasKeyInDoubt() bool {
+	return r.GetStatus() == RunStatus_RUN_STATUS_PAUSED &&
+		slices.ContainsFunc(r.Failure.GetCauses(), func(c *Cause) bool { return c.Code == KeyInDoubtCode })
+}

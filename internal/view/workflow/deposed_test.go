@@ -1,0 +1,65 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
+)
+
+// The site's deposed leader logs a request, which succeeds there. The majority logs a rival's write first, and refuses it.
+// Then the majority is lost, and the deposed leader is the heir.
+func refusedButInDeposedLog(t *testing.T) (c *cluster, h *held, key string, attempt func() *api.Command, recoverSite func()) {
+	c, _, h = story(t)
+	gate, key := in(site, "gate"), in(site, "n")
+	attempt = func() *api.Command {
+		cmd := commit("remote", add(key))
+		cmd.Conditions = []*api.Condition{wrap(new(api.Condition), &api.KeyCondition{Key: gate, Value: []byte("open")})}
+		return cmd
+	}
+	c.do(&api.Put{Key: gate, Value: []byte("open")})
+	h.step("0", attempt())
+	request, majority := c.unsent(home, site), c.copyOf(site)
+	c.receive(request)
+	deposed := c.copyOf(site)
+
+	c.partitions[site].store, c.partitions[site].machine = majority, view.New(majority)
+	c.term++
+	c.do(&api.Put{Key: gate, Value: []byte("shut")})
+	c.settle()
+	c.pass(2 * second)
+	c.settle()
+	want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+
+	return c, h, key, attempt, func() { c.recoverFrom(site, deposed) }
+}
+
+// The heir's messages to home are slower than home's to it.
+func TestAStepThatSucceededOnlyInADeposedLeadersLogIsNotAppliedTwice(t *testing.T) {
+	for name, play := range map[string]func(c *cluster, again func()){
+		"the next attempt arrives first":  func(c *cluster, again func()) { c.hearOfRecovery(); again(); c.carry(home, site) },
+		"the two cross":                   func(c *cluster, again func()) { c.hearOfRecovery(); again(); c.carry(site, home) },
+		"it was sent before the recovery": func(c *cluster, again func()) { again(); c.hearOfRecovery(); c.carry(home, site) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, h, key, attempt, recoverSite := refusedButInDeposedLog(t)
+			recoverSite()
+			play(c, func() { h.try("0", attempt()) })
+			c.settle()
+			want(t, "effect", c.value(key), "1")
+			c.wantHistory(h.id(), "0:remote")
+			c.wantStatus(h.id(), running)
+		})
+	}
+}
+
+func TestARunIsToldThatTheEffectsOfAStepWhichIsRecordedAsFailedAreBack(t *testing.T) {
+	c, h, _, _, recoverSite := refusedButInDeposedLog(t)
+	failed := commit("remote")
+	failed.Step.Failure = &api.Failure{Message: "the gate is shut"}
+	h.step("0", failed)
+	recoverSite()
+	c.hearOfRecovery()
+	c.settle()
+	c.wantPausedOver(h.id(), "go on past the step")
+}

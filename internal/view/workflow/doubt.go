@@ -1,0 +1,67 @@
+package workflow
+
+import (
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// After a restore or a recovery a run does its lost steps again, and its calls get the keys that they had, which keeps a
+// payment from being made twice. That is right as long as the run has learned nothing since: its code is deterministic, so
+// it makes the same call. But any step may end otherwise the second time, and the next call may then be another one under the
+// same key. No rule can tell which it is, since only the lost history knows. So the run is paused before that call, once.
+//
+// Workers need no rule of their own. They are asked to open each call before its code starts, and the opening is what pauses the run.
+
+// repeatsLostSteps tells whether a lost history may have used keys that the run has yet to use.
+func (r *run) repeatsLostSteps() bool { return r.StartedAgain || r.LossSeen < r.tx.LastLoss() }
+
+// noteOutcome looks at an event that is about to be recorded. Only a sleep and a join always end the same way.
+func (r *run) noteOutcome(event *api.Event) {
+	if !r.repeatsLostSteps() {
+		return
+	}
+	open := r.openAt(event.Place).GetStep()
+	slept := open.GetKind() == api.StepKind_STEP_KIND_WAIT && open.Signal == "" && open.ChildRunId == "" &&
+		event.Failure.GetKind() == api.Failure_KIND_TIMEOUT
+	if !slept && event.Kind != api.StepKind_STEP_KIND_JOIN {
+		r.MayHaveDiverged = true
+	}
+}
+
+// pauseIfKeyInDoubt looks at a step that is about to be taken. The caller answers as after pauseIfPastLostStep.
+func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
+	if !r.MayHaveDiverged || !usesKeys(cmd) {
+		return false
+	}
+	why := failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: step %q and those after it get the keys that they had before a restore or a recovery, "+
+		"but the run may have taken another path since, as by reading another signal: resume it if the service has "+
+		"no other request under those keys, and otherwise fork it from this step, which gives it new ones", api.KeyInDoubt, cmd.Step.Name))
+	why.Causes = []*api.Cause{{Code: api.KeyInDoubtCode}}
+	r.pause(why)
+	r.endDoubt() // Whoever resumes the run has decided.
+	r.save()
+	return true
+}
+
+func (r *run) endDoubt() {
+	r.LossSeen, r.StartedAgain, r.MayHaveDiverged = r.tx.LastLoss(), false, false
+}
+
+// usesKeys tells whether a step is about to make a call, or to start a run whose keys come from this one's.
+func usesKeys(cmd *api.Command) bool {
+	if cmd.Step.Kind == api.StepKind_STEP_KIND_CALL {
+		return onlyOpens(cmd.Step)
+	}
+	startsRun := func(e *api.Effect) bool {
+		return e.GetStart() != nil || e.GetSignal().GetStart() != nil || e.GetPush().GetRunId() != ""
+	}
+	return slices.ContainsFunc(cmd.Effects, startsRun) || slices.ContainsFunc(cmd.Step.Sent, startsRun)
+}
+
+// childStart is the notice that starts a child. The lost history may have started it too.
+func (r *run) childStart(start *api.Start) *pb.Notice {
+	return &pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, StartedAgain: r.repeatsLostSteps()}
+}

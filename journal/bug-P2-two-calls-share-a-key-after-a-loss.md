@@ -1,0 +1,27 @@
+# P2: after a restore or a recovery, one payment got the idempotency key of another
+
+**How it showed.** A run read the signal `invoice-1` and charged it. A restore lost both. `invoice-2` then took the same place, was charged under the same key, and got the first receipt.
+
+**Cause.** A key is made of the run's incarnation and the call's name and occurrence. It does not depend on what the run has read.
+
+**Why not another key.** If the key depended on the signal, a booking whose wait ends the other way after a restore would be charged twice. The account and the booking have the same history up to their first call, and
+only their code's meaning differs, so no rule can tell them apart.
+
+**Fix.** Keys stay as they are, and the run is held where its key is in doubt (`internal/view/workflow/doubt.go`).
+
+- A run *repeats lost steps* if it existed at the loss, comes from a job that did, or is a child of such a run. That lasts through a continue-as-new.
+- Until it records a step other than a sleep or a join, it is surely on its old path, and its call is the same call. It goes on by itself.
+- After that it is paused, once, before its next call, and before it starts a run whose keys would come from its own. The reason says why, and what to do.
+- `keelson workflow release` resumes all such runs of a namespace, or of one workflow. They keep their keys, so the booking is charged once.
+
+Both SDKs already open a call before its code starts if the activation asks for that, so the log decides and neither SDK has changed.
+
+**Test.** `TestAfterARestoreNoCallSilentlyGetsAnothersKeyAndABookingIsChargedOnce` in `sdk/conformance` checks both properties in both SDKs, with real processes. `doubt_test.go` covers each kind of step after a recovery.
+
+**Cost.** Availability: after a restore, or a recovery even if it lost nothing, most runs that were under way and make calls wait for an operator. A run is paused only when it comes to its call, which may be weeks later, so
+the command may be needed more than once. Until then each of its calls costs one more command. There are new fields in a run's row and in the partition's head.
+
+**Relatives.** A commit, a pop, a wait that times out, `Now`, `Rand`, a child's result and an earlier call's result all count as steps that may end otherwise.
+
+**What is left.** A run that is started *again* after the loss with its old incarnation, and is no child and comes from no older job, is taken for a new one. That is so for one that a repeated step pushes or starts, for a schedule's
+repeated start, and for a start request that is retried across a recovery. Its first call is the same call. But it is not held if it then reads another signal than it had in the lost time.
