@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 const (
@@ -119,7 +120,7 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	// The lease began no earlier than it was asked for, but its answer may have been so long on its way
 	// that another consumer has the job by now.
 	unready := ctx.Err()
-	if unready == nil && time.Since(asked) > k.opts.Lease/3 {
+	if unready == nil && driver.Since(asked) > k.opts.Lease/3 {
 		asked = time.Now()
 		unready = k.extend(ctx, Lease(raw.Lease), asked)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // maxSyncGap bounds the time between a member's syncs, and so how much is handled twice after a crash.
@@ -187,7 +188,7 @@ func (m *member[T]) renew(ctx context.Context, request *api.SyncGroup) ([]*api.P
 	inTime, cancel := context.WithDeadline(ctx, oldEnd)
 	defer cancel()
 	assigned, err := m.sync(inTime, request)
-	if !time.Now().Before(oldEnd) {
+	if driver.Until(oldEnd) <= 0 {
 		return nil, errLapsed
 	}
 	if err == nil {
@@ -287,7 +288,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			if !time.Now().Before(*m.leaseEnd.Load()) {
+			if driver.Until(*m.leaseEnd.Load()) <= 0 {
 				return errLapsed
 			}
 			record.Stream = strings.TrimPrefix(stream, m.streams.prefix)

@@ -160,17 +160,19 @@ func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunIn
 }
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its
-// compensations. A Call in progress finishes its attempt first.
+// compensations. A Call in progress finishes its attempt first, and so does one that begins within about 100 ms.
 func (c *Client) CancelRun(ctx context.Context, id, reason string, options ...RunOptions) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_CANCEL, Reason: reason}, options)
 }
 
-// TerminateRun ends the run without any more of its code, so without its compensations.
+// TerminateRun ends the run at once, without its compensations. Its worker can record nothing more. But a Call that is
+// in progress, or begins within about 100 ms, goes on for about a second.
 func (c *Client) TerminateRun(ctx context.Context, id, reason string, options ...RunOptions) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_TERMINATE, Reason: reason}, options)
 }
 
-// PauseRun takes the run from its worker. It keeps its signals and timers, but takes no step.
+// PauseRun takes the run from its worker. It keeps its signals and timers, but takes no step. As at a terminate, a Call that is
+// in progress, or begins within about 100 ms, goes on for about a second, and is not recorded.
 func (c *Client) PauseRun(ctx context.Context, id, reason string, options ...RunOptions) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_PAUSE, Reason: reason}, options)
 }

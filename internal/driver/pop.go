@@ -125,7 +125,7 @@ func newLeases(pop *api.Pop, jobs []*api.Job, asked time.Time, doubtful bool) le
 	return l
 }
 
-func (l leases) doubtful() bool { return len(l.jobs) > 0 && time.Since(l.since) >= l.trustedFor }
+func (l leases) doubtful() bool { return len(l.jobs) > 0 && Since(l.since) >= l.trustedFor }
 
 // extendAll leaves out the jobs whose leases are lost.
 func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {

@@ -74,7 +74,7 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Comm
 		}
 		s.leaveIfStopping()
 		if s.Canceled() && !s.compensating {
-			return s.record(s.failed(NewFailure(api.Failure_KIND_CANCELED, "the run was canceled")))
+			return s.record(s.failed(canceledFailure()))
 		}
 		var cmd *api.Command
 		if s.run.worker.executions.hasTooManyAbandoned(s.name) {
@@ -98,17 +98,41 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Comm
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
 	s.announce(policy)
-	s.checked = time.Now()
-	if !r.lease.awaitLive(r.ctx) {
-		r.leave(nil)
+	mayBegin := s.awaitClearance()
+	if mayBegin && r.worker.Observe != nil {
+		s.observe(Starting, nil)
+		mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
 	}
-	s.observe(Starting, nil)
+	if !mayBegin {
+		return Attempt{Failure: canceledFailure(), Permanent: true}
+	}
 	attempt := s.execute(policy, code)
 	s.attempted(attempt)
 	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
 	s.endFirstReads(&attempt)
 	r.leaveIfStopped()
 	return attempt
+}
+
+// awaitClearance returns at a moment when the lease is sure to be live and, for a call, home has spoken lately.
+// It gives false for a call that a cancel stops.
+func (s *step) awaitClearance() bool {
+	for r := s.run; ; {
+		s.checked = time.Now()
+		if !r.lease.awaitLive(r.ctx) {
+			r.leave(nil)
+		}
+		if s.kind != api.StepKind_STEP_KIND_CALL {
+			return true
+		}
+		if !s.checkWithHome() {
+			return !s.Canceled() || s.compensating
+		}
+	}
+}
+
+func canceledFailure() *api.Failure {
+	return NewFailure(api.Failure_KIND_CANCELED, "the run was canceled")
 }
 
 // execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.

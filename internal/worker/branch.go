@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/driver"
@@ -35,6 +36,8 @@ type Branch struct {
 	lastMs int64
 	// answeredBySite is the place of the last step, if the answer came from its site and nothing has come from home since.
 	answeredBySite *api.Place
+	// heard is when home last said that the run was held, and whether it was canceled.
+	heard time.Time
 	// arms has this branch and its siblings. It is nil for the main line.
 	arms *arms
 	gone atomic.Bool

@@ -4,8 +4,10 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
@@ -13,7 +15,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	s := newStep(api.StepKind_STEP_KIND_CALL, name)
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
-		s.checkForCancel()
+		s.checkWithHome()
 		if b.run.historyFull.Load() && b.advanced && !b.compensating {
 			return s.eventOf(&api.StepOutcome{Refusal: api.Errorf(api.Code_CODE_TOO_LARGE,
 				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
@@ -86,20 +88,26 @@ func (s *step) endCall() {
 	s.calling = false
 }
 
-// checkForCancel asks home whether the run is canceled, if the branch's last step was answered by its site, which
-// cannot know. Any other step finds out as it reaches home, but a call goes there only after its code has run.
-func (s *step) checkForCancel() {
-	if s.answeredBySite == nil || s.compensating {
-		return
+// checkWithHome asks home whether the run is canceled, and leaves it if it was paused or terminated. Any other step finds out as it
+// reaches home, but a call goes there only after its code has run. It asks only if home has not spoken lately, or if the branch's
+// last step was answered by its site, which cannot know. It tells whether it has asked.
+func (s *step) checkWithHome() bool {
+	bySite := s.answeredBySite != nil && !s.compensating
+	if !bySite && driver.Since(s.heard) <= newsLife {
+		return false
+	}
+	question := api.AwaitStep{Hold: s.run.Hold, Place: s.answeredBySite}
+	if !bySite {
+		question.Place, question.Early = &s.place, true // That may be asked of a place that is not open.
 	}
 	r := s.run
-	reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{
-		Namespace: r.worker.Namespace, Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: s.answeredBySite}},
-	})
+	reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{Namespace: r.worker.Namespace, Kind: &api.Query_AwaitStep{AwaitStep: &question}})
 	if err != nil {
 		r.leave(r.handBack())
 	}
+	s.answeredBySite, s.heard = nil, time.Now()
 	s.decided(reply.GetStep())
+	return true
 }
 
 // callSlots bounds the outside calls in progress. Calls of one name may take only half of what the

@@ -68,6 +68,7 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 	growStack(false)
 	r := newRun(l.ctx, l.worker, l, activation)
 	r.firstReads.keys, r.firstReads.claimed = keys, claimed
+	r.main.heard = claimed
 	defer func() { r.main.unwound(recover()) }()
 	r.awaitProbation()
 	r.play()

@@ -179,6 +179,7 @@ func (e *execution) wasHeldUp() bool {
 
 // watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a
 // pause takes that away during a call, which nobody would notice otherwise before the call has ended.
+// It does so too if the worker has been cut off for so long that it has probably lost the run.
 func (e *execution) watch() {
 	s, r := e.step, e.step.run
 	began, giveUp := e.deadline.Add(-e.policy.Timeout), e.deadline.Add(stopGrace)
@@ -189,8 +190,11 @@ func (e *execution) watch() {
 		case <-time.After(min(time.Until(check), time.Until(giveUp))):
 		}
 		if s.kind == api.StepKind_STEP_KIND_CALL && r.ctx.Err() == nil {
-			_, err := s.askOutcome(r.ctx, 0, false)
-			if !isClosed(e.left) && driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST {
+			asking, cancel := context.WithTimeout(r.ctx, min(leaseTime, time.Until(giveUp)))
+			_, err := s.askOutcome(asking, 0, false)
+			cutOff := asking.Err() != nil && r.lease.timeLeft() < -cutOffGrace
+			cancel()
+			if !isClosed(e.left) && (cutOff || driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST) {
 				r.stop(r.handBack())
 			}
 		}

@@ -14,8 +14,8 @@ import (
 // lease is a worker's hold on runs of one partition.
 //
 //   - No step's code starts unless the partition is sure to count the lease as live. The worker
-//     counts from just before it first sent the last renewal that was granted, on its monotonic
-//     clock, which is earlier than the partition can have begun to count.
+//     counts from just before it first sent the last renewal that was granted, on the later of
+//     its clocks, which is earlier than the partition can have begun to count.
 //   - While a lease lives, nobody else can take its runs. So each run that was claimed under it is
 //     finished or yielded, even one that is said to be lost, since a pause leaves it with its
 //     worker until then. If the worker cannot be sure of that, it ends the lease.
@@ -44,9 +44,8 @@ type lease struct {
 	answers     context.Context
 	dropAnswers context.CancelFunc
 
-	opened time.Time
-	// liveUntil is how long after opened the lease is sure to be live.
-	liveUntil atomic.Int64
+	// liveUntil is until when the lease is sure to be live. The renewal that opens the lease sets it.
+	liveUntil atomic.Pointer[time.Time]
 	// renewed is closed and replaced at each renewal.
 	renewed atomic.Pointer[chan struct{}]
 
@@ -69,7 +68,7 @@ var (
 
 // openLease takes out a lease on a partition, and tells whether that was short-handed.
 func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.Renew) (l *lease, shortHanded bool, err error) {
-	l = &lease{worker: w, partition: p.Id, slot: p.Slot, opened: time.Now(), split: make(chan struct{}), gotRuns: make(chan struct{}, 1)}
+	l = &lease{worker: w, partition: p.Id, slot: p.Slot, split: make(chan struct{}), gotRuns: make(chan struct{}, 1)}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
 	opening.DozeMs = TimerMillis(dozeTime)
@@ -164,13 +163,13 @@ func (l *lease) sendToAllHalves(ctx context.Context, renew *api.Renew) (*api.Ren
 
 func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, error) {
 	renew.LeaseMs = TimerMillis(leaseTime)
-	sent := time.Since(l.opened)
+	sent := time.Now()
 	result, err := l.sendToAllHalves(ctx, renew)
 	if err == nil && result.GetLease() == 0 {
 		err = errSpare
 	}
 	if err == nil {
-		l.liveUntil.Store(int64(sent + leaseTime - leaseSlack))
+		l.liveUntil.Store(new(sent.Add(leaseTime - leaseSlack)))
 		close(*l.renewed.Swap(new(make(chan struct{}))))
 	}
 	return result, err
@@ -253,7 +252,7 @@ func (l *lease) giveUp() {
 
 // timeLeft is how much longer the lease is sure to be live.
 func (l *lease) timeLeft() time.Duration {
-	return time.Duration(l.liveUntil.Load()) - time.Since(l.opened)
+	return driver.Until(*l.liveUntil.Load())
 }
 
 // awaitLive returns true at a moment when the lease is sure to be live, or false once it or ctx has ended.

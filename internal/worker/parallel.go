@@ -102,7 +102,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		path := armPath(&s.place, i)
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs,
-			answeredBySite: b.answeredBySite, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i),
+			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i),
 		}
 		go func() {
 			defer func() { arm.unwound(recover()) }()

@@ -180,9 +180,10 @@ func (s *step) send(cmd *api.Command) *api.StepOutcome {
 func (s *step) sendHome(cmd *api.Command) *api.StepOutcome {
 	patience := s.patienceFor(cmd.Step)
 	cmd.Step.Yield = patience == 0 && s.run.alone()
+	sent := time.Now() // The answer may be a stored one, and as old as this.
 	outcome := s.do(cmd)
 	if outcome.Refusal == nil {
-		s.answeredBySite = nil
+		s.answeredBySite, s.heard = nil, sent
 		if s.path == "" && !cmd.Step.Retry.GetPostponed() {
 			s.run.endProbation()
 		}
@@ -277,6 +278,7 @@ func (s *step) await(news uint64, patience time.Duration) *api.StepOutcome {
 			r.leave(r.handBack()) // Even "lease lost" is only a hint here.
 		}
 		if s.decided(reply.GetStep()) {
+			s.heard = time.Now()
 			return reply.GetStep()
 		}
 		news = max(news, reply.GetStep().GetNews())

@@ -55,6 +55,10 @@ const (
 	remotePatience = time.Second
 	// holdCheckEvery is how often a run asks, during an outside call, whether it is still held.
 	holdCheckEvery = time.Second
+	// newsLife is how old the last word from a run's home may be when a call begins. Otherwise the worker asks first.
+	newsLife = 100 * time.Millisecond
+	// cutOffGrace is how long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election.
+	cutOffGrace = 5 * time.Second
 	// stopGrace is how long a stopping worker waits for each of: steps in progress, the cluster to
 	// take its lease back, and code that has been told to stop.
 	stopGrace = time.Second

@@ -186,3 +186,22 @@ interface Entrant {
 function unlink({ before, after }: Entrant): void {
   [before.after, after.before] = [after, before];
 }
+
+/** The wall clock's lead over the monotonic one when that last changed, and the sum of its jumps ahead. */
+let [wallLeadMs, skippedMs] = [Date.now() - performance.now(), 0];
+/** The wall clock is rounded, and the two are not read at one instant. */
+const CLOCK_NOISE_MS = 5;
+
+/**
+ * Is `performance.now` for the holder of a lease, which must never count less time than has passed. The monotonic clock stands still
+ * while a machine is suspended, so this one also follows each jump ahead of the wall clock. It follows none back.
+ */
+export function leaseClock(): number {
+  const now = performance.now();
+  const jumpMs = Date.now() - now - wallLeadMs;
+  if (Math.abs(jumpMs) > CLOCK_NOISE_MS) {
+    wallLeadMs += jumpMs;
+    skippedMs += Math.max(jumpMs, 0);
+  }
+  return now + skippedMs;
+}

@@ -1,4 +1,4 @@
-import { Bell, childOf, MAX_TIMER_MS, OVER, sleep, withGrace, within } from "./async.js";
+import { Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
@@ -63,12 +63,12 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   // A handler that winds down slowly after the consumer has stopped still needs its lease.
   const [handling, holding] = [childOf(stop), new AbortController()];
   const hold = async () => {
-    for (let sent = performance.now(); !holding.signal.aborted; since = sent, sent = performance.now()) {
+    for (let sent = leaseClock(); !holding.signal.aborted; since = sent, sent = leaseClock()) {
       await within(since + leaseMs - sent, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
-      await sleep(sent + leaseMs / 3 - performance.now(), holding.signal);
+      await sleep(sent + leaseMs / 3 - leaseClock(), holding.signal);
     }
   };
-  const firstExtension = Math.min(Math.max(since + leaseMs / 3 - performance.now(), 0), MAX_TIMER_MS);
+  const firstExtension = Math.min(Math.max(since + leaseMs / 3 - leaseClock(), 0), MAX_TIMER_MS);
   const timer = setTimeout(() => hold().catch((error: unknown) => handling.abort(error)), firstExtension);
 
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });

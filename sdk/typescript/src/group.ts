@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { Bell, childOf, ignore, OVER, sleep, withGrace, within } from "./async.js";
+import { Bell, childOf, ignore, leaseClock, OVER, sleep, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
@@ -99,7 +99,7 @@ class Member<R extends { offset: number }> {
   constructor(membership: Membership<R>, stop: AbortSignal) {
     this.#of = membership;
     this.#leaseMs = Number(millis("leaseMs", membership.leaseMs)) || DEFAULT_GROUP_LEASE_MS;
-    this.#leaseEnd = performance.now() + this.#leaseMs;
+    this.#leaseEnd = leaseClock() + this.#leaseMs;
     this.#stop = stop;
     this.#life = childOf(stop);
   }
@@ -133,12 +133,12 @@ class Member<R extends { offset: number }> {
     void Promise.all([...this.#readers.values()].map((reader) => reader.done)).then(() => reading.abort(OVER));
     const { signal } = reading;
     for (await sleep(this.#gapMs, signal); !signal.aborted; await sleep(this.#gapMs, signal)) {
-      if (performance.now() < this.#leaseEnd) await this.#renew({ stopping: true }, signal).catch(ignore); // If this fails, the next may not.
+      if (leaseClock() < this.#leaseEnd) await this.#renew({ stopping: true }, signal).catch(ignore); // If this fails, the next may not.
     }
   }
 
   async #renew(change: Change, signal: AbortSignal): Promise<Position[]> {
-    const sent = performance.now();
+    const sent = leaseClock();
     const assigned = await this.#sync(change, signal).finally(() => this.#checkLease());
     this.#leaseEnd = sent + this.#leaseMs;
     return assigned;
@@ -153,7 +153,7 @@ class Member<R extends { offset: number }> {
   }
 
   #checkLease(): void {
-    if (performance.now() >= this.#leaseEnd) throw LAPSED;
+    if (leaseClock() >= this.#leaseEnd) throw LAPSED;
   }
 
   /** Reports every reader's position, and gives up the streams of those that have stopped. */
@@ -172,7 +172,7 @@ class Member<R extends { offset: number }> {
       releasing: positions(true),
     };
     // A timer may fire a millisecond or two before the clock says so.
-    const leftMs = this.#leaseEnd - performance.now() + 3;
+    const leftMs = this.#leaseEnd - leaseClock() + 3;
     const result = await within(leftMs, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
     for (const { stream, begun } of value.holding) if (begun) this.#readers.get(stream)!.saved = true;
     this.#synced.ring();

@@ -57,7 +57,9 @@ export interface CallContext {
   /** The same in every attempt, and in no other step of any run. Pass it on to the service that you call. */
   readonly idempotencyKey: string;
   /**
-   * Aborts at the attempt's time-out, and about a second after the worker has lost the run, as to a terminate or a pause. A cancel
+   * Aborts at the attempt's time-out, and about a second after the worker has lost the run, as to a terminate or a pause. A worker
+   * that is cut off from the cluster aborts it after about ten seconds.
+   * A cancel
    * lets the attempt finish, so that its result can be compensated.
    */
   readonly signal: AbortSignal;

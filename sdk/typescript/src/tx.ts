@@ -1,4 +1,4 @@
-import { Backoff, drained, never, type Abort } from "./async.js";
+import { Backoff, drained, leaseClock, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
 import { confirm, skipsConditions } from "./driver/confirm.js";
@@ -451,7 +451,7 @@ async function commit(client: Client, conditions: Condition[], effects: Effect[]
   const [{ kind }, { slot, slotEnd }] = [effects[0]!, spanOf(client.namespace)];
   if (conditions.length + effects.length === 1 && kind.case === "pop" && !kind.value.route && slotEnd > slot + 1)
     throw invalid("a pop in a transaction or a step needs a route");
-  const since = performance.now();
+  const since = leaseClock();
   const { results } = await client.apply({ slot, conditions, effects }, signal, turn);
   await client.popper.keepLive(effects, results, since, signal);
   return results;

@@ -1,4 +1,4 @@
-import { onAbort, within } from "../async.js";
+import { leaseClock, onAbort, within } from "../async.js";
 import { codeOf, giveUp, interrupted } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import { Consistency, type Effect, type Result } from "../gen/api/command_pb.js";
@@ -36,7 +36,7 @@ interface Leases extends Popped {
 }
 
 function isDoubtful({ jobs, since, trustedMs }: Leases): boolean {
-  return jobs.length > 0 && performance.now() - since >= trustedMs;
+  return jobs.length > 0 && leaseClock() - since >= trustedMs;
 }
 
 export async function countJobs(driver: Driver, queue: string, part: Span, waitMs: number, signal?: AbortSignal): Promise<QueueInfo> {
@@ -120,7 +120,7 @@ export class Popper {
    * than once, and a node that lost its connection to us has given the job back.
    */
   async #popLive(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped & { repeated: boolean }> {
-    const since = performance.now();
+    const since = leaseClock();
     const { reply, repeated } = await this.#driver.pop(
       { slot, waitMs, effects: [{ kind: { case: "pop", value: { ...request } } }] },
       signal,
@@ -140,7 +140,7 @@ export class Popper {
 
   /** Leaves out the jobs whose leases are lost. */
   async #extendAll(leases: Leases, signal?: AbortSignal): Promise<void> {
-    leases.since = performance.now();
+    leases.since = leaseClock();
     leases.trustedMs = Number(leases.leaseMs);
     const kept = await Promise.all(leases.jobs.map((job) => this.#extend(job, leases.leaseMs, signal)));
     leases.jobs = leases.jobs.filter((_, i) => kept[i]);

@@ -22,6 +22,8 @@ export class Branch {
   lastMs: bigint;
   /** The place of the last step, if the answer came from its site and nothing has come from home since. */
   answeredBySite?: Step["place"];
+  /** When home last said that the run was held, and whether it was canceled. */
+  heardMs: number;
   /** This activation has recorded a step before this point, so no former holder has come as far. */
   advanced: boolean;
   readonly #track: Track;
@@ -43,6 +45,7 @@ export class Branch {
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
     this.compensating = parent?.compensating ?? false;
     this.answeredBySite = parent?.answeredBySite;
+    this.heardMs = parent?.heardMs ?? run.claimedMs;
     this.advanced = parent?.advanced ?? false;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }

@@ -33,6 +33,10 @@ export const SHORT_WAIT_MS = 250;
 export const REMOTE_PATIENCE_MS = 1000;
 /** How often a run asks, during an outside call, whether it is still held. */
 export const HOLD_CHECK_MS = 1000;
+/** How old the last word from a run's home may be when a call begins. Otherwise the worker asks first. */
+export const NEWS_LIFE_MS = 100;
+/** How long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election. */
+export const CUT_OFF_GRACE_MS = 5000;
 /** How long a stopping worker waits for steps in progress, and then for the cluster to take its lease back. */
 export const STOP_GRACE_MS = 1000;
 /** After so many conflicts in a row a step is put off, so that the losers on a busy key leave the worker's memory. */

@@ -1,5 +1,5 @@
 import { inspect } from "node:util";
-import { Bell, drained, never } from "../async.js";
+import { Bell, drained, leaseClock, never } from "../async.js";
 import { enclosing } from "../enclosing.js";
 import { invalid } from "../errors.js";
 import { newFailure } from "../failure.js";
@@ -43,6 +43,7 @@ export class Execution {
   canceled: boolean;
   /** Set once home has said so. */
   historyFull = false;
+  readonly claimedMs = leaseClock();
   stopped = false;
   /** The last step that the code asked for, and that the history has no outcome of. */
   asked?: Step;

@@ -1,4 +1,4 @@
-import { Bell, childOf, ignore, onAbort, sleep, within } from "../async.js";
+import { Bell, childOf, ignore, leaseClock, onAbort, sleep, within } from "../async.js";
 import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
 import { isRetryable, KeelsonError } from "../errors.js";
@@ -37,7 +37,7 @@ export function isFinal({ code, outcomeUnknown }: Refusal): boolean {
  * A worker's hold on runs of one partition.
  *
  * - No step's code starts unless the partition is sure to count the lease as live. The worker counts from just before it first
- *   sent the last renewal that was granted, on its monotonic clock, which is earlier than the partition can have begun to count.
+ *   sent the last renewal that was granted, on the later of its clocks, which is earlier than the partition can have begun to count.
  * - While a lease lives, nobody else can take its runs. So each run that was claimed under it is finished or yielded, even one
  *   that is said to be lost. If the worker cannot be sure of that, it ends the lease.
  * - The lease ends here before the partition is told so.
@@ -98,7 +98,12 @@ export class Lease {
   }
 
   get isSure(): boolean {
-    return performance.now() < this.#sureUntil;
+    return leaseClock() < this.#sureUntil;
+  }
+
+  /** For how long it has not been sure. */
+  get overdueMs(): number {
+    return leaseClock() - this.#sureUntil;
   }
 
   /** Whether runs can idle in memory without keeping new ones out. */
@@ -148,7 +153,7 @@ export class Lease {
   async #keepRenewing(): Promise<never> {
     for (const { signal } = this.#life; ;) {
       if (this.#idle >= DOZE_AFTER) await within(this.#untilMoment(0), signal, (limit) => this.#gotRuns.next(limit));
-      else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - performance.now(), signal);
+      else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - leaseClock(), signal);
       this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
       await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
     }
@@ -181,7 +186,7 @@ export class Lease {
     rest: { worker?: string; workflows?: string[]; codeId?: bigint; dozeMs?: bigint },
     signal: AbortSignal,
   ): Promise<RenewResult> {
-    const sent = performance.now();
+    const sent = leaseClock();
     const result = await this.#tellAll({ ...rest, leaseMs: BigInt(LEASE_MS) }, signal);
     this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
     this.changed.ring();

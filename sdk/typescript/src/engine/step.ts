@@ -1,5 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, never } from "../async.js";
+import { Backoff, ignore, leaseClock, never } from "../async.js";
 import { confirm, skipsConditions } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
@@ -14,7 +14,16 @@ import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcom
 import { create } from "../protobuf.js";
 import { Attempt, delayAfter, idempotencyKey, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
-import { HOLD_CHECK_MS, MAX_CONFLICTS, QUIET_FAILURES, REMOTE_PATIENCE_MS, SHORT_WAIT_MS, type Phase } from "./config.js";
+import {
+  CUT_OFF_GRACE_MS,
+  HOLD_CHECK_MS,
+  MAX_CONFLICTS,
+  NEWS_LIFE_MS,
+  QUIET_FAILURES,
+  REMOTE_PATIENCE_MS,
+  SHORT_WAIT_MS,
+  type Phase,
+} from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
 import { isFinal, isGone, type Lease } from "./lease.js";
@@ -30,6 +39,10 @@ function recordBytes(effects: Effect[]): number {
     size += RECORD_BYTES + Buffer.byteLength(key ?? stream ?? queue ?? lease ?? runId ?? "");
   }
   return size;
+}
+
+function canceledFailure(): Failure {
+  return newFailure(Failure_Kind.CANCELED, "the run was canceled");
 }
 
 type StepFields = Pick<MessageInitShape<typeof StepSchema>, "result" | "failure" | "sent" | "wait" | "retry">;
@@ -77,6 +90,10 @@ export class Step {
   /** A step that has gone live has one. */
   get #lease(): Lease {
     return this.#run.lease!;
+  }
+
+  get #isCanceled(): boolean {
+    return this.#run.canceled && !this.branch.compensating;
   }
 
   get #beginsNestedArm(): boolean {
@@ -127,7 +144,8 @@ export class Step {
   async call(policy: Policy, code: (key: string, attempt: Attempt) => Promise<Product>): Promise<Event> {
     const run = this.#run;
     const lease = this.#lease;
-    if (this.branch.answeredBySite && !this.branch.compensating) await this.#checkForCancel(this.branch.answeredBySite);
+    if (this.#mustCheckWithHome) await this.#checkWithHome();
+    if (run.stopped) return never();
     if (run.historyFull && this.branch.advanced && !this.branch.compensating) {
       const message = `the call "${this.name}" of run "${run.id}" was not made, since the history is full: keep large values in keys, or continue as new`;
       return this.#recordRefusal(create(ErrorSchema, { code: Code.TOO_LARGE, message }));
@@ -169,9 +187,7 @@ export class Step {
     }
     while (!outcome?.event && (!outcome?.refusal || outcome.refusal.code === Code.CONFLICT)) {
       if (this.#run.mustStandDown) return this.standDown();
-      if (this.#run.canceled && !this.branch.compensating) {
-        return this.record({ failure: newFailure(Failure_Kind.CANCELED, "the run was canceled") });
-      }
+      if (this.#isCanceled) return this.record({ failure: canceledFailure() });
       const command = this.#lease.config.workload.hasTooManyAbandoned(this.name)
         ? this.#postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
         : await attempt(outcome?.refusal);
@@ -197,7 +213,7 @@ export class Step {
   }
 
   /** Runs the step's code once, unless the run has stopped or must make room. Nothing is awaited between the check of the lease and the code. */
-  #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>, announced = false): Promise<Product | undefined> {
+  #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>, announced = false, observed = false): Promise<Product | undefined> {
     // If the worker dies, home can then name the step, and knows whether that was the last attempt which the policy allows.
     if (this.#run.probation?.alone && !announced) {
       const value = create(Probation_AttemptSchema, { step: this.name, last: this.failures + 1 >= policy.maxAttempts });
@@ -205,10 +221,18 @@ export class Step {
     }
     this.checkedMs = Date.now();
     if (this.#run.stopped) return Promise.resolve(undefined);
-    if (!this.#lease.isSure) return this.#lease.changed.next().then(() => this.#try(policy, code, true));
+    const again = () => this.#try(policy, code, true, observed);
+    if (!this.#lease.isSure) return this.#lease.changed.next().then(again);
+    if (this.kind === StepKind.CALL) {
+      if (this.#mustCheckWithHome) return this.#checkWithHome().then(again);
+      if (this.#isCanceled) return Promise.resolve({ failure: canceledFailure(), permanent: true });
+    }
     // This must settle, unlike standDown, or a call would keep its slot and its timer for ever.
     if (this.#run.mustMakeRoom) return Promise.resolve(void this.standDown());
-    this.observe("starting");
+    if (!observed && this.#lease.config.observe) {
+      this.observe("starting");
+      return this.#try(policy, code, true, true); // The observer is the user's code, and may have taken long.
+    }
     return Attempt.make(this.#run, this.name, policy.timeoutMs, code);
   }
 
@@ -281,19 +305,29 @@ export class Step {
     return this.#command({ retry: { error: storable(why), afterMs, postponed: true } });
   }
 
+  /** Home has not spoken lately, or the branch's last step was answered by its site, which cannot know of a cancel. */
+  get #mustCheckWithHome(): boolean {
+    const { answeredBySite, compensating, heardMs } = this.branch;
+    return (!!answeredBySite && !compensating) || leaseClock() - heardMs > NEWS_LIFE_MS;
+  }
+
   /**
-   * Asks home whether the run is canceled, since the branch's last step was answered by its site, which cannot know. Any other step
-   * finds out as it reaches home, but a call goes there only after its code has run.
+   * Asks home whether the run is canceled, and stops it if it was paused or terminated. Any other step finds out as it reaches home,
+   * but a call goes there only after its code has run. `early` may be asked of a place that is not open.
    */
-  async #checkForCancel(place: Step["place"]): Promise<void> {
-    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, place } } as const;
+  async #checkWithHome(): Promise<void> {
+    const { branch } = this;
+    const where = branch.answeredBySite && !branch.compensating ? { place: branch.answeredBySite } : { place: this.place, early: true };
+    const kind = { case: "awaitStep", value: { hold: this.#run.activation.hold, ...where } } as const;
     const reply = await this.#lease.config.driver.ask({ kind }).catch(ignore);
-    if (!reply) return this.#run.leave(HAND_BACK);
+    if (!reply) return this.#run.stop(HAND_BACK);
+    [branch.answeredBySite, branch.heardMs] = [undefined, leaseClock()];
     this.#isDecided(partOf(reply, "step"));
   }
 
-  /** Stops the run if a terminate or a pause has taken it away during a long call. */
+  /** Stops the run if a terminate or a pause has taken it away during a long call, or if the worker has been cut off for long. */
   async #checkHold(): Promise<void> {
+    if (this.#checkingHold && this.#lease.overdueMs > CUT_OFF_GRACE_MS) this.#run.stop(HAND_BACK);
     if (this.#run.stopped || this.#checkingHold) return;
     this.#checkingHold = true;
     if ((await this.#ask(0, false).catch(codeOf)) === Code.LEASE_LOST) this.#run.stop(HAND_BACK);
@@ -344,8 +378,9 @@ export class Step {
     const step = command.step!;
     const patienceMs = this.#patienceFor(step);
     step.yield = patienceMs === 0 && this.#run.alone;
+    const sentMs = leaseClock(); // The answer may be a stored one, and as old as this.
     let outcome = await this.#apply(command);
-    if (!outcome.refusal) this.branch.answeredBySite = undefined;
+    if (!outcome.refusal) [this.branch.answeredBySite, this.branch.heardMs] = [undefined, sentMs];
     if (!outcome.refusal && !this.branch.path && !step.retry?.postponed) this.#run.probation?.end();
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();
@@ -435,6 +470,7 @@ export class Step {
       );
       run.wake(this.branch);
       if (!outcome || run.stopped) return run.leave(HAND_BACK); // Even "lease lost" is only a hint here.
+      this.branch.heardMs = leaseClock();
       if (this.#isDecided(outcome)) return outcome;
       if (outcome.news > news) news = outcome.news;
     }
