@@ -156,6 +156,8 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, _ error) {
 	case refusal.GetOutcomeUnknown(): // An earlier copy may have applied, and itself have made the reads stale.
 	case refusal.GetCode() == api.Code_CODE_CONFLICT:
 		return refusal, nil
+	case tx.reads.MayOverflow(refusal):
+		return driver.TurnTooLarge, nil
 	case driver.SkipsConditions(refusal):
 		return tx.confirm(publicError(err))
 	}
@@ -253,6 +255,7 @@ func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 // a Tx has no conditions but its reads.
 func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 	tx.contended = conflict.Current.GetKey()
+	tx.needsVersions = tx.needsVersions || conflict == driver.TurnTooLarge
 	if tx.needsVersions && tx.contended != "" && !tx.retryRight.IsFor(tx.contended) {
 		c := tx.client
 		tx.retryRight.Release()

@@ -35,6 +35,16 @@ func (r *Reads) Conditions() []*api.Condition {
 	return r.conditions
 }
 
+// TurnTooLarge is the conflict after which a function must run again without a turn.
+var TurnTooLarge = api.Errorf(api.Code_CODE_CONFLICT, "the command is too large with the value that it has read in turn")
+
+// MayOverflow tells whether a refusal may be due only to a turn. A value that was read in turn has no version
+// yet, so its condition carries all of it, and that counts toward the command's size.
+func (r *Reads) MayOverflow(refusal *api.Error) bool {
+	return refusal.GetCode() == api.Code_CODE_TOO_LARGE &&
+		slices.ContainsFunc(r.Conditions(), func(c *api.Condition) bool { return c.GetKey().GetValue() != nil })
+}
+
 // SkipsConditions tells whether a command may have been refused before its conditions were looked at.
 func SkipsConditions(refusal *api.Error) bool {
 	switch refusal.GetCode() {

@@ -88,6 +88,9 @@ func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
 
 // confirmRefusal turns the refusal of an attempt's command into a conflict, if the command was made from something stale.
 func (s *step) confirmRefusal(outcome *api.StepOutcome) *api.StepOutcome {
+	if s.reads.Load().MayOverflow(outcome.Refusal) {
+		return &api.StepOutcome{Refusal: driver.TurnTooLarge}
+	}
 	if driver.SkipsConditions(outcome.Refusal) {
 		if conflict := s.confirm(); conflict != nil {
 			return &api.StepOutcome{Refusal: conflict}

@@ -43,10 +43,12 @@ func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 		if outcome := s.doAtSite(cmd); outcome.Event != nil || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
 			s.answeredBySite = &api.Place{Branch: s.place.Branch, Number: s.place.Number}
 			return outcome
+		} else if driver.SkipsConditions(outcome.Refusal) {
+			return outcome // Home would say the same, and by then the attempt's reads could no longer be confirmed.
 		}
 	}
 	s.turn.Pass()
-	outcome := s.await(s.run.News, remotePatience)
+	outcome := s.await(s.run.News, visitPatience)
 	s.site = ""
 	if outcome.Event == nil {
 		return nil

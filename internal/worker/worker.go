@@ -53,6 +53,9 @@ const (
 	shortWait = 250 * time.Millisecond
 	// remotePatience is how long a run stays in memory for a step in another partition.
 	remotePatience = time.Second
+	// visitPatience is how long it stays for a visit to close. That is far longer than a visit lasts, since what the
+	// worker has yet to record of the attempt would be lost with the run.
+	visitPatience = 10 * time.Second
 	// holdCheckEvery is how often a run asks, during an outside call, whether it is still held.
 	holdCheckEvery = time.Second
 	// newsLife is how old the last word from a run's home may be when a call begins. Otherwise the worker asks first.

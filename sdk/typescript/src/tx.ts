@@ -1,7 +1,7 @@
 import { Backoff, drained, leaseClock, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
-import { confirm, skipsConditions } from "./driver/confirm.js";
+import { confirm, mayOverflow, skipsConditions, TURN_TOO_LARGE } from "./driver/confirm.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, spanOf } from "./driver/spans.js";
@@ -32,6 +32,7 @@ export class Contention {
   /** Resolves when it is time for another execution. */
   async lost(conflict: Refusal, signal?: AbortSignal): Promise<void> {
     this.key = conflict.current?.key;
+    this.needsVersions ||= conflict === TURN_TOO_LARGE;
     if (++this.#losses > EAGER_RERUNS) await (this.#pause ??= new Backoff()).wait(signal);
   }
 }
@@ -228,6 +229,7 @@ export class Tx {
         // An earlier copy may have applied, and itself have made the reads stale.
         if (error instanceof KeelsonError && error.outcomeUnknown) throw error;
         if (codeOf(error) === Code.CONFLICT) conflict = (error as KeelsonError).refusal;
+        else if (mayOverflow(codeOf(error), conditions)) conflict = TURN_TOO_LARGE;
         else if (skipsConditions(codeOf(error))) conflict = await confirm(client.driver, conditions, signal);
         if (!conflict) throw error;
       }

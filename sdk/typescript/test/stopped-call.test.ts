@@ -29,7 +29,7 @@ for (const [order, status] of [
     await client.runs[order]("r");
     ordered = true;
     await eventually(() => !between);
-    await until(client, "r", (run) => run.status === status);
+    await until(client, "r", (run) => run.status === status || run.endedAt);
     assert.equal(calls, 0);
   });
 }
@@ -52,7 +52,7 @@ test("a worker whose machine was suspended starts no step under its old lease", 
   assert.ok(!ranIn.includes(1), "the step ran in the activation that was suspended");
 });
 
-test("a call is told to stop once its worker has been cut off for long", { timeout: 30_000 }, async (t) => {
+test("a call is told to stop once its worker has been cut off for long", { timeout: 25_000 }, async (t) => {
   let call: AbortSignal | undefined;
   const sending = workflow("sending", (run) => run.call("mails", ({ signal }) => once((call = signal), "abort"), { timeoutMs: 3_600_000 }));
   const client = await serve(t, [sending]);

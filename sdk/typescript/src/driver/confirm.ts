@@ -2,7 +2,7 @@
 // A command that is applied has its reads judged with it. Every other outcome must be put to `confirm` before it counts.
 
 import type { Abort } from "../async.js";
-import { codeOf, type KeelsonError } from "../errors.js";
+import { codeOf, refuse, type KeelsonError } from "../errors.js";
 import type { Condition } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Driver } from "./driver.js";
@@ -11,6 +11,17 @@ import type { Turn } from "./turn.js";
 
 /** How many conditions fit into one command. */
 const MAX_CONDITIONS = 256;
+
+/** The conflict after which a function must run again without a turn. */
+export const TURN_TOO_LARGE = refuse(Code.CONFLICT, "the command is too large with the value that it has read in turn").refusal;
+
+/**
+ * Tells whether a refusal may be due only to a turn. A value that was read in turn has no version yet, so its condition carries all of
+ * it, and that counts toward the command's size.
+ */
+export function mayOverflow(code: Code | undefined, reads: Condition[]): boolean {
+  return code === Code.TOO_LARGE && reads.some(({ kind }) => kind.case === "key" && kind.value.value !== undefined);
+}
 
 /** Tells whether a command may have been refused before its conditions were looked at. */
 export function skipsConditions(code: Code | undefined): boolean {

@@ -1,6 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, leaseClock, never } from "../async.js";
-import { confirm, skipsConditions } from "../driver/confirm.js";
+import { confirm, mayOverflow, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
@@ -22,6 +22,7 @@ import {
   QUIET_FAILURES,
   REMOTE_PATIENCE_MS,
   SHORT_WAIT_MS,
+  VISIT_PATIENCE_MS,
   type Phase,
 } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
@@ -193,7 +194,7 @@ export class Step {
         : await attempt(outcome?.refusal);
       outcome = "code" in command ? create(StepOutcomeSchema, { refusal: command }) : await this.#send(command);
       if (skipsConditions(outcome.refusal?.code) && this.#reads) {
-        const refusal = await this.#confirm(this.#reads);
+        const refusal = mayOverflow(outcome.refusal?.code, this.#reads) ? TURN_TOO_LARGE : await this.#confirm(this.#reads);
         if (refusal) outcome = create(StepOutcomeSchema, { refusal });
       }
       this.#reads = undefined;
@@ -400,9 +401,11 @@ export class Step {
       command.step!.atSite = false;
       this.branch.answeredBySite = this.place;
       if (outcome.event || outcome.refusal?.code === Code.CONFLICT) return outcome;
+      // Home would say the same, and by then the attempt's reads could no longer be confirmed.
+      if (skipsConditions(outcome.refusal?.code)) return outcome;
     }
     this.#turn?.pass();
-    const outcome = await this.#await(this.#run.activation.news, REMOTE_PATIENCE_MS);
+    const outcome = await this.#await(this.#run.activation.news, VISIT_PATIENCE_MS);
     this.#site = "";
     return outcome.event && outcome;
   }

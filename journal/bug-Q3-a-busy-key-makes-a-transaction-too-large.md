@@ -1,0 +1,21 @@
+# A transaction within the limits was too large on a busy key (Q3)
+
+## How it showed
+
+An edit read one key of 0.9 MiB and wrote four such. Alone it always committed. Beside three others it failed as too large, and as a step it failed its run.
+
+## Cause
+
+A value that is read in turn has no version yet, so its condition carries the whole value, which counts toward the command's size.
+
+## Fix
+
+If a command with such a condition is refused as too large, both SDKs take that for a conflict, and run the function again without a turn. A command that is too large by itself then fails as before.
+
+## Test
+
+`TestATransactionThatFitsAloneFitsOnABusyKeyToo` and `busy-size.test.ts`, each for a transaction and a step.
+
+## Cost
+
+Such a function runs once more, and then contends without turns. No format or message has changed.
