@@ -12,7 +12,8 @@ func devCommand() *cobra.Command {
 		Use:   "dev",
 		Short: "Run a durable cluster on this machine",
 		Long: `Run a durable cluster on this machine, each node a process of its own, until Ctrl-C.
-Started again on the same folder, it has all its data, and the same nodes, partitions and ports.`,
+Started again on the same folder, it has all its data, and the same nodes, partitions and ports.
+A node that then exits, as one does that was removed, is reported, and the others go on.`,
 		Example: `  keelson dev
   keelson dev --nodes 15 --partitions 5 --dir /tmp/keelson --port 7420`,
 		Args: cobra.NoArgs,

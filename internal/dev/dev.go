@@ -67,6 +67,9 @@ func start(ctx context.Context, opts Options, nodes *nodes, founded bool) error 
 	if err := nodes.start(); err != nil {
 		return err
 	}
+	if founded {
+		return awaitRestart(ctx, nodes)
+	}
 	var status *api.NodeStatus // the last node's
 	for _, n := range nodes.all {
 		err := nodes.await(ctx, func() (err error) {
@@ -78,15 +81,13 @@ func start(ctx context.Context, opts Options, nodes *nodes, founded bool) error 
 		}
 	}
 	first := admin(nodes.all[0].addr)
-	if !founded && status.ClusterId == "" {
+	if status.ClusterId == "" {
 		if _, err := first.Init(ctx, opts.init()); err != nil && !isServing(ctx, nodes) {
 			return err
 		}
 	}
-	if !founded {
-		if err := opts.save(); err != nil {
-			return err
-		}
+	if err := opts.save(); err != nil {
+		return err
 	}
 	err := nodes.await(ctx, func() error { return hasLeaders(ctx, first) })
 	if stopped, ok := errors.AsType[exitError](err); ok && isServing(ctx, nodes) {
@@ -94,6 +95,30 @@ func start(ctx context.Context, opts Options, nodes *nodes, founded bool) error 
 		return nil
 	}
 	return err
+}
+
+// awaitRestart is start for a folder that holds a cluster. That goes on without the nodes that exit, as one does that was removed.
+func awaitRestart(ctx context.Context, nodes *nodes) error {
+	var exits error
+	for len(nodes.up()) > 0 {
+		err := nodes.await(ctx, func() error {
+			for _, n := range nodes.up() {
+				if _, err := admin(n.addr).LocalStatus(ctx, &api.Empty{}); err != nil {
+					return err
+				}
+			}
+			return hasLeaders(ctx, admin(nodes.up()[0].addr))
+		})
+		if stopped, ok := errors.AsType[exitError](err); ok {
+			stopped.node.down, exits = true, errors.Join(exits, err)
+			defer func() { nodes.exited <- stopped.node }() // for Run to report
+		} else if err != nil {
+			return errors.Join(exits, err)
+		} else {
+			return nil
+		}
+	}
+	return exits
 }
 
 // isServing tells whether some node has a replica that takes part in its group. Users can then be at work already, and
@@ -140,7 +165,7 @@ func announce(out io.Writer, opts Options, nodes *nodes) {
 	}
 	// Three addresses, so that new clients still connect when one of the nodes is killed.
 	var addrs []string
-	for _, n := range nodes.all[:min(3, len(nodes.all))] {
+	for _, n := range nodes.up()[:min(3, len(nodes.up()))] {
 		addrs = append(addrs, n.addr)
 	}
 	fmt.Fprintf(out, `Keelson is ready at %s, with its data and logs in %s.
@@ -155,5 +180,5 @@ To connect:
   keelson cluster status
 
 Ctrl-C stops it.
-`, nodes.all[0].addr, opts.Dir, &list, nodes.all[0].addr, console.Path, strings.Join(addrs, ","))
+`, addrs[0], opts.Dir, &list, addrs[0], console.Path, strings.Join(addrs, ","))
 }

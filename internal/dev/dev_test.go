@@ -65,7 +65,9 @@ func runNode(args []string) error {
 			<-ctx.Done()
 		})
 	}
-	n, err := node.Start(node.Config{Dir: *dir, Listener: listener, Join: strings.Split(*join, ","), Logger: slog.Default(), Wrap: dieAtMethod})
+	n, err := node.Start(node.Config{
+		Dir: *dir, WitnessDir: *dir + ".witness", Listener: listener, Join: strings.Split(*join, ","), Logger: slog.Default(), Wrap: dieAtMethod,
+	})
 	if err != nil {
 		return err
 	}
@@ -132,5 +134,30 @@ func TestANodeThatIsKilledBeforeTheFoundingEndsTheStart(t *testing.T) {
 		}
 		stop()
 		_, _ = io.Copy(io.Discard, said) // until its nodes have stopped
+	}
+}
+
+// A node that was removed from its cluster exits at each start, as one does whose folder cannot be read.
+func TestAClusterStartsAgainWithoutANodeThatCannot(t *testing.T) {
+	t.Parallel()
+	opts := doomed(t, "never")
+	firstLine := func() string {
+		ctx, stop := context.WithTimeout(t.Context(), giveUp)
+		said, out := io.Pipe()
+		go func() { out.CloseWithError(dev.Run(ctx, opts, out)) }()
+		line, _ := bufio.NewReader(said).ReadString('\n')
+		stop()
+		if _, err := io.Copy(io.Discard, said); err != nil {
+			t.Fatal(err)
+		}
+		return line
+	}
+	firstLine()
+	first := filepath.Join(opts.Dir, "node1")
+	if err := errors.Join(os.RemoveAll(first), os.WriteFile(first, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if line := firstLine(); !strings.Contains(line, "is ready at 127.0.0.1:"+strconv.Itoa(opts.Port+1)) {
+		t.Errorf("it says %q", line)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -32,6 +33,12 @@ type nodes struct {
 type node struct {
 	addr, dir string
 	cmd       *exec.Cmd
+	// down is set if it has exited during the start.
+	down bool
+}
+
+func (ns *nodes) up() []*node {
+	return slices.DeleteFunc(slices.Clone(ns.all), func(n *node) bool { return n.down })
 }
 
 func newNodes(opts Options) *nodes {

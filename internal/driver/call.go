@@ -106,9 +106,7 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 	var pause Backoff
 	var last *api.Error
 	_, c.hasDeadline = ctx.Deadline()
-	if d.opts.ReplyRoom != nil {
-		c.room = d.opts.ReplyRoom(ctx)
-	}
+	c.room = d.roomOf(ctx)
 	for {
 		began := time.Now()
 		reply, err := d.attempt(ctx, lane, c)

@@ -57,6 +57,28 @@ type ReplyRoom interface {
 	Admit(reply int) bool
 	// Await returns once Admit would accept a reply of this size.
 	Await(ctx context.Context, reply int) error
+	// Drop gives back the memory for so many bytes of replies, which are no longer kept.
+	Drop(bytes int)
+	// Spread returns once it has the memory for asking so many partitions at once.
+	Spread(ctx context.Context, parts int) error
+}
+
+// roomOf is the room of the client that a request is for, or nil.
+func (d *Driver) roomOf(ctx context.Context) ReplyRoom {
+	if d.opts.ReplyRoom == nil {
+		return nil
+	}
+	return d.opts.ReplyRoom(ctx)
+}
+
+// spread comes before a goroutine is started for each of some partitions.
+func (d *Driver) spread(ctx context.Context, parts int) error {
+	if room := d.roomOf(ctx); room != nil && parts > 1 {
+		if err := room.Spread(ctx, parts); err != nil {
+			return giveUp(err, nil, false)
+		}
+	}
+	return nil
 }
 
 // Driver sends commands and queries. It is safe for concurrent use.

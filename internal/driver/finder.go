@@ -2,16 +2,21 @@ package driver
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
 )
 
-// idleFinder is how long a jobFinder is kept for new callers after the last one came.
-const idleFinder = time.Minute
+const (
+	// idleFinder is how long a jobFinder is kept for new callers after the last one has left, and maxIdleFinders how many are.
+	idleFinder     = time.Minute
+	maxIdleFinders = 64
+	// A count waits as long as the pop that began it, since nothing calls it back from its leader. But it waits at least minCountWait.
+	minCountWait = time.Second
+)
 
 // jobFinder knows where one queue has ready jobs, for all of a Driver's pops.
 //
@@ -22,7 +27,12 @@ const idleFinder = time.Minute
 type jobFinder struct {
 	namespace, queue string
 	changed          chan struct{} // wakes one caller, who wakes the next if there is more to do
-	usedAt           time.Time     // guarded by jobFinders.mu
+	// life is that of its counts.
+	life context.Context
+	end  context.CancelFunc
+	// These are guarded by jobFinders.mu.
+	callers int
+	usedAt  time.Time
 
 	mu       sync.Mutex
 	layout   *api.Layout // that parts were cut by
@@ -46,7 +56,7 @@ func (f *jobFinder) pop(ctx context.Context, d *Driver, pop *api.Pop, wait time.
 	defer timeout.Stop()
 	defer nudge(f.changed)
 	for {
-		if p := f.claim(d, uint64(max(pop.Limit, 1))); p != nil {
+		if p := f.claim(d, uint64(max(pop.Limit, 1)), wait); p != nil {
 			nudge(f.changed)
 			if jobs, err := f.popFrom(ctx, d, p, pop); len(jobs) > 0 || err != nil {
 				return jobs, err
@@ -65,7 +75,7 @@ func (f *jobFinder) pop(ctx context.Context, d *Driver, pop *api.Pop, wait time.
 }
 
 // claim picks the next part in turn that has unclaimed jobs, and has all idle parts counted.
-func (f *jobFinder) claim(d *Driver, jobs uint64) (picked *queuePart) {
+func (f *jobFinder) claim(d *Driver, jobs uint64, wait time.Duration) (picked *queuePart) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if layout := d.Layout(); layout != f.layout {
@@ -84,17 +94,17 @@ func (f *jobFinder) claim(d *Driver, jobs uint64) (picked *queuePart) {
 			picked, f.nextPart = p, at+1
 		case p.unclaimed == 0 && p.popping == 0 && !p.counting:
 			p.counting = true
-			go f.count(d, p)
+			go f.count(d, p, min(max(wait, minCountWait), time.Duration(longWaitMs)*time.Millisecond))
 		}
 	}
 	return picked
 }
 
 // count waits until a part has ready jobs, and offers them to the callers.
-func (f *jobFinder) count(d *Driver, p *queuePart) {
-	info, err := d.countJobs(d.life, f.namespace, f.queue, p.span, longWaitMs)
+func (f *jobFinder) count(d *Driver, p *queuePart, wait time.Duration) {
+	info, err := d.countJobs(f.life, f.namespace, f.queue, p.span, uint32(wait.Milliseconds()))
 	if err != nil {
-		_ = (&Backoff{bound: maxBackoff}).Wait(d.life) // callers notice Close for themselves
+		_ = (&Backoff{bound: maxBackoff}).Wait(f.life) // callers notice Close for themselves
 	}
 	f.mu.Lock()
 	p.counting, p.unclaimed = false, info.GetReady()
@@ -134,23 +144,56 @@ type queueName struct{ namespace, queue string }
 type jobFinders struct {
 	mu  sync.Mutex
 	all map[queueName]*jobFinder
+	// idle are those without callers, the longest idle first.
+	idle []*jobFinder
 }
 
-func (fs *jobFinders) get(namespace, queue string) *jobFinder {
+// pop is that of the queue's finder.
+func (fs *jobFinders) pop(ctx context.Context, d *Driver, namespace string, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
+	if err := d.spread(ctx, len(d.partsOf(spanOf(namespace, "")))); err != nil {
+		return nil, err
+	}
+	f := fs.enter(d.life, queueName{namespace, pop.Queue})
+	defer fs.leave(f)
+	return f.pop(ctx, d, pop, wait)
+}
+
+func (fs *jobFinders) enter(life context.Context, name queueName) *jobFinder {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	name := queueName{namespace, queue}
 	f := fs.all[name]
 	if f == nil {
-		f = &jobFinder{namespace: namespace, queue: queue, changed: make(chan struct{}, 1), nextPart: rand.N(api.Slots)}
+		f = &jobFinder{namespace: name.namespace, queue: name.queue, changed: make(chan struct{}, 1), nextPart: rand.N(api.Slots)}
+		f.life, f.end = context.WithCancel(life)
 		fs.all[name] = f
+	} else if f.callers == 0 {
+		fs.idle = slices.DeleteFunc(fs.idle, func(idle *jobFinder) bool { return idle == f })
 	}
-	f.usedAt = time.Now()
+	f.callers++
 	return f
+}
+
+func (fs *jobFinders) leave(f *jobFinder) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	if f.callers--; f.callers == 0 {
+		f.usedAt, fs.idle = time.Now(), append(fs.idle, f)
+		fs.endIdle()
+	}
 }
 
 func (fs *jobFinders) sweep() {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	maps.DeleteFunc(fs.all, func(_ queueName, f *jobFinder) bool { return time.Since(f.usedAt) > idleFinder })
+	fs.endIdle()
+}
+
+// endIdle ends the finders that are past the bounds, and their counts. The caller holds mu.
+func (fs *jobFinders) endIdle() {
+	for len(fs.idle) > maxIdleFinders || len(fs.idle) > 0 && time.Since(fs.idle[0].usedAt) > idleFinder {
+		f := fs.idle[0]
+		f.end()
+		delete(fs.all, queueName{f.namespace, f.queue})
+		fs.idle = slices.Delete(fs.idle, 0, 1)
+	}
 }

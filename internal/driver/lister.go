@@ -5,7 +5,10 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 )
@@ -16,7 +19,11 @@ import (
 // searchTime is how long a page goes on looking for items, before it tells how far it has come.
 const searchTime = 500 * time.Millisecond
 
-type item interface{ SizeVT() int }
+type item interface {
+	proto.Message
+	SizeVT() int
+	MarshalVT() ([]byte, error)
+}
 
 // page is the beginning of a list.
 type page[T item] struct {
@@ -56,13 +63,10 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 	parts := len(d.partsOf(l.span))
 	share := uint32(min(l.limit, 2*l.limit/parts+4))
 	for bytes, began := 0, time.Now(); ; after = merged.next {
-		pages, err := eachPart(ctx, d, l.span, func(ctx context.Context, s span) (page[T], error) {
-			return l.fetch(ctx, s, after, share)
-		})
+		round, err := l.round(ctx, d, after, share)
 		if err != nil {
 			return page[T]{}, err
 		}
-		round := l.merge(pages)
 		for i, next := range round.items {
 			full := len(merged.items) >= l.limit || bytes >= api.MaxPageBytes
 			if full && (i == 0 || l.compare(round.items[i-1], next) != 0) {
@@ -78,8 +82,83 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 	}
 }
 
+// round asks every partition once. Each may answer with a whole page, so where replies need room, they are
+// merged and cut down to one page whenever they have come to two.
+func (l lister[T]) round(ctx context.Context, d *Driver, after T, share uint32) (page[T], error) {
+	var (
+		room    = d.roomOf(ctx)
+		mu      sync.Mutex
+		arrived []*page[T]
+		bytes   int
+	)
+	pages, err := eachPart(ctx, d, l.span, func(ctx context.Context, s span) (*page[T], error) {
+		p, err := l.fetch(ctx, s, after, share)
+		if err != nil || room == nil {
+			return &p, err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if arrived, bytes = append(arrived, &p), bytes+p.size(); bytes > 2*api.MaxPageBytes {
+			kept := l.cutDown(l.merge(arrived), bytes, room)
+			for _, merged := range arrived {
+				*merged = page[T]{}
+			}
+			p, arrived, bytes = kept, []*page[T]{&p}, kept.size()
+		}
+		return &p, nil
+	})
+	if err != nil {
+		return page[T]{}, err
+	}
+	merged := l.merge(pages)
+	if bytes > api.MaxPageBytes/16 { // Many rounds may follow.
+		merged = l.cutDown(merged, bytes, room)
+	}
+	return merged, nil
+}
+
+// cutDown keeps one page of what was merged from so many bytes, and gives back the room for the rest.
+func (l lister[T]) cutDown(p page[T], from int, room ReplyRoom) page[T] {
+	bytes := 0
+	for i, next := range p.items {
+		if bytes >= api.MaxPageBytes && l.compare(p.items[i-1], next) != 0 {
+			p = pageOf(p.items[:i], true)
+			break
+		}
+		bytes += next.SizeVT()
+	}
+	if bytes >= from {
+		return p
+	}
+	kept := page[T]{items: make([]T, len(p.items)), more: p.more}
+	for i, next := range p.items {
+		kept.items[i] = detach(next)
+	}
+	if p.more {
+		kept.next = detach(p.next)
+	}
+	room.Drop(from - bytes)
+	return kept
+}
+
+// detach copies an item out of the reply that it was decoded in, all of which it would keep in memory.
+func detach[T item](t T) T {
+	copied := t.ProtoReflect().New().Interface()
+	if data, err := t.MarshalVT(); err != nil || proto.Unmarshal(data, copied) != nil {
+		return t
+	}
+	return copied.(T)
+}
+
+func (p page[T]) size() (bytes int) {
+	for _, next := range p.items {
+		bytes += next.SizeVT()
+	}
+	return bytes
+}
+
 // merge keeps the items before which no partition can have another.
-func (l lister[T]) merge(pages []page[T]) (merged page[T]) {
+func (l lister[T]) merge(pages []*page[T]) (merged page[T]) {
 	for _, p := range pages {
 		merged.items = append(merged.items, p.items...)
 		if p.more && (!merged.more || l.compare(p.next, merged.next) < 0) {

@@ -65,7 +65,7 @@ func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait t
 		return nil, err
 	}
 	if wait > 0 {
-		if jobs, err := d.finders.get(namespace, pop.Queue).pop(ctx, d, pop, wait); len(jobs) > 0 || err != nil {
+		if jobs, err := d.finders.pop(ctx, d, namespace, pop, wait); len(jobs) > 0 || err != nil {
 			return jobs, err
 		}
 	}

@@ -47,6 +47,9 @@ func (d *Driver) inOnePartition(s span) bool {
 // A part that turns out to have been split is cut up and tried again.
 func eachPart[T any](ctx context.Context, d *Driver, s span, fn func(context.Context, span) (T, error)) ([]T, error) {
 	parts := d.partsOf(s)
+	if err := d.spread(ctx, len(parts)); err != nil {
+		return nil, err
+	}
 	results := make([][]T, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -36,23 +37,33 @@ type batch struct {
 // Watch begins at a cursor from an earlier Watch of the same keys, or at the present if that is empty.
 func (d *Driver) Watch(ctx context.Context, namespace, key string, prefix bool, cursor string) (*Watch, error) {
 	w := &Watch{d: d, namespace: cmp.Or(namespace, api.DefaultNamespace), key: key, prefix: prefix, positions: map[span]uint64{}}
-	if cursor != "" {
-		if !w.resume(cursor) {
-			return nil, api.Errorf(api.Code_CODE_INVALID, "the cursor %.40q is not from a watch of these keys in this cluster", cursor)
-		}
+	if cursor != "" && !w.resume(cursor) {
+		return nil, errCursor(cursor)
+	}
+	// Partitions are never merged, so a true cursor has no more spans than there are partitions. But it may be from
+	// after a split that this Driver has not heard of, and learns of by asking.
+	if cursor != "" && len(w.positions) <= len(d.partsOf(w.span())) {
 		return w, nil
 	}
 	batches, err := eachPart(ctx, d, w.span(), func(ctx context.Context, s span) (batch, error) {
 		b := w.fetch(ctx, s, nil, 0, 0)
 		return b, b.err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	for _, b := range batches {
-		w.positions[b.span] = b.result.Position
+	case len(w.positions) > len(batches):
+		return nil, errCursor(cursor)
+	case cursor == "":
+		for _, b := range batches {
+			w.positions[b.span] = b.result.Position
+		}
 	}
 	return w, nil
+}
+
+func errCursor(cursor string) error {
+	return api.Errorf(api.Code_CODE_INVALID, "the cursor %.40q is not from a watch of these keys in this cluster", cursor)
 }
 
 func (w *Watch) span() span {
@@ -72,6 +83,10 @@ func (w *Watch) fetch(ctx context.Context, s span, after *uint64, limit, waitMs 
 // positions. An error is the last thing yielded.
 func (w *Watch) batches(ctx context.Context) iter.Seq[batch] {
 	return func(yield func(batch) bool) {
+		if err := w.d.spread(ctx, len(w.d.partsOf(w.span()))); err != nil {
+			yield(batch{err: err})
+			return
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		arrived, done := make(chan batch), make(chan struct{})
 		var followers sync.WaitGroup
@@ -182,10 +197,24 @@ func (w *Watch) catchUp(ctx context.Context) (changes []*api.Change, err error) 
 		w.split(s)
 	}
 	spans := w.spans()
-	batches := make([]batch, len(spans))
+	if err := w.d.spread(ctx, len(spans)); err != nil {
+		return nil, err
+	}
+	// Those that come first get into the page, so a busy span must not always be among them.
+	rand.Shuffle(len(spans), func(i, j int) { spans[i], spans[j] = spans[j], spans[i] })
+	batches, sizes, room := make([]batch, len(spans)), make([]int, len(spans)), w.d.roomOf(ctx)
 	var fetchers sync.WaitGroup
+	var mu sync.Mutex
 	for i, s := range spans {
-		fetchers.Go(func() { batches[i] = w.fetch(ctx, s, new(w.positions[s]), uint32(1+api.MaxPage/len(spans)), 0) })
+		fetchers.Go(func() {
+			b := w.fetch(ctx, s, new(w.positions[s]), uint32(1+api.MaxPage/len(spans)), 0)
+			mu.Lock()
+			defer mu.Unlock()
+			if batches[i] = b; len(b.result.GetChanges()) > 0 {
+				sizes[i] = b.result.SizeVT()
+				keepOnePage(batches, sizes, room)
+			}
+		})
 	}
 	fetchers.Wait()
 	if i := slices.IndexFunc(batches, func(b batch) bool { return b.err != nil }); i >= 0 {
@@ -195,10 +224,26 @@ func (w *Watch) catchUp(ctx context.Context) (changes []*api.Change, err error) 
 		return nil, batches[i].err
 	}
 	for _, b := range batches {
-		changes = append(changes, b.result.Changes...)
-		w.positions[b.span] = b.result.Position
+		if b.result != nil {
+			changes = append(changes, b.result.Changes...)
+			w.positions[b.span] = b.result.Position
+		}
 	}
 	return changes, nil
+}
+
+// keepOnePage drops the results of the batches that do not fit in a page with those before them. Their spans stay where they are.
+func keepOnePage(batches []batch, sizes []int, room ReplyRoom) {
+	before := 0
+	for i, size := range sizes {
+		if size > 0 && before > 0 && before+size > api.MaxPageBytes && batches[i].result != nil {
+			batches[i].result = nil
+			if room != nil {
+				room.Drop(size)
+			}
+		}
+		before += size
+	}
 }
 
 func (w *Watch) spans() []span {

@@ -89,12 +89,17 @@ func (l *leader) submit(r *Request) {
 	if r.command != nil && r.command.WaitMs == 0 {
 		l.sample.add(r.command.Slot)
 	}
-	switch {
-	case r.command.GetWaitMs() > 0 && !r.command.Abandoned:
+	if r.command.GetWaitMs() > 0 && !r.command.Abandoned {
 		l.submitPoll(r)
-	case l.queue.hasRoom(r, l.host.Mono()):
+	} else {
+		l.enqueueWithinLimit(r)
+	}
+}
+
+func (l *leader) enqueueWithinLimit(r *Request) {
+	if l.queue.hasRoom(r, l.host.Mono()) {
 		l.enqueue(r)
-	default:
+	} else {
 		l.refuse(r, errOverloaded)
 	}
 }

@@ -43,7 +43,7 @@ func (l *leader) admitPolls() {
 	seen, workBefore := 0, l.views.Work()
 	for ; seen < len(l.newPolls) && l.views.Work()-workBefore <= state.PhaseWork; seen++ {
 		if r := l.newPolls[seen]; l.views.HasAnswer(r.command) {
-			l.enqueue(r)
+			l.enqueueWithinLimit(r)
 		} else {
 			l.parkWithinLimit(l.polls, r)
 			l.markPromising(r.topic)
@@ -52,7 +52,7 @@ func (l *leader) admitPolls() {
 	l.newPolls = slices.Delete(l.newPolls, 0, seen)
 	now := l.host.Mono()
 	for r := l.polls.takeOverdue(now); r != nil; r = l.polls.takeOverdue(now) {
-		l.enqueue(r)
+		l.enqueueWithinLimit(r)
 	}
 }
 

@@ -1,12 +1,14 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/partition"
@@ -21,9 +23,14 @@ const (
 	// maxHeldSyncs bounds the commands that a replica holds in this way, and maxEndReads the reads for each at a time.
 	maxHeldSyncs = 4096
 	maxEndReads  = 64
+	// These bound the same for the whole process, since each takes a goroutine that no client's budget counts.
+	allHeldSyncs = 4 * maxHeldSyncs
+	allEndReads  = 1024
 	// endReadTime is how long a command is held at most. Its client then sends it again.
 	endReadTime = 2 * time.Second
 )
+
+var heldSyncs, endReads = semaphore.NewWeighted(allHeldSyncs), semaphore.NewWeighted(allEndReads)
 
 var errTooManySyncs = api.Errorf(api.Code_CODE_OVERLOADED, "too many consumer groups' positions are being checked: try again")
 
@@ -33,13 +40,14 @@ func (l *loop) holdForPositions(r *partition.Request) bool {
 	if !slices.ContainsFunc(cmd.GetEffects(), savesPositions) {
 		return false
 	}
-	if l.heldSyncs.Add(1) > maxHeldSyncs {
+	if l.heldSyncs.Add(1) > maxHeldSyncs || !heldSyncs.TryAcquire(1) {
 		l.heldSyncs.Add(-1)
 		r.Refuse(errTooManySyncs)
 		return false
 	}
 	l.working.Go(func() {
 		defer l.heldSyncs.Add(-1)
+		defer heldSyncs.Release(1)
 		if refusal := l.checkCommand(cmd); refusal != nil {
 			r.Refuse(refusal)
 		}
@@ -87,8 +95,17 @@ func (l *loop) checkPositions(ctx context.Context, namespace string, sync *api.S
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxEndReads)
 	for _, position := range slices.Concat(sync.Holding, sync.Releasing) {
-		if position.Offset > saved[position.Stream] {
-			reads.Go(func() error { return l.checkPosition(ctx, namespace, position) })
+		if position.Offset <= saved[position.Stream] {
+			continue
+		}
+		// Without a place it reads for itself. To wait for one would be to wait for other groups, whose streams may be down.
+		if endReads.TryAcquire(1) {
+			reads.Go(func() error {
+				defer endReads.Release(1)
+				return l.checkPosition(ctx, namespace, position)
+			})
+		} else if err := l.checkPosition(ctx, namespace, position); err != nil {
+			return cmp.Or(reads.Wait(), err)
 		}
 	}
 	return reads.Wait()

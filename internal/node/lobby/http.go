@@ -19,6 +19,8 @@ import (
 const (
 	// requestBytes is about what a request adds to its connection while it is handled, apart from its headers.
 	requestBytes = 16 << 10
+	// partBytes is about what it adds for each partition that it asks at once.
+	partBytes = 8 << 10
 	// bodyCopies is how often a request's body is in memory at once: as it was read, in the RPC library's
 	// buffer, decoded, and as a call.
 	bodyCopies = 4
@@ -119,7 +121,9 @@ type Request struct {
 	replies, largest int
 	// expected is the size of the replies that Await has reserved for, and that have yet to come again.
 	expected int
-	ended    bool
+	// parts is the most partitions that held has the memory to ask at once.
+	parts int
+	ended bool
 	// awaiting is held by the one call of Await that is reserving. It is made when it is first needed.
 	awaiting chan struct{}
 }
@@ -201,6 +205,32 @@ func (r *Request) Await(ctx context.Context, reply int) error {
 		return nil
 	}
 	return r.reserve(ctx, lacking, &r.forReplies)
+}
+
+// Drop gives back the memory for so many bytes of the replies that it has admitted.
+func (r *Request) Drop(bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bytes = min(bytes, r.replies, r.forReplies)
+	r.replies, r.forReplies = r.replies-bytes, r.forReplies-bytes
+	r.guest.Hold(-bytes)
+}
+
+// Spread waits until it has reserved the memory for asking so many partitions at once. That is kept until the request ends.
+func (r *Request) Spread(ctx context.Context, parts int) error {
+	r.mu.Lock()
+	more := parts - r.parts
+	r.mu.Unlock()
+	if more <= 0 {
+		return nil
+	}
+	if err := r.reserve(ctx, more*partBytes, &r.held); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.parts += more
+	return nil
 }
 
 // reserve adds to one of the request's accounts.

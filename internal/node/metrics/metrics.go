@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -47,31 +48,41 @@ func Handler(measure func(context.Context) *Node) http.Handler {
 	gather := prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), readTime)
 		defer cancel()
-		registry := prometheus.NewRegistry()
-		registry.MustRegister(measure(ctx))
-		return prometheus.Gatherers{registry, prometheus.DefaultGatherer}.Gather()
+		runtime, err := prometheus.DefaultGatherer.Gather()
+		families := append(measure(ctx).families(), runtime...)
+		slices.SortFunc(families, func(a, b *dto.MetricFamily) int { return cmp.Compare(a.GetName(), b.GetName()) })
+		return families, err
 	})
 	// To compress a scrape takes a megabyte of memory, and longer than to make it.
 	return promhttp.HandlerFor(gather, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce, DisableCompression: true})
 }
 
-// Describe says nothing, since the series depend on the reading.
-func (*Node) Describe(chan<- *prometheus.Desc) {}
-
-// Collect makes the series.
-func (n *Node) Collect(out chan<- prometheus.Metric) {
-	s := series{out: out, descs: map[string]*prometheus.Desc{}}
+// families does without a registry. That tells series apart by a hash of their labels, and users, who choose some of
+// those, could make two collide.
+func (n *Node) families() (all []*dto.MetricFamily) {
+	s := series{families: map[string]*family{}}
 	s.node(n)
 	for i := range n.Replicas {
 		s.replica(&n.Replicas[i])
 	}
 	s.census(n.Replicas)
+	for _, f := range s.families {
+		slices.SortFunc(f.Metric, func(a, b *dto.Metric) int {
+			return slices.CompareFunc(a.Label, b.Label, func(a, b *dto.LabelPair) int { return cmp.Compare(a.GetValue(), b.GetValue()) })
+		})
+		all = append(all, &f.MetricFamily)
+	}
+	return all
+}
+
+type family struct {
+	dto.MetricFamily
+	desc *prometheus.Desc
 }
 
 // series makes metrics that have some labels in common.
 type series struct {
-	out           chan<- prometheus.Metric
-	descs         map[string]*prometheus.Desc
+	families      map[string]*family
 	names, values []string
 }
 
@@ -80,15 +91,24 @@ func (s series) with(name string, value any) series {
 	return s
 }
 
-func (s series) desc(name, help string) *prometheus.Desc {
-	if s.descs[name] == nil {
-		s.descs[name] = prometheus.NewDesc("keelson_"+name, help, s.names, nil)
+func (s series) family(name, help string, kind dto.MetricType) *family {
+	if s.families[name] == nil {
+		s.families[name] = &family{
+			dto.MetricFamily{Name: new("keelson_" + name), Help: &help, Type: &kind}, prometheus.NewDesc("keelson_"+name, help, s.names, nil),
+		}
 	}
-	return s.descs[name]
+	return s.families[name]
+}
+
+func (f *family) add(metric prometheus.Metric) {
+	written := new(dto.Metric)
+	_ = metric.Write(written) // A constant one cannot fail.
+	f.Metric = append(f.Metric, written)
 }
 
 func (s series) gauge(name string, value float64, help string) {
-	s.out <- prometheus.MustNewConstMetric(s.desc(name, help), prometheus.GaugeValue, value, s.values...)
+	f := s.family(name, help, dto.MetricType_GAUGE)
+	f.add(prometheus.MustNewConstMetric(f.desc, prometheus.GaugeValue, value, s.values...))
 }
 
 func (s series) flag(name string, set bool, help string) {
@@ -100,7 +120,8 @@ func (s series) flag(name string, set bool, help string) {
 }
 
 func (s series) counter(name string, value uint64, help string) {
-	s.out <- prometheus.MustNewConstMetric(s.desc(name, help), prometheus.CounterValue, float64(value), s.values...)
+	f := s.family(name, help, dto.MetricType_COUNTER)
+	f.add(prometheus.MustNewConstMetric(f.desc, prometheus.CounterValue, float64(value), s.values...))
 }
 
 func (s series) histogram(name string, h *latency.Histogram, help string) {
@@ -111,5 +132,6 @@ func (s series) histogram(name string, h *latency.Histogram, help string) {
 			buckets[latency.Bounds[i].Seconds()] = count
 		}
 	}
-	s.out <- prometheus.MustNewConstHistogram(s.desc(name, help), count, h.Sum.Seconds(), buckets, s.values...)
+	f := s.family(name, help, dto.MetricType_HISTOGRAM)
+	f.add(prometheus.MustNewConstHistogram(f.desc, count, h.Sum.Seconds(), buckets, s.values...))
 }

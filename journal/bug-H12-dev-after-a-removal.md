@@ -1,0 +1,25 @@
+# `keelson dev` never started again after `cluster remove`
+
+## How it showed
+
+The removed node exited at each start, and took the three sound nodes down with it.
+
+## Cause
+
+The start waited for every node that the cluster was founded with, and gave up if any exited.
+
+## Fix
+
+In a folder that holds a cluster, it goes on with the nodes that stay up, and then reports the others. If the cluster does not come up, the error has each node's reason.
+
+## Test
+
+`TestAClusterStartsAgainWithoutANodeThatCannot`.
+
+## Cost
+
+If too many nodes exit for the rest to elect leaders, it says so only after two minutes.
+
+## Relatives
+
+A node that cannot start for another reason, such as a damaged folder, is treated in the same way.
