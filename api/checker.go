@@ -99,9 +99,12 @@ func (k *checker) time(what string, ms int64) {
 	}
 }
 
+// maxNumberBytes is the longest number in a lease or a job's id, with its separator. A parser would take any number of leading zeros.
+const maxNumberBytes = len("18446744073709551615@")
+
 func (k *checker) lease(lease string) {
 	_, _, route, ok := ParseLease(lease)
-	if !ok {
+	if !ok || len(lease)-len(route) > 2*maxNumberBytes {
 		k.fail(Code_CODE_INVALID, "%.80q is not a lease: pass on the one that pop gave", lease)
 	}
 	k.optionalName("lease's route", route)
@@ -109,7 +112,7 @@ func (k *checker) lease(lease string) {
 
 func (k *checker) optionalJobID(id string) {
 	_, route, ok := ParseJobID(id)
-	if !ok && id != "" {
+	if !ok && id != "" || len(id)-len(route) > maxNumberBytes {
 		k.fail(Code_CODE_INVALID, "%.80q is not a job id", id)
 	}
 	k.optionalName("job's route", route)

@@ -100,5 +100,8 @@ func body(m *viewpb.RelayMessage) proto.Message {
 	if m.View == viewpb.RelayMessage_VIEW_LIMIT {
 		return decoded(m.Body, new(viewpb.LimitMessage))
 	}
+	if m.View == viewpb.RelayMessage_VIEW_QUEUE {
+		return decoded(m.Body, new(api.LeaseCondition))
+	}
 	return decoded(m.Body, new(workflowpb.Message))
 }

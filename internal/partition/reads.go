@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/kv"
 	"keelson.dev/keelson/internal/view/state"
 )
 
@@ -100,7 +101,7 @@ func (p *Partition) confirm(batch []*Request) {
 
 // admit is for a query for which the state is new enough.
 func (rs *reads) admit(r *Request) {
-	r.deadline = r.since + waitOf(r.query.WaitMs)
+	r.deadline, r.watchedFrom = r.since+waitOf(r.query.WaitMs), r.query.GetChanges().GetAfter()
 	rs.woken = append(rs.woken, r)
 }
 
@@ -178,6 +179,9 @@ func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
 
 func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic, now time.Duration) {
 	r.topic = topic
+	if r.query.GetChanges().GetAfter() != r.watchedFrom {
+		r.deadline = min(r.deadline, now+time.Duration(kv.UntoldMs(p.views.Config().Settings))*time.Millisecond)
+	}
 	if topic != 0 && now < r.deadline {
 		p.parkWithinLimit(p.reads.parked, r)
 		return

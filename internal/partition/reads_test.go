@@ -85,3 +85,20 @@ func TestAStaleReadForTheOtherHalfOfASplitIsSentBack(t *testing.T) {
 	q := &api.Query{Namespace: "test", Partition: 2, Consistency: api.Consistency_CONSISTENCY_STALE, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
 	want(t, "the code", d.refusal(d.ask(q)).GetCode(), api.Code_CODE_MOVED)
 }
+
+// Its client has only the position that it sent, and that must not leave the window.
+func TestAWaitingWatchSoonTellsOfAPositionThatOtherKeysHaveMoved(t *testing.T) {
+	d, settings := newDesk(t), api.DefaultSettings()
+	settings.WatchWindowMs = 8000
+	d.p.SetLayout(&api.Layout{Version: 2, Configured: 2, Settings: settings, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}})
+	put := func() uint64 {
+		return d.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "other"}}}).GetPut().Version
+	}
+	changes := &api.Changes{Key: "quiet", After: new(put())}
+	watch := d.ask(&api.Query{Namespace: "test", WaitMs: 30_000, Kind: &api.Query_Changes{Changes: changes}})
+	d.pass(2 * time.Second)
+	want(t, "answered with nothing to tell", d.reply(watch) != nil, false)
+	version := put()
+	d.pass(time.Second + 100*time.Millisecond)
+	want(t, "the position after an eighth of the window", d.reply(watch).GetChanges().GetPosition(), version)
+}

@@ -32,6 +32,8 @@ type Request struct {
 
 	// keyIsBusy is for a read that takes no turn yet, and only asks whether it would need one.
 	keyIsBusy bool
+	// watchedFrom is the position that a watch came with. The views move that in its query.
+	watchedFrom uint64
 	// For a query that browses: its answer so far, and reads.answered when it joined the line.
 	draft          *view.Draft
 	answeredBefore int

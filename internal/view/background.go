@@ -32,9 +32,12 @@ func (m *Machine) receive(data []byte) []byte {
 // deliver gives up on a message that meets a bug, or its channel would be stuck for good. What a user has sent is kept as a dead letter.
 func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, message: message}, func() *api.Error {
-		if message.View == viewpb.RelayMessage_VIEW_LIMIT {
+		switch message.View {
+		case viewpb.RelayMessage_VIEW_LIMIT:
 			limit.Deliver(tx, message.Body, offer)
-		} else {
+		case viewpb.RelayMessage_VIEW_QUEUE:
+			queue.Deliver(tx, message.Body)
+		default:
 			workflow.Deliver(tx, message.Body, m.executor)
 		}
 		return nil
@@ -101,6 +104,8 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.Trim(tx, row, at)
 	case stream.Defaults:
 		return stream.Sweep(tx, at)
+	case stream.Groups:
+		return stream.GroupDue(tx, row, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
 	case limit.Gates, limit.Reviews, limit.Reminders:

@@ -72,7 +72,7 @@ func TestRetentionCountsOnlyTimeThatHasPassed(t *testing.T) {
 			expect(true)
 			p.pass(test.pass)
 			expect(true)
-			p.pass(101) // changes go in batches
+			p.pass(age/8 + 101) // changes are kept an eighth longer, and go in batches
 			expect(false)
 		})
 	}

@@ -115,3 +115,22 @@ func TestAStoppingMemberKeepsOnlyWhatItHoldsAndHasNoShare(t *testing.T) {
 		t.Errorf("the other member is given %v", got)
 	}
 }
+
+// Queries go by the time of the last entry, so the leader must be asked for one.
+func TestTheEndOfAMembersLeaseIsADeadline(t *testing.T) {
+	const lease = 60_000
+	p := newPartition(t)
+	for range 2 {
+		p.do(effect(&api.SyncGroup{Group: "g", Member: "m", AddStreams: []string{"s"}, LeaseMs: lease}))
+		p.pass(lease / 2)
+	}
+	ends := p.at.Now + lease/2 + 1
+	for len(p.answer(&api.DescribeGroup{Group: "g"}).GetGroup().Members) > 0 {
+		deadline, _ := p.NextDue()
+		if deadline > ends {
+			t.Fatalf("the lease ends at %d, and no entry is needed before %d", ends, deadline)
+		}
+		p.pass(max(deadline-p.at.Now, 0))
+		p.settle()
+	}
+}

@@ -2,7 +2,9 @@ package view_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -51,7 +53,9 @@ func TestAPopGetsPastAnyNumberOfJobsThatANewLimitHoldsBack(t *testing.T) {
 // Job 0 is revived by the first page and dies again, and job 2 dies for the first time while the pages go on.
 func TestThePagesOfARedrivePassOverJobsThatHaveDiedSinceTheFirst(t *testing.T) {
 	p := newPartition(t)
-	p.many(5, func(i int) proto.Message { return &api.Push{Queue: "q", Route: "r", MaxAttempts: 1, Payload: []byte{byte(i)}} })
+	p.many(5, func(i int) proto.Message {
+		return &api.Push{Queue: "q", Route: "r", MaxAttempts: 1, Payload: []byte{byte(i)}}
+	})
 	jobs := p.do(effect(&api.Pop{Queue: "q", Limit: 5})).GetPop().Jobs
 	for _, i := range []int{0, 1, 3, 4} {
 		p.do(effect(&api.Release{Lease: jobs[i].Lease}))
@@ -68,5 +72,40 @@ func TestThePagesOfARedrivePassOverJobsThatHaveDiedSinceTheFirst(t *testing.T) {
 	}
 	if !slices.Equal(left, []byte{0, 2}) {
 		t.Fatalf("the dead letters that are left are %v", left)
+	}
+}
+
+func TestAPopThatIsAbandonedAfterASplitCostsItsJobNoAttemptInTheOtherHalf(t *testing.T) {
+	h, route := wholePartition(t), "r"
+	for api.RouteSlot(api.DefaultNamespace, route) < middle {
+		route += "r"
+	}
+	h.do(effect(&api.Push{Queue: "q", Route: route}))
+	pop := h.command(effect(&api.Pop{Queue: "q"}))
+	h.send(pop)
+	upper := h.split()[1]
+	pop.Abandoned = true
+	h.send(pop)
+	batch := &viewpb.RelayBatch{Slot: middle, SlotEnd: api.Slots, Messages: h.outbox()}
+	upper.apply(&viewpb.Entry{Relayed: [][]byte{api.Encode(batch)}})
+	upper.number++
+	if jobs := upper.pop(1); len(jobs) != 1 || jobs[0].Attempt != 1 {
+		t.Fatalf("the other half gives %v", jobs)
+	}
+}
+
+func TestALeaseOrAJobIDWithLeadingZerosIsRefusedBeforeTheLog(t *testing.T) {
+	p, zeros := newPartition(t), strings.Repeat("0", 100)
+	id := api.JobID(math.MaxUint64, "r")
+	for op, code := range map[proto.Message]api.Code{
+		&api.Ack{Lease: api.Lease(math.MaxUint64, id)}: api.Code_CODE_LEASE_LOST,
+		&api.Ack{Lease: zeros + api.Lease(1, id)}:      api.Code_CODE_INVALID,
+		&api.Ack{Lease: api.Lease(1, zeros+id)}:        api.Code_CODE_INVALID,
+		&api.Redrive{Queue: "q", JobId: id}:            api.Code_CODE_NOT_FOUND,
+		&api.Redrive{Queue: "q", JobId: zeros + id}:    api.Code_CODE_INVALID,
+	} {
+		if err := p.send(&api.Command{Effects: []*api.Effect{effect(op)}}).Error; err.GetCode() != code {
+			t.Errorf("%v gives %v, want %v", op, err, code)
+		}
 	}
 }

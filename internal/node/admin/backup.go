@@ -99,7 +99,11 @@ func (s backupService) ReadCopy(ctx context.Context, chunk *api.Chunk) (*api.Chu
 
 func (s backupService) Record(ctx context.Context, manifest *api.Manifest) (*api.Empty, error) {
 	_, err := s.change(ctx, func(layout *api.Layout) *api.Error {
-		layout.BackedUpMs = max(layout.BackedUpMs, min(manifest.TimeMs, s.Now().UnixMilli()))
+		now := s.Now().UnixMilli()
+		if layout.BackedUpMs > now { // A fast clock has put it there, and it would keep the alert for old backups silent.
+			layout.BackedUpMs = 0
+		}
+		layout.BackedUpMs = max(layout.BackedUpMs, min(manifest.TimeMs, now))
 		return nil
 	})
 	return &api.Empty{}, err

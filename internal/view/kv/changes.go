@@ -17,6 +17,14 @@ import (
 // trimEveryMs gathers changes into batches, at the price of keeping them this much longer.
 const trimEveryMs = 100
 
+// UntoldMs is for how long a waiting watch may move its position without an answer. Its client would resume from the old
+// one meanwhile, so changes are kept that much longer than the window.
+func UntoldMs(settings *api.Settings) int64 {
+	return min(settings.GetWatchWindowMs()/8, api.MaxWait.Milliseconds())
+}
+
+func keptMs(tx *state.Tx) int64 { return tx.Settings().WatchWindowMs + UntoldMs(tx.Settings()) }
+
 func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
 	tx.Insert(changeKey(tx, version).Name(e.name).In(e.key.Slot()), write)
 	tx.Wake(changesTopic(tx))
@@ -24,7 +32,7 @@ func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
 	key, log := logKey(tx), state.Borrow[viewpb.ChangeLog](tx)
 	tx.Load(key, log)
 	// A trim that is scheduled later than this was scheduled under a longer window.
-	if due := tx.Aged(tx.Settings().WatchWindowMs + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
+	if due := tx.Aged(keptMs(tx) + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
 		tx.Reschedule(state.Chores, key, log.ScheduledMs, due)
 		log.ScheduledMs = due
 		tx.Save(key, log)
@@ -43,7 +51,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 	take := func(change state.Key, value []byte) (more bool) {
 		var write viewpb.KeyWrite
 		state.Decode(value, &write)
-		if leaves := write.AgingMs + tx.Settings().WatchWindowMs + 1; leaves > tx.Aging() {
+		if leaves := write.AgingMs + keptMs(tx) + 1; leaves > tx.Aging() {
 			log.ScheduledMs = leaves + trimEveryMs
 			return false
 		}

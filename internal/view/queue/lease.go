@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
+	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -75,12 +76,27 @@ func Release(tx *state.Tx, release *api.Release) *api.Error {
 // stays where it is, since the answer to another copy of the pop must have reached somebody.
 func Abandon(tx *state.Tx, popped *api.PopResult) {
 	for _, job := range popped.GetJobs() {
-		if _, _, route, _ := api.ParseLease(job.Lease); !tx.Owns(api.RouteSlot(tx.Namespace, route)) {
-			continue // It has gone to the other half of a split, where its lease will run out.
+		_, _, route, _ := api.ParseLease(job.Lease)
+		if slot := api.RouteSlot(tx.Namespace, route); tx.Owns(slot) {
+			abandonLease(tx, job.Lease)
+		} else { // It has gone to the other half of a split.
+			relay.Send(tx, viewpb.RelayMessage_VIEW_QUEUE, slot, tx.Encode(&api.LeaseCondition{Lease: job.Lease}))
 		}
-		if j, err := loadLeased(tx, job.Lease); err == nil && !j.Extended {
-			j.giveBack(tx)
-		}
+	}
+}
+
+// Deliver handles a message from Abandon.
+func Deliver(tx *state.Tx, body []byte) {
+	var abandoned api.LeaseCondition
+	if err := abandoned.UnmarshalVTUnsafe(body); err != nil {
+		panic(err)
+	}
+	abandonLease(tx, abandoned.Lease)
+}
+
+func abandonLease(tx *state.Tx, lease string) {
+	if j, err := loadLeased(tx, lease); err == nil && !j.Extended {
+		j.giveBack(tx)
 	}
 }
 

@@ -18,6 +18,9 @@ type level struct {
 	served place
 	// unkeyed is the share of the empty fairness key, which is too common to be given a row.
 	unkeyed share
+	// removed is 1 if an item has left out of turn since served was last brought up to the front, and otherwise 0.
+	// It is stored as the lowest bit of unkeyed.count.
+	removed uint64
 }
 
 // head is a line's levels, highest priority first. It is read and written for every item, so it is
@@ -32,7 +35,9 @@ const (
 
 func (h head) decode(data []byte) head {
 	for r := numbers(data); len(r) > 0; {
-		h = append(h, level{r.next(), r.next(), place{r.next(), r.next()}, share{r.next(), r.next()}})
+		l := level{r.next(), r.next(), place{r.next(), r.next()}, share{r.next(), r.next()}, 0}
+		l.unkeyed.count, l.removed = l.unkeyed.count>>1, l.unkeyed.count&1
+		h = append(h, l)
 	}
 	return h
 }
@@ -41,7 +46,7 @@ func (h head) decode(data []byte) head {
 func (h head) encode(data []byte) []byte {
 	for _, l := range h {
 		if l.count > 0 {
-			data = pack(data, l.priority, l.count, l.served.turn, l.served.arrival, l.unkeyed.count, l.unkeyed.lastTurn)
+			data = pack(data, l.priority, l.count, l.served.turn, l.served.arrival, l.unkeyed.count<<1|l.removed, l.unkeyed.lastTurn)
 		}
 	}
 	return data

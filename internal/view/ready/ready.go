@@ -66,6 +66,9 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	}
 	level := &h[i]
 	share := l.share(tx, level, fairnessKey)
+	if share.count == 0 && level.removed > 0 {
+		l.catchUp(tx, level)
+	}
 	share.count++
 	share.lastTurn = max(share.lastTurn, level.served.turn) + 1
 	l.setShare(tx, level, fairnessKey, share, share.count > 1)
@@ -78,6 +81,17 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	return Ticket(ticket)
 }
 
+// catchUp moves served past the turns that removals have emptied. A newcomer would otherwise get all of those, ahead of every other key.
+func (l Line) catchUp(tx *state.Tx, level *level) {
+	rows, _, next := l.front(tx, level, 1, func(Item) bool { return true })
+	if len(rows) > 0 {
+		next, level.removed = rows[0].key, 0
+	}
+	if next != nil && ticketOf(next).place().turn > level.served.turn+1 {
+		level.served = place{turn: ticketOf(next).place().turn - 1}
+	}
+}
+
 // Remove takes an item out of turn. It does nothing if the item has already left.
 func (l Line) Remove(tx *state.Tx, ticket Ticket) {
 	key := l.key(tx, items).Bytes(ticket...)
@@ -88,6 +102,7 @@ func (l Line) Remove(tx *state.Tx, ticket Ticket) {
 	h := l.load(tx, make(head, 0, usualLevels))
 	i, _ := h.find(uint64(ticket[0]))
 	l.drop(tx, &h[i], key, value)
+	h[i].removed = 1
 	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), true)
 }
 

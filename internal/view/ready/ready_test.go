@@ -143,3 +143,18 @@ func checkTurn(t *rapid.T, waiting []*waiter, i, removed int) {
 		}
 	}
 }
+
+// A job that is popped by route leaves its queue's line in this way.
+func TestANewcomerDoesNotGetTheTurnsOfItemsThatWereRemoved(t *testing.T) {
+	tx := statetest.New(t)
+	var tickets []ready.Ticket
+	for range 5 {
+		tickets = append(tickets, line.Add(tx, 0, "a", ready.Item{Subject: []byte("a0")}))
+	}
+	add(tx, "a1 a2")
+	for _, ticket := range tickets {
+		line.Remove(tx, ticket)
+	}
+	add(tx, "b1 b2 b3")
+	expect(t, line.TakeWhile(tx, 10, all), "a1 b1 a2 b2 b3")
+}

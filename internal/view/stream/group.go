@@ -11,7 +11,7 @@ import (
 
 // group is a consumer group: one row, which knows its streams only by name, wherever they live.
 //
-// Nothing happens to it but in a member's sync, and a sync only ever gives streams to the member
+// Nothing happens to it but in a member's sync or at the end of a lease, and a sync only ever gives streams to the member
 // that sent it. A member with more than its share is told to release the rest, and owns them until
 // it has, so no two live members ever read one stream. Positions never go back.
 type group struct {
@@ -57,12 +57,40 @@ func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Er
 	if err := g.checkLimits(sync.Group); err != nil {
 		return nil, err
 	}
-	if len(g.Members)+len(g.Streams) == 0 {
-		tx.Delete(groupKey(tx, sync.Group))
-	} else {
-		tx.Save(groupKey(tx, sync.Group), &g.Group)
-	}
+	g.save(tx, sync.Group)
 	return result, nil
+}
+
+// save also asks for an entry at the first end of a lease. Queries go by the last entry's time, and an idle partition makes few.
+func (g *group) save(tx *state.Tx, name string) {
+	key, due := groupKey(tx, name), g.ScheduledMs
+	for _, m := range g.Members {
+		if end := tx.FromSteady(m.LeaseEndMs); due == 0 || end < due {
+			due = end
+		}
+	}
+	if len(g.Members) == 0 {
+		due = 0
+	}
+	tx.Reschedule(state.Deadlines, key, g.ScheduledMs, due)
+	g.ScheduledMs = due
+	if len(g.Members)+len(g.Streams) == 0 {
+		tx.Delete(key)
+	} else {
+		tx.Save(key, &g.Group)
+	}
+}
+
+// GroupDue drops the members whose leases have run out.
+func GroupDue(tx *state.Tx, key state.Key, at int64) int {
+	parts := key.Parts()
+	name := parts.Name()
+	if g := loadGroup(tx, name); g.ScheduledMs == at {
+		tx.Spend((len(g.Streams) + len(g.Members)) * api.RowWorkBytes)
+		g.ScheduledMs = 0 // It is already off the agenda.
+		g.save(tx, name)
+	}
+	return 1
 }
 
 // DescribeGroup lists a group's live members, and its streams with their positions.
@@ -198,5 +226,5 @@ func find[T interface{ GetName() string }](sorted []T, name string) (int, bool) 
 }
 
 func groupKey(tx *state.Tx, name string) state.Key {
-	return tx.Key(groups).Name(name).In(api.NameSlot(tx.Namespace, name))
+	return tx.Key(Groups).Name(name).In(api.NameSlot(tx.Namespace, name))
 }

@@ -31,7 +31,7 @@ func List(tx *state.Tx, slots state.Slots, q *api.ListStreams) *api.ListStreamsR
 func ListGroups(tx *state.Tx, slots state.Slots, q *api.ListGroups) *api.ListGroupsResult {
 	result := &api.ListGroupsResult{After: q.After}
 	page := tx.Page(q.Limit)
-	for key := range tx.Browse(tx.Key(groups).Named(q.Prefix, q.After)) {
+	for key := range tx.Browse(tx.Key(Groups).Named(q.Prefix, q.After)) {
 		parts := key.Parts()
 		info := DescribeGroup(tx, &api.DescribeGroup{Group: parts.Name()})
 		if q.Stream != "" {

@@ -10,5 +10,5 @@ var Schemas = state.Schemas{
 	Heads:    {Name: "streams", Parts: "nn", Value: new(viewpb.StreamHead)},
 	records:  {Name: "records", Parts: "nnu", Value: new(viewpb.StreamRecord)},
 	Defaults: {Name: "stream-defaults", Parts: "n", Value: new(viewpb.StreamDefaults)},
-	groups:   {Name: "groups", Parts: "nn", Value: new(viewpb.Group)},
+	Groups:   {Name: "groups", Parts: "nn", Value: new(viewpb.Group)},
 }

@@ -11,12 +11,12 @@ import (
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// The view's tables. Rows of Heads and Defaults come due.
+// The view's tables. Rows of Heads, Defaults and Groups come due.
 const (
 	Heads = state.StreamTables + iota
 	records
 	Defaults
-	groups
+	Groups
 )
 
 // stream is a stream's head row. One that was never written is simply empty, and one that was keeps

@@ -28,6 +28,8 @@ type RelayMessage_View int32
 const (
 	RelayMessage_VIEW_WORKFLOW RelayMessage_View = 0
 	RelayMessage_VIEW_LIMIT    RelayMessage_View = 1
+	// The body is a LeaseCondition, which names a lease that has been abandoned.
+	RelayMessage_VIEW_QUEUE RelayMessage_View = 2
 )
 
 // Enum value maps for RelayMessage_View.
@@ -35,10 +37,12 @@ var (
 	RelayMessage_View_name = map[int32]string{
 		0: "VIEW_WORKFLOW",
 		1: "VIEW_LIMIT",
+		2: "VIEW_QUEUE",
 	}
 	RelayMessage_View_value = map[string]int32{
 		"VIEW_WORKFLOW": 0,
 		"VIEW_LIMIT":    1,
+		"VIEW_QUEUE":    2,
 	}
 )
 
@@ -1107,7 +1111,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x11IdempotencyRecord\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x19\n" +
-	"\baging_ms\x18\x03 \x01(\x03R\aagingMs\"\xf4\x01\n" +
+	"\baging_ms\x18\x03 \x01(\x03R\aagingMs\"\x84\x02\n" +
 	"\fRelayMessage\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -1116,11 +1120,13 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x04from\x18\x05 \x01(\rR\x04from\x123\n" +
 	"\x04view\x18\n" +
 	" \x01(\x0e2\x1f.keelson.view.RelayMessage.ViewR\x04view\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\")\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"9\n" +
 	"\x04View\x12\x11\n" +
 	"\rVIEW_WORKFLOW\x10\x00\x12\x0e\n" +
 	"\n" +
-	"VIEW_LIMIT\x10\x01\"\xdf\x01\n" +
+	"VIEW_LIMIT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"VIEW_QUEUE\x10\x02\"\xdf\x01\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +

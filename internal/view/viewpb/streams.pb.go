@@ -301,9 +301,11 @@ func (x *StreamDefaults) GetScheduledMs() int64 {
 
 // Group is a consumer group. Members and streams are sorted by name.
 type Group struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Group_Member        `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	Streams       []*Group_Stream        `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Group_Member        `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	Streams []*Group_Stream        `protobuf:"bytes,2,rep,name=streams,proto3" json:"streams,omitempty"`
+	// When it is on the agenda, which is no later than the first end of a lease.
+	ScheduledMs   int64 `protobuf:"varint,30,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *Group) GetStreams() []*Group_Stream {
 		return x.Streams
 	}
 	return nil
+}
+
+func (x *Group) GetScheduledMs() int64 {
+	if x != nil {
+		return x.ScheduledMs
+	}
+	return 0
 }
 
 type Group_Member struct {
@@ -516,10 +525,11 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x11dropped_before_ms\x18\x01 \x01(\x03R\x0fdroppedBeforeMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\x02 \x01(\fR\tsweepFrom\x12!\n" +
-	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xb1\x02\n" +
+	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xd4\x02\n" +
 	"\x05Group\x124\n" +
 	"\amembers\x18\x01 \x03(\v2\x1a.keelson.view.Group.MemberR\amembers\x124\n" +
-	"\astreams\x18\x02 \x03(\v2\x1a.keelson.view.Group.StreamR\astreams\x1aZ\n" +
+	"\astreams\x18\x02 \x03(\v2\x1a.keelson.view.Group.StreamR\astreams\x12!\n" +
+	"\fscheduled_ms\x18\x1e \x01(\x03R\vscheduledMs\x1aZ\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\flease_end_ms\x18\x02 \x01(\x03R\n" +

@@ -87,3 +87,18 @@ func TestANewScheduleWaitsUntilTheClocksAgree(t *testing.T) {
 	c.pass(minute)
 	want(t, "the run that was put off", w.take().id(), schedule+"@2027-01-04T00:10:00Z")
 }
+
+func TestSchedulesThatWouldShareRunIDsOrHaveNoIntervalAreRefused(t *testing.T) {
+	c := newCluster(t)
+	set := func(name, cron string) *api.Reply {
+		return c.tryEffect(&api.Schedule{Name: name, Cron: cron, Workflow: flow})
+	}
+	c.refused(set("x", "@every -1h"), api.Code_CODE_INVALID)
+	c.refused(set("x", "@every 0s"), api.Code_CODE_INVALID)
+	for _, names := range [][2]string{{"x", "{x}"}, {"{y}", "y"}} {
+		c.ok(set(names[0], "@hourly"))
+		c.refused(set(names[1], "@hourly"), api.Code_CODE_ALREADY_EXISTS)
+		c.ok(set(names[0], ""))
+		c.ok(set(names[1], "@hourly"))
+	}
+}

@@ -199,6 +199,7 @@ func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 		return
 	}
 	o.Refusal = outcome.Refusal
+	o.Refusal.Message = api.CleanText(o.Refusal.Message) // The run's row must have room for one in each branch.
 	r.noteRefusal(o)
 	if outcome.ExcessBytes > 0 && mayReserveMore(o) {
 		o.Refusal, o.NeededBytes = errTooLittleReserved, o.ReservedBytes+outcome.ExcessBytes

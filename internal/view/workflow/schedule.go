@@ -31,6 +31,9 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
 	}
+	if twin := twinOf(s.Name); old.Schedule == nil && twin != "" && tx.Load(scheduleKey(tx, twin), new(pb.Schedule)) {
+		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the schedules %q and %q would give their runs the same ids: choose another name", s.Name, twin)
+	}
 	// A program that sets its schedules each time it starts must not put off, or skip, their next run.
 	row := &pb.Schedule{Schedule: s, NextAtMs: next, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging()}
 	if s.Cron == old.Schedule.GetCron() {
@@ -39,6 +42,17 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 	tx.Reschedule(state.Deadlines, key, old.NextAtMs, row.NextAtMs)
 	tx.Save(key, row)
 	return nil
+}
+
+// twinOf is the other name whose runs would have the same ids, or empty. Both have one route, and so lie in one slot.
+func twinOf(name string) string {
+	switch route := api.Route(name); {
+	case name == "{"+route+"}" && api.Route(route) == route:
+		return route
+	case name == route && api.Route("{"+name+"}") == route:
+		return "{" + name + "}"
+	}
+	return ""
 }
 
 // cronWork is about what it costs to parse the longest expression, and to search five years for its next time.
@@ -53,6 +67,12 @@ func nextTime(tx *state.Tx, expression string, afterMs int64) (int64, error) {
 	schedule, err := cron.ParseStandard(expression)
 	if err != nil {
 		return 0, err
+	}
+	// The parser would take an interval that is not positive for one second.
+	if interval, ok := strings.CutPrefix(expression, "@every "); ok {
+		if d, _ := time.ParseDuration(interval); d <= 0 {
+			return 0, errors.New("its interval must be above 0")
+		}
 	}
 	// The parser accepts a field such as "," that allows no value. The search would then try every minute of five years.
 	if spec, ok := schedule.(*cron.SpecSchedule); ok && min(spec.Minute, spec.Hour, spec.Dom, spec.Month, spec.Dow) == 0 {

@@ -1,0 +1,25 @@
+# O9: one backup through a fast clock silenced the alert for old backups
+
+## How it showed
+
+After a backup through a node whose clock was a year ahead, no later backup changed the time of the last one.
+
+## Cause
+
+`Record` kept the highest time for ever.
+
+## Fix
+
+`Record` replaces a stored time that lies in the future.
+
+## Test
+
+`TestOneWrongClockDoesNotSpoilTheTimeOfTheLastBackupForGood`.
+
+## Cost
+
+A backup through a slow clock now lowers the time until the next one, which can only make the alert fire early.
+
+## Relatives
+
+- **Not mended:** the wrong time stands until the next backup, and stays in that backup's own manifest.

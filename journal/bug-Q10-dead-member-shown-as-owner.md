@@ -1,0 +1,25 @@
+# Q10: on an idle partition, a dead member was shown as a stream's owner for minutes
+
+## How it showed
+
+A group's only member died, and `DescribeGroup` still showed it after three leases.
+
+## Cause
+
+A query goes by the time of the last entry. A member's lease was on no agenda, so nothing made the leader log an entry at its end.
+
+## Fix
+
+A group's row is among the deadlines for the first end of a lease.
+
+## Test
+
+`TestTheEndOfAMembersLeaseIsADeadline`.
+
+## Cost
+
+A group with members costs about one more entry in each lease. Its row has a new field.
+
+## Relatives
+
+- `ListGroups`, the command line and the console read the same row.
