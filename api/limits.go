@@ -68,6 +68,10 @@ const (
 	// history is full, and to do its compensations. Half of each may go to calls that were begun before that.
 	ReserveHistorySteps = 2000
 	ReserveHistoryBytes = 4 << 20
+	// CompensationSteps come on top of those in turn, for compensations alone. CompensationBytes are the last of
+	// ReserveHistoryBytes, and are kept for compensating steps with small results.
+	CompensationSteps = 2 * MaxHistorySteps
+	CompensationBytes = 1 << 20
 	// MaxBranches bounds the parallel branches that one run has open.
 	MaxBranches = 256
 	// MaxForkDepth bounds the forks, one of another, through which a run's effects are passed on.

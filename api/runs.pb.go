@@ -1373,7 +1373,8 @@ type RunInfo struct {
 	// The version of its workflow's code that it last ran under, and the lowest that can continue it.
 	Version      uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
-	// A worker was lost with it, and may have begun a call that is not recorded. So its next step keeps to that version.
+	// A worker was lost with it, or held it at a pause or a terminate, and may have begun a call that is not recorded.
+	// So its next step keeps to that version. A fork would make that call again, under another key.
 	Unsettled bool `protobuf:"varint,72,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// How many workers have lost their leases while they held it, since it last got on.
 	LostLeases uint32 `protobuf:"varint,60,opt,name=lost_leases,json=lostLeases,proto3" json:"lost_leases,omitempty"`

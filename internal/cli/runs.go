@@ -51,7 +51,7 @@ func runFields(run *api.RunInfo) []field {
 		{"generation", unlessZero(run.Generation)},
 		{"version", unlessZero(run.Version)},
 		{"needs version", unlessZero(run.NeedsVersion)},
-		{"next step keeps to its version", unlessZero(run.Unsettled)},
+		{"unsettled", choose(run.Unsettled, "it may have an unrecorded call, which keeps it on its version, and which a fork would repeat", "")},
 		{"parent", run.ParentRunId},
 		{"uid", run.Uid},
 		{"replaces", run.PreviousUid},

@@ -169,3 +169,19 @@ func TestMessagesAreSentAgainOnlyForALayoutThatSplitsTheirReceiver(t *testing.T)
 	want(t, "batches after a split",
 		batchesAfter(home, &api.Partition{Id: 2, Slot: middle, SlotEnd: last}, &api.Partition{Id: 3, Parent: 2, Slot: last, SlotEnd: api.Slots}), 2)
 }
+
+func TestAStepIsNotHeldBackPastASplit(t *testing.T) {
+	p := newTrip(t)
+	tag, back := p.leave(p.add("", 0, 9))
+	const middle = api.Slots / 2
+	slot := api.NameSlot("test", p.hold.RunId)
+	p.home.p.SetLayout(&api.Layout{Version: 2, Settings: api.DefaultSettings(), Partitions: []*api.Partition{
+		{Id: 1, SlotEnd: slot}, {Id: 3, Parent: 1, Slot: slot, SlotEnd: middle}, {Id: 2, Slot: middle, SlotEnd: api.Slots},
+	}})
+	for _, end := p.home.p.Slots(); end != slot; _, end = p.home.p.Slots() {
+		p.home.commit()
+	}
+	p.home.submit(back)
+	p.home.commit()
+	p.wantOpen("the step whose run is now in the other half", tag)
+}

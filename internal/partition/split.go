@@ -75,5 +75,9 @@ func (p *Partition) afterSplit() {
 		for _, r := range l.polls.takeAny(every) {
 			l.enqueue(r)
 		}
+		// The other half may take a cancel, of which a reply that is held back here would know nothing.
+		for _, r := range l.remoteSteps.takeAny(every) {
+			l.release(r, nil)
+		}
 	}
 }

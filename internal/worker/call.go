@@ -50,6 +50,7 @@ func (s *step) mayHaveCalled() bool {
 // for it, or if the code has taken a new version's path that the partition has not heard of: an older worker could
 // otherwise take the run over, and never learn of the call. It must also if it is the first step of an arm of a nested
 // parallel step, which the next holder could refuse for lack of branches unless the history shows that it has begun.
+// And a compensation is opened, or a fork could count on what it has undone.
 func (s *step) openFirst() *api.Command {
 	v := &s.run.versions
 	if s.opening != nil { // The step is only tried again once that command has been accepted.
@@ -57,7 +58,7 @@ func (s *step) openFirst() *api.Command {
 		return nil
 	}
 	beginsNestedArm := s.place.Number == 0 && s.open == nil && strings.Count(s.path, "/") > 1
-	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm {
+	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm && !s.compensating {
 		return nil
 	}
 	cmd := s.command()

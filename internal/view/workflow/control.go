@@ -29,8 +29,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 	case api.Control_ACTION_CANCEL:
 		r.cancel(failure(api.Failure_KIND_CANCELED, cmp.Or(c.Reason, "canceled")))
 	case api.Control_ACTION_TERMINATE:
-		r.terminate(cmp.Or(c.Reason, "terminated"), 0)
-		r.closeMailbox(&r.SignalsWithStart) // Whoever terminates a run does not want it to start again by itself.
+		r.terminateForGood(cmp.Or(c.Reason, "terminated"), 0)
 	case api.Control_ACTION_PAUSE:
 		r.pause(failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
 	case api.Control_ACTION_RESUME:
@@ -43,7 +42,16 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 // terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
 func (r *run) terminate(why string, copied int) {
 	r.setAsideUnusedSignals(copied)
+	if r.Lease != 0 {
+		r.unsettle()
+	}
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
+}
+
+// terminateForGood is for a run that no other is to follow under its id, as a signal with a start would have one do.
+func (r *run) terminateForGood(why string, copied int) {
+	r.terminate(why, copied)
+	r.closeMailbox(&r.SignalsWithStart)
 }
 
 func (r *run) pause(why *api.Failure) {

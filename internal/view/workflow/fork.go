@@ -44,7 +44,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	if takesOver {
 		source.Heir = r.id
 		if !source.ended() {
-			source.terminate("its fork "+r.id+" has taken over its effects", len(events))
+			source.terminateForGood("its fork "+r.id+" has taken over its effects", len(events))
 		}
 		source.save()
 	}

@@ -37,3 +37,17 @@ func TestAForksCancelReachesTheChildrenThatItHasTakenOver(t *testing.T) {
 		})
 	}
 }
+
+func TestAStoppedRunSaysWhetherItMayHaveAnUnrecordedCall(t *testing.T) {
+	for _, action := range []api.Control_Action{pause, terminate} {
+		t.Run(action.String(), func(t *testing.T) {
+			c, w, held := story(t)
+			idle := w.begin("idle")
+			idle.step("0", yielding(sleep(minute)))
+			c.control(held.id(), action)
+			c.control(idle.id(), action)
+			want(t, "the run that a worker held", c.describe(held.id()).Unsettled, true)
+			want(t, "the run that slept", c.describe(idle.id()).Unsettled, false)
+		})
+	}
+}

@@ -83,3 +83,54 @@ func TestASignalThatDoesNotFitInTheHistoryIsKeptForTheNextGeneration(t *testing.
 	h.continueAsNew("")
 	want(t, "the signal", w.take().step("0", signalOr("s", minute)).Event.Result[0], 'y')
 }
+
+func failedCall(name string) *api.Command {
+	cmd := call(name, "")
+	cmd.Step.Failure = &api.Failure{Kind: api.Failure_KIND_REFUSED, Message: "too large"}
+	return cmd
+}
+
+// fill records steps until one is refused, and returns the next place.
+func (h *held) fill(from int, step func() *api.Command) (next int) {
+	for next = from; h.try(fmt.Sprint(next), step()).GetStep().GetEvent() != nil; {
+		next++
+	}
+	return next
+}
+
+func TestEveryStepOfAFullHistoryCanBeCompensatedAndThenTheRunIsPaused(t *testing.T) {
+	c, _, h := story(t)
+	full := h.fill(0, func() *api.Command { return call("take", "") })
+	end := h.fill(full, func() *api.Command { return compensating(call("give back", "")) })
+	want(t, "room for two compensating steps for each other", end-full >= 2*api.MaxHistorySteps, true)
+	want(t, "the worker is to send it again", h.step(fmt.Sprint(end), compensating(failedCall("give back"))).TooEarly, true)
+	c.refused(h.try(fmt.Sprint(end), compensating(failedCall("give back"))), api.Code_CODE_LEASE_LOST)
+	c.wantStatus(h.id(), paused)
+}
+
+func TestCompensationsWithLargeResultsLeaveRoomForTheOthers(t *testing.T) {
+	c, w, h := story(t)
+	next := 0
+	for size := len(largest); size > 256; size /= 2 {
+		next = h.fill(next, func() *api.Command { return compensating(call("large", largest[:size])) })
+	}
+	end := h.fill(next, func() *api.Command { return compensating(call("small", "")) })
+	want(t, "room for as many small ones as a history has steps", end-next >= api.MaxHistorySteps, true)
+	c.ok(h.handBack())
+	want(t, "events for the next worker", len(w.take().History), end)
+}
+
+func TestARunThatFillsItsReserveWithFailuresEndsOnlyIfItHasNothingToUndo(t *testing.T) {
+	for first, status := range map[api.StepKind]api.RunStatus{api.StepKind_STEP_KIND_CALL: paused, api.StepKind_STEP_KIND_VALUE: running} {
+		t.Run(first.String(), func(t *testing.T) {
+			c, _, h := story(t)
+			h.step("0", &api.Command{Step: &api.Step{Name: "first", Kind: first}})
+			h.fill(1, func() *api.Command {
+				cmd := failedCall("again")
+				cmd.Step.Kind = api.StepKind_STEP_KIND_COMMIT
+				return cmd
+			})
+			c.wantStatus(h.id(), status)
+		})
+	}
+}

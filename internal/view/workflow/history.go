@@ -3,6 +3,7 @@ package workflow
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -100,14 +101,44 @@ func (r *run) eventAt(place *api.Place) *api.Event {
 // historyLimits are higher for the steps that a run needs to wind up: failures, among them the one that
 // says that the history is full, compensations, and the steps whose code cannot take an error.
 func historyLimits(step *api.Step) (steps, bytes int) {
+	steps, bytes = api.MaxHistorySteps+api.ReserveHistorySteps, api.MaxHistoryBytes+api.ReserveHistoryBytes
 	switch kind := step.Kind; {
-	case step.Failure != nil, step.Compensating,
-		kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_JOIN:
-		return api.MaxHistorySteps + api.ReserveHistorySteps, api.MaxHistoryBytes + api.ReserveHistoryBytes
+	case step.Compensating && isSmall(step):
+		return steps + api.CompensationSteps, bytes
+	case step.Compensating:
+		return steps + api.CompensationSteps, bytes - api.CompensationBytes
+	case step.Failure != nil, kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_JOIN:
+		return steps, bytes - api.CompensationBytes
 	case kind == api.StepKind_STEP_KIND_CALL: // It may have been made already. Its worker refuses the next: see isFull.
 		return api.MaxHistorySteps + api.ReserveHistorySteps/2, api.MaxHistoryBytes + api.ReserveHistoryBytes/2
 	}
 	return api.MaxHistorySteps, api.MaxHistoryBytes
+}
+
+func isSmall(step *api.Step) bool {
+	return len(step.Result) <= smallArrivalBytes && step.Failure.SizeVT() <= api.MaxTextBytes
+}
+
+// pauseIfStuck is for a step that checkLimits has refused. A worker that cannot even record a step's failure
+// ends the run, and so drops its compensations. A run that may have some is paused instead.
+func (r *run) pauseIfStuck(step *api.Step) (paused bool) {
+	if step.Failure == nil || !isSmall(step) {
+		return false
+	}
+	if !step.Compensating {
+		events := r.events()
+		if r.tx.Spend(len(events) * eventWork); !slices.ContainsFunc(events, couldBeUndone) {
+			return false
+		}
+	}
+	wayOut := "fork the run from an earlier step, or terminate it"
+	if step.Compensating {
+		wayOut = "undo by hand what the history does not show as undone, and then terminate the run"
+	}
+	r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf(
+		"the run is at its limits, and has no room even for the failure of step %q, so it cannot finish its compensations: %s", step.Name, wayOut)))
+	r.save()
+	return true
 }
 
 // isFull tells whether the history has reached one of its ordinary limits.

@@ -12,7 +12,7 @@ import (
 
 // maxActivationBytes keeps every claim within one message. A history stays within its limit and its reserve, which
 // leaves room here for the input and the open steps. The check against it is only a last defence.
-const maxActivationBytes = api.MaxHistoryBytes + 4*api.MaxValueBytes
+const maxActivationBytes = api.MaxHistoryBytes + api.ReserveHistoryBytes + api.MaxValueBytes + api.MaxValueBytes/2
 
 // run is a run's row while one operation works on it: load, change, save.
 //

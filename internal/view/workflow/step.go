@@ -48,6 +48,9 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 		return nil, err
 	}
 	if err := r.checkLimits(step, r.openAt(step.Place) != nil); err != nil {
+		if r.pauseIfStuck(step) {
+			return tooEarly, nil // A refusal would undo the pause. The worker is fenced when it sends the step again.
+		}
 		return nil, err
 	}
 	return r.takeStep(cmd, execute)

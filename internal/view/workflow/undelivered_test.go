@@ -245,7 +245,8 @@ func TestASignalWithAStartReachesARunHoweverThatEnds(t *testing.T) {
 			c.send(keyed(id, "alone"))
 			want(t, "those near the end", c.send(withStart(id, "b"))+" "+c.send(withStart(id, "c")), "accepted accepted")
 			end(first)
-			if name == "terminated" {
+			if name == "terminated" || name == "taken over by a fork" {
+				c.wantStatus(id, terminated)
 				c.wantUndelivered("unread:signal=alone unread:signal=b unread:signal=c")
 				want(t, "sent again", c.send(withStart(id, "b"))+" "+c.send(withStart(id, "c")), "started accepted")
 			} else {

@@ -96,7 +96,9 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 		return true
 	}
 	step := &api.Step{Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating}
-	return eventBytes(step)+size <= r.room(step)
+	needed := eventBytes(step) + size
+	step.Result = outcome.Result // Its size decides which reserves it may use.
+	return needed <= r.room(step)
 }
 
 // recordWinner records an open step's outcome, or, if that does not fit, a failure which says so. A signal goes through recordSignal.

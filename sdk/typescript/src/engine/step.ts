@@ -157,10 +157,11 @@ export class Step {
       // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
       // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call. So is
       // the first step of an arm of a nested parallel step, which the next holder could otherwise refuse for lack of branches.
+      // And so is a compensation, or a fork could count on what it has undone.
       const { versions, activation } = run;
       if (openedWith !== undefined) {
         versions.recorded = Math.max(versions.recorded, openedWith); // The step is only tried again once that has been accepted.
-      } else if (versions.needed > versions.recorded || activation.openCallsFirst || this.#beginsNestedArm) {
+      } else if (versions.needed > versions.recorded || activation.openCallsFirst || this.#beginsNestedArm || this.branch.compensating) {
         openedWith = versions.needed;
         return this.#command({ retry: { postponed: true } });
       }

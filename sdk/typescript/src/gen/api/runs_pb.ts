@@ -782,7 +782,8 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
   needsVersion: number;
 
   /**
-   * A worker was lost with it, and may have begun a call that is not recorded. So its next step keeps to that version.
+   * A worker was lost with it, or held it at a pause or a terminate, and may have begun a call that is not recorded.
+   * So its next step keeps to that version. A fork would make that call again, under another key.
    *
    * @generated from field: bool unsettled = 72;
    */

@@ -1,0 +1,27 @@
+# K4: a fork repeated a compensation that was under way
+
+## How it showed
+
+A run was paused while its refund hung, and forked from after the charge. The fork refunded again under a new key, or shipped the goods.
+
+## Cause
+
+A call left no record until its attempt ended, so the partition did not know that the run had begun to compensate.
+
+## Fix
+
+Both SDKs open a compensating call before its code starts. The partition already refused a fork of a run that has had such a step open. The rule is in `docs/protocol.md`.
+
+## Test
+
+`TestAForkRepeatsNoCompensationThatWasUnderWay`, and the story `stuck-calls` for both SDKs.
+
+## Cost
+
+One more commit for each compensating call. Speed was not measured.
+
+## Relatives
+
+- After a terminate, or the death of the worker, the open step is known in the same way.
+- A forward call that was under way is made again by a fork, as is every call after its starting point. That is what a fork is for, but the operator could not see it. A run that a worker held at a pause or a terminate is now described as `unsettled` (`TestAStoppedRunSaysWhetherItMayHaveAnUnrecordedCall`). The fork is not refused: a terminated run, or one that kills its workers, could then never be forked without a new option.
+- A fork that terminated its source left the signals that had come with a start, so a third run began beside the fork. They are now undelivered, as after any terminate. `TestASignalWithAStartReachesARunHoweverThatEnds` had demanded that third run, and now forbids it.
