@@ -152,11 +152,15 @@ func TestALargeResultReachesItsWaitersOverManyEntries(t *testing.T) {
 
 func TestTheResultsOfChildrenAreForgottenOverManyEntries(t *testing.T) {
 	c, w, h := story(t)
-	const children = 48
-	kid := func(i int) string { return in(home, fmt.Sprintf("kid%02d", i)) }
+	const children, large = 5 * state.StepRows, 48
+	kid := func(i int) string { return in(home, fmt.Sprintf("kid%03d", i)) }
 	for i := range children {
 		h.step(fmt.Sprint(i), child(kid(i)))
-		w.take().finish(largest)
+		if i < children-large {
+			w.take().finish("")
+		} else {
+			w.take().finish(largest)
+		}
 	}
 	c.settle()
 	c.measure(state.PhaseWork+2*state.YieldWork, func() { h.continueAsNew("") })

@@ -13,7 +13,7 @@ import (
 
 // A run follows each child that it starts, and any other run that it waits for, as a fork does with
 // its source's children. It has a Child row for each, in which the end is kept until the follower
-// itself ends or continues as new. Every start or follow is answered with exactly one end, if only
+// continues as new, is replaced or is removed: a fork may need it even after the follower has ended. Every start or follow is answered with exactly one end, if only
 // to say why there will be no other, so no wait is left hanging.
 //
 // The row is named by the other run's id and uid. A child's uid comes from the step that starts it, so the parent
@@ -57,9 +57,14 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 			r.save()
 		}
 	case *pb.Notice_Follow:
-		takeFollow(tx, notice.RunId, notice.Follower)
+		takeFollow(tx, notice)
+	case *pb.Notice_Unfollow:
+		if r, f := findFollower(tx, notice.RunId, sameFollower(notice.Follower)); f != nil && !f.Gone && !r.ended() {
+			f.Gone = true
+			r.save()
+		}
 	case *pb.Notice_Cancel:
-		r := load(tx, notice.RunId)
+		r := load(tx, notice.RunId).latest()
 		if !r.endDecided() && r.obeys(notice) {
 			r.cancel(kind.Cancel)
 			further, r.outbox = r.outbox, nil
@@ -91,13 +96,31 @@ func (r *run) obeys(cancel *pb.Notice) bool {
 		parent.ChildUid == sender.ChildUid && slices.ContainsFunc(cancel.Predecessors, isParent)
 }
 
+func sameFollower(a *pb.Follower) func(*pb.Follower) bool {
+	return func(b *pb.Follower) bool { return a.RunId == b.RunId && a.Ticket == b.Ticket }
+}
+
+// findFollower looks among the followers of the run that has an id's row, and of its successor. It gives nil if none matches.
+func findFollower(tx *state.Tx, id string, matches func(*pb.Follower) bool) (*run, *pb.Follower) {
+	first := load(tx, id)
+	for _, r := range [...]*run{first, first.latest()} {
+		if i := slices.IndexFunc(r.Followers, matches); i >= 0 {
+			return r, r.Followers[i]
+		}
+	}
+	return nil, nil
+}
+
 // takeFollow answers a run that wants to hear of the end of another.
-func takeFollow(tx *state.Tx, id string, follower *pb.Follower) {
-	// A recheck asks again, also for a child that stood in for the one with the follower's uid.
-	r := load(tx, id)
-	if !slices.ContainsFunc(r.Followers, func(f *pb.Follower) bool { return f.RunId == follower.RunId && f.Ticket == follower.Ticket }) {
+func takeFollow(tx *state.Tx, notice *pb.Notice) {
+	// A recheck or a fork asks again, also for a child that stood in for the one with the follower's uid.
+	id, follower := notice.RunId, notice.Follower
+	r, _ := findFollower(tx, id, func(f *pb.Follower) bool {
+		return sameFollower(follower)(f) || f.ChildUid != "" && f.ChildUid == follower.ChildUid
+	})
+	if r == nil {
 		var err *api.Error
-		if r, err = loadByUID(tx, id, follower.ChildUid); err != nil {
+		if r, err = loadByUID(tx, id, cmp.Or(notice.Uid, follower.ChildUid)); err != nil {
 			refuseFollower(tx, id, follower, err)
 			return
 		}
@@ -115,12 +138,9 @@ func (r *run) addFollower(follower *pb.Follower) {
 		return f.RunId == follower.RunId && (f.Ticket == follower.Ticket || !bytes.Equal(f.Incarnation, follower.Incarnation))
 	})
 	switch {
-	case r.readOnly():
-		refuseFollower(r.tx, r.id, follower, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has not begun yet", r.id))
-		return
 	case i >= 0:
 		r.Followers[i] = follower
-	case len(r.Followers) < api.MaxFollowers:
+	case r.makeRoomForFollower():
 		r.Followers = append(r.Followers, follower)
 	default:
 		refuseFollower(r.tx, r.id, follower,
@@ -129,6 +149,20 @@ func (r *run) addFollower(follower *pb.Follower) {
 	}
 	r.outbox = append(r.outbox, r.searchMessage(follower, nil))
 	r.save()
+}
+
+// makeRoomForFollower reports false if too many wait. One that is gone keeps its entry until the room is needed, since its
+// fork may look for the run by that. The parent's always stays, but then does not count.
+func (r *run) makeRoomForFollower() bool {
+	parent := r.parent()
+	if len(r.Followers) < api.MaxFollowers || len(r.Followers) == api.MaxFollowers && parent.GetGone() {
+		return true
+	}
+	i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool { return f.Gone && f != parent })
+	if i >= 0 {
+		r.Followers = slices.Delete(r.Followers, i, i+1)
+	}
+	return i >= 0
 }
 
 // tellFollowers sends a run's end to those who wait for it. If the copies of its result would be too much for one item,
@@ -198,16 +232,53 @@ func (r *run) asFollower(childUID string, ticket uint64) *pb.Follower {
 	return &pb.Follower{RunId: r.id, Incarnation: r.Incarnation, ChildUid: childUID, Ticket: ticket}
 }
 
+// putChild gives a Child row a new ticket, and writes it. It may take the place of a void one.
+func (r *run) putChild(id, uid string, child *pb.Child) {
+	key := r.childKey(id, uid)
+	if void := new(pb.Child); r.tx.Load(key, void) && void.End != nil {
+		r.eraseTape(void.End)
+	}
+	child.Ticket = r.tx.Next()
+	r.tx.Save(key, child)
+	r.FirstChildTicket = cmp.Or(r.FirstChildTicket, child.Ticket)
+}
+
 // follow sends a start or a follow, and makes the row that its answer will find.
 func (r *run) follow(notice *pb.Notice, uid string, origin []byte) {
-	notice.Follower = r.asFollower(uid, r.tx.Next())
-	r.tx.Save(r.childKey(notice.RunId, uid), &pb.Child{Ticket: notice.Follower.Ticket})
-	r.FirstChildTicket = cmp.Or(r.FirstChildTicket, notice.Follower.Ticket)
+	child := &pb.Child{Uid: notice.Uid}
+	r.putChild(notice.RunId, uid, child)
+	notice.Follower = r.asFollower(uid, child.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))
+}
+
+func followNotice(id string, child *pb.Child) *pb.Notice {
+	return &pb.Notice{RunId: id, Uid: child.GetUid(), Kind: &pb.Notice_Follow{Follow: true}}
+}
+
+func (r *run) unfollowMessage(id string, child *pb.Child) *pb.Message {
+	follower := &pb.Follower{RunId: r.id, Ticket: child.Ticket}
+	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Unfollow{Unfollow: true}}, nil)
 }
 
 func (r *run) startChild(start *api.Start, origin []byte) {
 	r.follow(r.childStart(start), uidFor(origin, start.RunId), origin)
+}
+
+// takeOverChildren is for a fork, and the children whose starts it has copied. It takes the ends that its source has, and follows
+// the others at once, since their retention may be over by the time that it waits for them. The two runs have one slot.
+func (r *run) takeOverChildren(source *run, copied []*api.Event) {
+	for _, event := range copied {
+		if event.Kind != api.StepKind_STEP_KIND_CHILD || event.Failure != nil {
+			continue
+		}
+		start := event.Effects[len(event.Effects)-1]
+		if child := source.child(start.Name, start.Uid); child.GetEnd() == nil {
+			r.follow(followNotice(start.Name, child), start.Uid, nil)
+		} else {
+			r.tx.Delete(source.childKey(start.Name, start.Uid))
+			r.putChild(start.Name, start.Uid, child)
+		}
+	}
 }
 
 // childsEnd gives a run's end if it has arrived, and otherwise makes sure that it will.
@@ -217,9 +288,14 @@ func (r *run) childsEnd(id, uid string) *pb.Arrival {
 	}
 	child := r.child(id, uid)
 	if child == nil {
-		r.follow(&pb.Notice{RunId: id, Kind: &pb.Notice_Follow{Follow: true}}, uid, nil)
+		r.follow(followNotice(id, nil), uid, nil)
 	}
-	return child.GetEnd()
+	if child.GetEnd() == nil {
+		return nil
+	}
+	end := new(pb.Arrival)
+	state.Decode(r.readTape(child.End), end)
+	return end
 }
 
 func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
@@ -228,8 +304,12 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	if child.GetTicket() != follower.Ticket || child.End != nil { // a recheck may have asked again
 		return
 	}
-	end.TimeMs, child.End = r.tx.Now, end
+	end.TimeMs, child.End = r.tx.Now, new(pb.Tape)
+	r.setTail(child.End, r.tx.Encode(end))
 	r.tx.Save(r.childKey(id, uid), child)
+	if r.ended() {
+		return
+	}
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {
 		if o.Step.ChildRunId == id && o.Step.ChildUid == uid {
@@ -240,38 +320,64 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	r.save()
 }
 
-// passCancel cancels a child that was being waited for. A fork may not have begun to follow it yet.
+// passCancel cancels a child that was being waited for.
 func (r *run) passCancel(id, uid string) {
 	if id == "" {
 		return
 	}
-	if child := r.child(id, uid); child.GetEnd() == nil && (child != nil || len(r.Predecessors) > 0) {
+	if child := r.child(id, uid); child != nil && child.End == nil {
 		notice := &pb.Notice{
-			RunId: id, Follower: r.asFollower(uid, child.GetTicket()), Predecessors: r.Predecessors, Kind: &pb.Notice_Cancel{Cancel: r.Cancel},
+			RunId: id, Follower: r.asFollower(uid, child.Ticket), Predecessors: r.Predecessors, Kind: &pb.Notice_Cancel{Cancel: r.Cancel},
 		}
 		r.outbox = append(r.outbox, noticeMessage(notice, nil))
 	}
 }
 
-// forgetChildren makes the run's Child rows void at once. There can be thousands, each with a large
-// result, so it deletes only a first batch of them, and leaves the rest to a chore.
-func (r *run) forgetChildren() {
+// A sweep goes through a run's Child rows, and tells the children that have not ended that the run no longer waits for them.
+// There can be thousands, so it does only a first batch at once, and leaves the rest to a chore.
+type sweep uint64
+
+const (
+	keepingRows sweep = iota
+	deletingRows
+)
+
+// leaveChildren is for a run that has ended.
+func (r *run) leaveChildren() {
 	if r.FirstChildTicket != 0 {
-		deleteChildren(r.tx, r.id, r.tx.Last(), r.tx.Key(Children).Name(r.id))
+		r.sweepChildren(keepingRows, r.tx.Last(), r.tx.Key(Children).Name(r.id))
 	}
-	r.FirstChildTicket = 0
 }
 
-// deleteChildren deletes a run's Child rows from a key on, but for those that are newer than lastTicket.
+// forgetChildren makes the run's Child rows void at once.
+func (r *run) forgetChildren() (rows int) {
+	if r.FirstChildTicket != 0 {
+		rows = r.sweepChildren(deletingRows, r.tx.Last(), r.tx.Key(Children).Name(r.id))
+	}
+	r.FirstChildTicket = 0
+	return rows
+}
+
+// sweepChildren handles the rows from a key on, but for those that are newer than lastTicket.
 // The chore's place on the agenda is all the state that it has.
-func deleteChildren(tx *state.Tx, id string, lastTicket uint64, from state.Key) int {
-	rows, next := tx.Batch(from, tx.Key(Children).Name(id).End(), func(key state.Key) {
-		if child := new(pb.Child); tx.Load(key, child) && child.Ticket <= lastTicket {
+func (r *run) sweepChildren(how sweep, lastTicket uint64, from state.Key) (rows int) {
+	tx := r.tx
+	rows, next := tx.Batch(from, tx.Key(Children).Name(r.id).End(), func(key state.Key) {
+		child, parts := new(pb.Child), key.Parts()
+		if !tx.Load(key, child) || child.Ticket > lastTicket {
+			return
+		}
+		if parts.Name(); child.End == nil {
+			r.outbox = append(r.outbox, r.unfollowMessage(parts.Name(), child))
+		} else if how == deletingRows {
+			r.eraseTape(child.End)
+		}
+		if how == deletingRows {
 			tx.Delete(key)
 		}
 	})
 	if next != nil {
-		chore := tx.Key(Children).Name(id).Uint(lastTicket).Bytes(next...).In(next.Slot())
+		chore := tx.Key(Children).Name(r.id).Uint(uint64(how)).Uint(lastTicket).Bytes(next...).In(next.Slot())
 		tx.Reschedule(state.Chores, chore, 0, tx.Aging())
 	}
 	return rows
@@ -279,6 +385,8 @@ func deleteChildren(tx *state.Tx, id string, lastTicket uint64, from state.Key) 
 
 func childrenDue(tx *state.Tx, chore state.Key) (rows int) {
 	parts := chore.Parts()
-	id, lastTicket := parts.Name(), parts.Uint()
-	return deleteChildren(tx, id, lastTicket, state.Key(parts))
+	r, how, lastTicket := borrowRun(tx, parts.Name()), sweep(parts.Uint()), parts.Uint()
+	rows = r.sweepChildren(how, lastTicket, state.Key(parts))
+	sendNotice(tx, r.outbox...)
+	return rows
 }

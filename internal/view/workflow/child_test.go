@@ -121,3 +121,58 @@ func TestCancelReachesTheChildrenThatAreWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyParentsThatStillWaitCountTowardTheLimit(t *testing.T) {
+	for name, leave := range map[string]func(*worker, *held){
+		"they end":             func(_ *worker, h *held) { h.finish("") },
+		"they are terminated":  func(_ *worker, h *held) { h.c.control(h.id(), terminate) },
+		"they continue as new": func(w *worker, h *held) { h.continueAsNew(""); w.take() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			family(t, func(c *cluster, w *worker, first *held, cw *worker, id string) {
+				first.step("0", sharedChild(id))
+				c.settle()
+				kid := cw.take()
+				leave(w, first)
+				join := func(name string, i int) *held {
+					h := w.begin(fmt.Sprint(name, i))
+					h.step("0", sharedChild(id))
+					h.step("1", awaitChild(id))
+					c.settle()
+					return h
+				}
+				for i := range api.MaxFollowers + 1 {
+					leave(w, join("gone", i))
+				}
+				waiters := times(api.MaxFollowers+1, func(i int) *held { return join("waits", i) })
+				want(c.t, "parent", c.describe(id).ParentRunId, first.id())
+				kid.finish("done")
+				c.settle()
+				for _, waiter := range waiters[:api.MaxFollowers] {
+					c.wantHistory(waiter.id(), "0:child 1:await=done")
+				}
+				c.wantHistory(waiters[api.MaxFollowers].id(), "0:child 1:await!refused")
+			})
+		})
+	}
+}
+
+func TestAForkFindsASharedChildThatHasForgottenItsSource(t *testing.T) {
+	family(t, func(c *cluster, w *worker, source *held, cw *worker, id string) {
+		kid := cw.begin("child")
+		source.step("0", sharedChild(id))
+		source.finish("")
+		for i := range api.MaxFollowers {
+			h := w.begin(fmt.Sprint("later", i))
+			h.step("0", sharedChild(id))
+			h.finish("")
+			c.settle()
+		}
+		c.do(&api.Fork{RunId: source.id(), NewRunId: in(home, "fork"), FromStep: 1})
+		w.take().step("1", awaitChild(id))
+		c.settle()
+		kid.finish("done")
+		c.settle()
+		c.wantHistory(in(home, "fork"), "0:child 1:await=done")
+	})
+}

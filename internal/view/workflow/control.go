@@ -22,9 +22,6 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 		}
 		return api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has already ended: fork it to go on from one of its steps", r.id)
 	}
-	if r.readOnly() {
-		return api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q begins once the run that it replaces has ended: ask again", r.id)
-	}
 	switch c.Action {
 	case api.Control_ACTION_CANCEL:
 		r.cancel(failure(api.Failure_KIND_CANCELED, cmp.Or(c.Reason, "canceled")))

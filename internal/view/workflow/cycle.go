@@ -28,13 +28,22 @@ func (r *run) searchMessage(follower *pb.Follower, from *pb.CycleSearch) *pb.Mes
 	if bits.OnesCount64(search.Hops) == 1 {
 		search.Checkpoint = link
 	}
-	return noticeMessage(&pb.Notice{RunId: r.id, Follower: follower, Kind: &pb.Notice_Search{Search: search}}, nil)
+	return noticeMessage(&pb.Notice{RunId: r.id, Uid: r.uid(), Follower: follower, Kind: &pb.Notice_Search{Search: search}}, nil)
 }
 
 // takeSearch handles a search at the follower that it was sent to, and returns the messages that it leads to.
 func (r *run) takeSearch(notice *pb.Notice, search *pb.CycleSearch) (further []*pb.Message) {
-	if child := r.child(notice.RunId, notice.Follower.ChildUid); child.GetTicket() != notice.Follower.Ticket || child.End != nil {
-		return nil // The run has ended or continued as new, or already has its answer.
+	named := notice.Follower.ChildUid
+	child := r.child(notice.RunId, named)
+	if child.GetTicket() != notice.Follower.Ticket || child.End != nil {
+		return nil // The run has continued as new, or already has its answer.
+	}
+	if named != "" && named != notice.Uid && child.Uid == "" { // Its start has used an existing run, which a fork must find again.
+		child.Uid = notice.Uid
+		r.tx.Save(r.childKey(notice.RunId, named), child)
+	}
+	if r.ended() {
+		return nil
 	}
 	height := search.Height
 	for _, link := range [...]*pb.Link{search.First, search.Checkpoint} {

@@ -40,6 +40,10 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "the effects of run %q have passed through %d forks, which is the limit: "+
 			"fork it from before its first step with effects", source.id, api.MaxForkDepth)
 	}
+	r.takeOverChildren(source, events)
+	// The source leaves its children first, so that a child with all the followers that it may have has room for the fork.
+	follows := r.outbox
+	r.outbox = nil
 	r.save()
 	if takesOver {
 		source.Heir = r.id
@@ -48,6 +52,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		}
 		source.save()
 	}
+	sendNotice(tx, follows...)
 	return nil
 }
 

@@ -2,9 +2,11 @@ package workflow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
 )
 
 func TestAForksCancelReachesTheChildrenThatItHasTakenOver(t *testing.T) {
@@ -50,4 +52,75 @@ func TestAStoppedRunSaysWhetherItMayHaveAnUnrecordedCall(t *testing.T) {
 			want(t, "the run that slept", c.describe(idle.id()).Unsettled, false)
 		})
 	}
+}
+
+func sharedChild(id string) *api.Command {
+	cmd := child(id)
+	cmd.Step.Sent[0].GetStart().IfRunning = useExisting
+	return cmd
+}
+
+// The child's retention is over by the time that the fork waits for it.
+func TestAForkGetsTheEndOfAChildThatIsLongGone(t *testing.T) {
+	for _, order := range []string{
+		"end expire pause fork", "end wait terminate expire fork", "terminate end fork expire", "pause fork end expire",
+		"end expire pause fork pause fork", "pause fork pause fork end expire",
+	} {
+		for _, shared := range []bool{false, true} {
+			t.Run(fmt.Sprint(order, ", shared: ", shared), func(t *testing.T) {
+				family(t, func(c *cluster, _ *worker, parent *held, cw *worker, id string) {
+					if shared {
+						c.do(&api.Start{RunId: id, Workflow: flow})
+					}
+					parent.step("0", sharedChild(id))
+					c.settle()
+					run := parent.id()
+					kid := cw.take()
+					for _, word := range strings.Fields(order) {
+						switch word {
+						case "end":
+							kid.finish(largest)
+						case "wait":
+							c.pass(minute)
+						case "expire":
+							c.pass(c.describe(id).EndedAtMs + retention + 1 - c.at.Now)
+							c.refused(c.ask(&api.DescribeRun{RunId: id}), api.Code_CODE_NOT_FOUND)
+						case "pause":
+							c.control(run, pause)
+						case "terminate":
+							c.control(run, terminate)
+						case "fork":
+							c.do(&api.Fork{RunId: run, NewRunId: run + "f", FromStep: 1})
+							run += "f"
+						}
+						c.settle()
+					}
+					fork := c.worker(home, longLease).take()
+					want(c.t, "the result", string(fork.step("1", awaitChild(id)).Event.GetResult()) == largest, true)
+					fork.finish("")
+					c.pass(retention + 1)
+					c.wantNoRows()
+				})
+			})
+		}
+	}
+}
+
+func TestAForkTakesOverAFullHistoryOfChildrenWithinItsBudget(t *testing.T) {
+	c, _, h := story(t)
+	kid := func(i int) string { return in(site, fmt.Sprintf("%0300d", i)) }
+	const children = api.MaxHistorySteps - 1
+	for i := range children {
+		h.step(fmt.Sprint(i), child(kid(i)))
+	}
+	c.settle()
+	for cw, ended := c.worker(site, longLease), 0; ended < children/2; {
+		for _, running := range cw.claim(100) {
+			running.finish(largest[:2000])
+			ended++
+		}
+	}
+	c.settle()
+	c.control(h.id(), pause)
+	c.measure(state.MaxItemWork/2, func() { c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: children}) })
 }

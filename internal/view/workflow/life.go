@@ -105,11 +105,12 @@ func (r *run) conclude() {
 		return
 	}
 	r.Open, r.Branches, r.KeptTimeouts, r.RefusedPlaces = nil, nil, nil, nil
-	r.forgetChildren()
 	if !r.endDecided() {
+		r.forgetChildren()
 		r.continueAsNew()
 		return
 	}
+	r.leaveChildren()
 	r.Wanted = false
 	r.EndedAtMs = r.tx.Now
 	r.beginRetention()

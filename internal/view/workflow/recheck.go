@@ -108,9 +108,14 @@ func tableAfter(table state.Table) state.Key {
 }
 
 func (r *run) followAgain(id, uid string) {
-	if child := r.child(id, uid); child != nil && child.End == nil {
-		follower := r.asFollower(uid, child.Ticket)
-		sendNotice(r.tx, noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Follow{Follow: true}}, nil))
+	switch child := r.child(id, uid); {
+	case child == nil || child.End != nil:
+	case r.ended():
+		sendNotice(r.tx, r.unfollowMessage(id, child))
+	default:
+		notice := followNotice(id, child)
+		notice.Follower = r.asFollower(uid, child.Ticket)
+		sendNotice(r.tx, noticeMessage(notice, nil))
 	}
 }
 
@@ -247,7 +252,7 @@ func (r *run) closeAsLost(o *pb.Open, doubtful bool) {
 		r.Ending, r.Wanted = nil, true
 	}
 	if finished && r.Successor != nil {
-		r.terminate("a new run has replaced it", 0)
+		r.terminate(whyReplaced, 0)
 	} else if doubtful {
 		r.pauseInDoubt(o.Step.Name, "may have")
 	} else if finished {

@@ -568,7 +568,7 @@ func TestARunThatIsBeingReplacedDoesNotCompleteWithoutALostStep(t *testing.T) {
 	recoverSite, uid := c.survivor(site), c.describe(h.id()).Uid
 	h.step("0", atSite(commit("swap", add(in(site, "n")))))
 	h.finish("")
-	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfRunning: api.IdPolicy_ID_POLICY_REPLACE})
+	c.do(&api.Start{RunId: h.id(), Workflow: flow, IfEnded: api.IdPolicy_ID_POLICY_REPLACE})
 	recoverSite()
 	c.settle()
 	want(t, "the old run", c.ok(c.ask(&api.DescribeRun{RunId: h.id(), Uid: uid})).GetRun().Status, api.RunStatus_RUN_STATUS_TERMINATED)

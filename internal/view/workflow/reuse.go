@@ -62,51 +62,41 @@ func idToStart(effect *api.Effect) string {
 	return cmp.Or(effect.GetStart().GetRunId(), effect.GetPush().GetRunId())
 }
 
-// replaced tells whether a new run waits for this one's remote step to come back. It is false of nil.
-func (r *run) replaced() bool { return r != nil && r.Successor != nil }
-
-func (r *run) successorUID() string { return uidFor(r.Successor.Origin, r.id) }
+const whyReplaced = "a new run has replaced it"
 
 func (r *run) pastKey(uid string) state.Key {
 	return r.tx.Key(PastRuns).Name(r.id).Name(uid).In(r.slot)
 }
 
-// loadByUID is loadStarted for the run with a uid, or without one for the latest. Any but the latest is only for reading.
+// loadByUID is loadStarted for the run with a uid, or without one for the latest. One from PastRuns cannot be saved.
 func loadByUID(tx *state.Tx, id, uid string) (*run, *api.Error) {
-	latest, err := loadStarted(tx, id)
-	if uid == "" && latest.replaced() {
-		uid = latest.successorUID()
+	r := load(tx, id)
+	switch latest := r.latest(); {
+	case uid == "" && !r.started():
+		return nil, errNoRun(id)
+	case uid == "", uid == latest.uid():
+		return latest, nil
+	case uid == r.uid():
+		return r, nil
 	}
-	if uid == "" || err == nil && uid == latest.uid() {
-		return latest, err
-	}
-	r := borrowRun(tx, id)
-	if latest.replaced() && uid == latest.successorUID() {
-		next := latest.Successor
-		r.Workflow, r.Incarnation, r.PreviousUid = next.Start.Workflow, hash(next.Origin, id), latest.uid()
-	} else if !tx.Load(r.pastKey(uid), &r.Run) {
+	past := borrowRun(tx, id)
+	if !tx.Load(past.pastKey(uid), &past.Run) {
 		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "there is no run %q with the uid %s: its retention may be over", id, uid)
 	}
-	return r, nil
+	return past, nil
 }
-
-// readOnly is true of a run that is not the latest with its id.
-func (r *run) readOnly() bool { return r.key == nil }
 
 // Start begins a run, or finds the one that has its id, as its policies say.
 func Start(tx *state.Tx, s *api.Start) (*api.StartResult, *api.Error) {
 	r := load(tx, s.RunId)
-	created, err := r.judgeStart(s, false)
+	created, err := r.latest().judgeStart(s, false)
 	if err != nil {
 		return nil, err
 	}
 	if created {
 		r.takeID(r.pendingStart(s))
 	}
-	result := &api.StartResult{Created: created, Uid: r.uid()}
-	if r.Successor != nil {
-		result.Uid = r.successorUID()
-	}
+	result := &api.StartResult{Created: created, Uid: r.latest().uid()}
 	if created {
 		r.save()
 	}
@@ -119,15 +109,10 @@ func (r *run) judgeStart(s *api.Start, ofChild bool) (create bool, _ *api.Error)
 		return true, nil
 	}
 	policy := s.IfRunning
-	if r.ended() {
+	if r.endDecided() {
 		policy = s.IfEnded
 	}
 	switch {
-	case r.Successor != nil: // for the moment that it takes a remote step to come back
-		if next := r.Successor.Start; ofChild || policy != api.IdPolicy_ID_POLICY_UNSPECIFIED || next.Workflow != s.Workflow ||
-			!sameDigest(next.InputDigest, s.InputDigest) && !bytes.Equal(next.Input, s.Input) {
-			return false, r.errTaken("is being replaced")
-		}
 	case policy == api.IdPolicy_ID_POLICY_REPLACE,
 		policy == api.IdPolicy_ID_POLICY_REPLACE_IF_FAILED && r.Ending.Status != api.RunStatus_RUN_STATUS_COMPLETED:
 		return true, nil
@@ -144,7 +129,7 @@ func (r *run) judgeStart(s *api.Start, ofChild bool) (create bool, _ *api.Error)
 
 func (r *run) errTaken(why string) *api.Error {
 	which := "a live"
-	if r.ended() {
+	if r.endDecided() {
 		which = "an ended"
 	}
 	return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the run id %q is taken by %s run of %q that %s: "+
@@ -184,7 +169,10 @@ func (r *run) takeID(next *pb.PendingStart) {
 		return
 	}
 	if !r.endDecided() {
-		r.terminate("a new run has replaced it", 0)
+		r.terminate(whyReplaced, 0)
+	}
+	if r.Successor != nil {
+		next.PreviousUid = r.dropSuccessor()
 	}
 	next.Origin = r.unusedOrigin(next.Origin)
 	r.Successor = next
@@ -193,11 +181,13 @@ func (r *run) takeID(next *pb.PendingStart) {
 // unusedOrigin gives an origin from which no earlier run of the id has its uid. A step that is repeated
 // after a recovery has the origin that it had before.
 func (r *run) unusedOrigin(origin []byte) []byte {
-	uid := uidFor(origin, r.id)
-	if _, used := r.tx.Get(r.pastKey(uid)); used || uid == r.uid() {
-		return slices.Concat(origin, []byte(r.uid()))
+	for {
+		uid := uidFor(origin, r.id)
+		if _, used := r.tx.Get(r.pastKey(uid)); !used && uid != r.uid() {
+			return origin
+		}
+		origin = slices.Concat(origin, []byte(r.uid()))
 	}
-	return origin
 }
 
 // begin starts a run under an id that is free, or whose run has ended.
@@ -208,10 +198,8 @@ func (r *run) begin(next *pb.PendingStart) {
 		r.retire()
 	}
 	r.start(next.Start, origin)
-	r.Trace, r.StartedAgain = next.Trace, next.StartedAgain
-	if next.Parent != nil {
-		r.IsChild, r.Followers = true, []*pb.Follower{next.Parent}
-	}
+	r.StartedAgain = next.StartedAgain
+	r.catchUp(next)
 }
 
 // beginNext follows a run's end with the start that has waited for it, if there is one.
@@ -228,6 +216,7 @@ func (r *run) beginNext() {
 // which has only what belongs to the id: the keys of the signals that were read, and those that wait for the next run.
 func (r *run) retire() {
 	tx, uid := r.tx, r.uid()
+	r.forgetChildren()
 	r.settlePermits()
 	r.requeue("")
 	r.reindex(indexState{})
@@ -238,13 +227,18 @@ func (r *run) retire() {
 
 	keys, plain, withStart := r.SignalKeys, r.Signals, r.SignalsWithStart
 	r.SignalKeys, r.Signals, r.SignalsWithStart, r.Successor = nil, nil, nil, nil
-	tx.Create(r.pastKey(uid), &r.Run)
-	tx.Reschedule(state.Chores, r.pastKey(uid), 0, r.ExpiresAtMs)
+	r.keepAsPast()
 
 	r.Reset() // only the row
 	r.Input, r.History, r.PreviousUid = new(pb.Tape), new(pb.Tape), uid
 	r.SignalKeys, r.Signals, r.SignalsWithStart = keys, plain, withStart
 	r.was = indexState{stored: r.was.stored, agenda: state.Deadlines}
+}
+
+func (r *run) keepAsPast() {
+	key := r.pastKey(r.uid())
+	r.tx.Create(key, &r.Run)
+	r.tx.Reschedule(state.Chores, key, 0, r.ExpiresAtMs)
 }
 
 // removePast deletes a replaced run whose retention is over.
@@ -269,13 +263,13 @@ func (r *run) isStartedAgain(parent *pb.Follower, start *api.Start) bool {
 // startFor handles a start whose sender hears no answer: that of a parent, a schedule, a job or an outbox. It tells
 // whether the start has created a run, which the caller must then save. One that is refused becomes a dead letter.
 func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (created bool) {
-	parent := notice.Follower
-	if r.isStartedAgain(parent, start) {
-		r.Followers[0] = parent // The parent has a new ticket, by which it takes the end and sends a cancel.
-		r.addFollower(parent)
+	parent, latest := notice.Follower, r.latest()
+	if latest.isStartedAgain(parent, start) {
+		latest.Followers[0] = parent // The parent has a new ticket, by which it takes the end and sends a cancel.
+		latest.addFollower(parent)
 		return false
 	}
-	created, err := r.judgeStart(start, parent != nil)
+	created, err := latest.judgeStart(start, parent != nil)
 	if created {
 		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent, StartedAgain: notice.StartedAgain})
 		if len(notice.Permits) > 0 || notice.OrderPlace != nil { // A job has no policies, so it has found the id free.
@@ -295,10 +289,10 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 			refuseFollower(r.tx, r.id, parent, err)
 		}
 	case parent != nil:
-		r.addFollower(parent)
+		latest.addFollower(parent)
 	default:
-		r.RepeatedStarts++
-		r.save()
+		latest.RepeatedStarts++
+		latest.save()
 	}
 	return false
 }

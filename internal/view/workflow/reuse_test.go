@@ -141,7 +141,6 @@ func TestARunThatIsReplacedFirstRecordsItsRemoteStep(t *testing.T) {
 	start.IfRunning = byDefault
 	want(t, "a repeat", c.start(start), "existing")
 	want(t, "a signal", c.send(keyed(id, "a")), "accepted")
-	c.refused(c.tryEffect(&api.Control{RunId: id, Action: terminate}), api.Code_CODE_WRONG_STATUS)
 	w.findsNothing()
 	c.settle()
 	history := c.ask(&api.History{RunId: id, Uid: oldUID}).GetHistory()

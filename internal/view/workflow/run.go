@@ -28,6 +28,8 @@ type run struct {
 	key    state.Key
 	was    indexState
 	outbox []*pb.Message
+	// predecessor is set if the run has no row yet, and waits in that one's.
+	predecessor *run
 	// The row's tapes and its usual list of open steps lie here, so that loading it takes no allocation for them.
 	tapes [3]pb.Tape
 	opens [1]*pb.Open
@@ -148,16 +150,22 @@ func (r *run) indexState() indexState {
 	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
-		s.byListing = r.ended() && !s.troubled && r.Input.Number == 0 && r.History.Number == 0 && r.SignalKeys.Number == 0
+		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 &&
+			r.Input.Number == 0 && r.History.Number == 0 && r.SignalKeys.Number == 0
 	}
 	return s
 }
 
 func (r *run) save() {
-	if r.readOnly() {
+	if r.predecessor != nil {
+		r.saveAsSuccessor()
+		return
+	}
+	if r.key == nil {
 		panic("workflow: only the latest run of an id can be saved")
 	}
-	if r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
+	// The successor that begins with this end may have been terminated already.
+	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
 		r.conclude()
 	}
 	if r.claimable() && r.activationBytes() > maxActivationBytes {
@@ -303,7 +311,9 @@ func (r *run) remove() (rows int) {
 	r.reindex(indexState{})
 	r.tx.Delete(r.key)
 	r.closeMailbox(&r.Signals)
-	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.eraseTape(r.SignalKeys)
+	rows = 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.eraseTape(r.SignalKeys) + r.forgetChildren()
+	sendNotice(r.tx, r.outbox...)
+	return rows
 }
 
 // expireListed is expire for the usual run, which has left only its own row and that in the list. The

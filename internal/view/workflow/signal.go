@@ -69,22 +69,26 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 
 // checkSignal says why no run will read a signal, if that is already known.
 func (r *run) checkSignal(s *api.Signal) *api.Error {
-	var late bool
-	switch {
-	case s.Start != nil:
-		if r.started() && !r.ended() && r.Workflow != s.Start.Workflow {
-			return r.errTaken("is of another workflow")
+	latest := r.latest()
+	if s.Start != nil {
+		if workflow := latest.nextReader(); workflow != "" && workflow != s.Start.Workflow {
+			return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the run id %q is taken by a live run of %q that is of another workflow: "+
+				"use another id", r.id, workflow)
 		}
-	case r.Successor != nil:
-		late = s.Uid != "" && s.Uid != r.successorUID()
-	default:
-		late = r.endDecided() || s.Uid != "" && s.Uid != r.uid()
-	}
-	if late {
+	} else if latest.endDecided() || s.Uid != "" && s.Uid != latest.uid() {
 		return api.Errorf(api.Code_CODE_RUN_ENDED, "run %q has ended without reading the signal %q: "+
 			"to reach a run in any case, send the signal with a start", r.id, s.Name)
 	}
 	return nil
+}
+
+// nextReader is the workflow of the run that would get a signal with a start. It is empty if the signal would have a run of its own.
+func (r *run) nextReader() string {
+	if !r.endDecided() {
+		return r.Workflow
+	}
+	next, _ := r.oldestSignalStart()
+	return next.GetStart().GetWorkflow()
 }
 
 // endWait gives a signal to the first wait that is open for it, and tells whether one has read it.

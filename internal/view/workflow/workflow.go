@@ -13,7 +13,8 @@
 // Begin with run.go: every operation loads a run's row, changes it and saves it. Then:
 //
 //   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
-//     schedule.go starts them by the clock. reuse.go decides what happens to a start whose id is taken.
+//     schedule.go starts them by the clock. reuse.go decides what happens to a start whose id is taken,
+//     and successor.go has the run that waits for its id.
 //   - lease.go and claim.go hand runs to workers, once permits.go lets them. version.go keeps a run on one path
 //     while its code changes, and blocked.go finds it a worker whose code can continue it. probation.go finds a run
 //     that kills its workers.

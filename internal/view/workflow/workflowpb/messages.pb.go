@@ -497,7 +497,10 @@ type Notice struct {
 	//	*Notice_Cancel
 	//	*Notice_Ended
 	//	*Notice_Search
+	//	*Notice_Unfollow
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
+	// With a search: the uid of the run that is followed. With a follow: that uid, if a search has told it.
+	Uid string `protobuf:"bytes,10,opt,name=uid,proto3" json:"uid,omitempty"`
 	// With a start: those of the job that becomes the run.
 	Permits []*viewpb.Permit `protobuf:"bytes,7,rep,name=permits,proto3" json:"permits,omitempty"`
 	// With a start: the queue of that job.
@@ -608,6 +611,22 @@ func (x *Notice) GetSearch() *CycleSearch {
 	return nil
 }
 
+func (x *Notice) GetUnfollow() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Unfollow); ok {
+			return x.Unfollow
+		}
+	}
+	return false
+}
+
+func (x *Notice) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
 func (x *Notice) GetPermits() []*viewpb.Permit {
 	if x != nil {
 		return x.Permits
@@ -669,6 +688,11 @@ type Notice_Search struct {
 	Search *CycleSearch `protobuf:"bytes,8,opt,name=search,proto3,oneof"`
 }
 
+type Notice_Unfollow struct {
+	// The follower has ended, or has continued as new.
+	Unfollow bool `protobuf:"varint,9,opt,name=unfollow,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -678,6 +702,8 @@ func (*Notice_Cancel) isNotice_Kind() {}
 func (*Notice_Ended) isNotice_Kind() {}
 
 func (*Notice_Search) isNotice_Kind() {}
+
+func (*Notice_Unfollow) isNotice_Kind() {}
 
 // CycleSearch goes from a run to its followers, and on to theirs, to find out whether they follow each other in a circle.
 type CycleSearch struct {
@@ -927,7 +953,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\x12\x18\n" +
-	"\arequest\x18\x1e \x01(\x04R\arequest\"\x99\x04\n" +
+	"\arequest\x18\x1e \x01(\x04R\arequest\"\xc9\x04\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -935,7 +961,10 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06follow\x18\x04 \x01(\bH\x00R\x06follow\x12-\n" +
 	"\x06cancel\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x06cancel\x126\n" +
 	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12<\n" +
-	"\x06search\x18\b \x01(\v2\".keelson.view.workflow.CycleSearchH\x00R\x06search\x12.\n" +
+	"\x06search\x18\b \x01(\v2\".keelson.view.workflow.CycleSearchH\x00R\x06search\x12\x1c\n" +
+	"\bunfollow\x18\t \x01(\bH\x00R\bunfollow\x12\x10\n" +
+	"\x03uid\x18\n" +
+	" \x01(\tR\x03uid\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x14\n" +
 	"\x05queue\x182 \x01(\tR\x05queue\x12:\n" +
 	"\vorder_place\x18\x82\x01 \x01(\v2\x18.keelson.view.OrderPlaceR\n" +
@@ -1050,6 +1079,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Cancel)(nil),
 		(*Notice_Ended)(nil),
 		(*Notice_Search)(nil),
+		(*Notice_Unfollow)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1027,7 +1027,11 @@ type PendingStart struct {
 	// The name of the signal that it came with.
 	Signal string `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
 	// As in Run.
-	StartedAgain  bool `protobuf:"varint,30,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
+	StartedAgain bool `protobuf:"varint,30,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
+	// Of a successor: the fields of its row that others have set while it waits. See successor.go.
+	Meanwhile *Run `protobuf:"bytes,6,opt,name=meanwhile,proto3" json:"meanwhile,omitempty"`
+	// Of a successor that has taken the place of another: that one's uid.
+	PreviousUid   string `protobuf:"bytes,7,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1106,20 @@ func (x *PendingStart) GetStartedAgain() bool {
 		return x.StartedAgain
 	}
 	return false
+}
+
+func (x *PendingStart) GetMeanwhile() *Run {
+	if x != nil {
+		return x.Meanwhile
+	}
+	return nil
+}
+
+func (x *PendingStart) GetPreviousUid() string {
+	if x != nil {
+		return x.PreviousUid
+	}
+	return ""
 }
 
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
@@ -1544,9 +1562,12 @@ func (x *Arrival) GetKey() string {
 
 // Child is what a run knows of another whose end it may wait for.
 type Child struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	End           *Arrival               `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ticket uint64                 `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// An encoded Arrival, once it has come. A fork can take over a tape without reading a large result.
+	End *Tape `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The uid of the run that the start has used, if that is not the one that the row is named by.
+	Uid           string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,11 +1609,18 @@ func (x *Child) GetTicket() uint64 {
 	return 0
 }
 
-func (x *Child) GetEnd() *Arrival {
+func (x *Child) GetEnd() *Tape {
 	if x != nil {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Child) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
 }
 
 // Follower names a Child row. The ticket tells it from later ones under the same two run ids.
@@ -1603,7 +1631,9 @@ type Follower struct {
 	// The uid that it knows the other run by, or empty if it knows only the id.
 	ChildUid string `protobuf:"bytes,3,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
 	// The follower's own.
-	Incarnation   []byte `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation []byte `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// It has ended or continued as new, and so counts toward no limit.
+	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1664,6 +1694,13 @@ func (x *Follower) GetIncarnation() []byte {
 		return x.Incarnation
 	}
 	return nil
+}
+
+func (x *Follower) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
 }
 
 // Lease is a worker's lease on the partition. It has ended when its row is gone, or a recovery has voided it.
@@ -2068,14 +2105,16 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xee\x01\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xcb\x02\n" +
 	"\fPendingStart\x12'\n" +
 	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
 	"\x05trace\x18\x03 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x127\n" +
 	"\x06parent\x18\x04 \x01(\v2\x1f.keelson.view.workflow.FollowerR\x06parent\x12\x16\n" +
 	"\x06signal\x18\x05 \x01(\tR\x06signal\x12#\n" +
-	"\rstarted_again\x18\x1e \x01(\bR\fstartedAgain\"{\n" +
+	"\rstarted_again\x18\x1e \x01(\bR\fstartedAgain\x128\n" +
+	"\tmeanwhile\x18\x06 \x01(\v2\x1a.keelson.view.workflow.RunR\tmeanwhile\x12!\n" +
+	"\fprevious_uid\x18\a \x01(\tR\vpreviousUid\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2113,15 +2152,17 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12'\n" +
 	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x10\n" +
-	"\x03key\x182 \x01(\tR\x03key\"Q\n" +
+	"\x03key\x182 \x01(\tR\x03key\"`\n" +
 	"\x05Child\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x120\n" +
-	"\x03end\x18\x02 \x01(\v2\x1e.keelson.view.workflow.ArrivalR\x03end\"x\n" +
+	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
+	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\"\x8c\x01\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
 	"\tchild_uid\x18\x03 \x01(\tR\bchildUid\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\fR\vincarnation\"\x95\x02\n" +
+	"\vincarnation\x18\x04 \x01(\fR\vincarnation\x12\x12\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"\x95\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
@@ -2220,21 +2261,22 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	26, // 23: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
 	23, // 24: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
 	14, // 25: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	27, // 26: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	28, // 27: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	19, // 28: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	25, // 29: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	20, // 30: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	20, // 31: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	23, // 32: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	12, // 33: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Arrival
-	16, // 34: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	29, // 35: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	0,  // 26: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	27, // 27: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	28, // 28: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	19, // 29: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	25, // 30: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	20, // 31: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	20, // 32: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	23, // 33: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	8,  // 34: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 35: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	29, // 36: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }

@@ -1,0 +1,144 @@
+package workflow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// withAndWithoutAStepOut tells a story twice. Whether the old run has a step out must make no difference to anybody.
+func withAndWithoutAStepOut(t *testing.T, name string, tell func(c *cluster, w *worker, old *held)) {
+	for _, out := range []bool{false, true} {
+		t.Run(fmt.Sprint(name, ", a step is out: ", out), func(t *testing.T) {
+			c, w, old := story(t)
+			if out {
+				old.step("0", commit("remote", add(in(site, "n"))))
+			}
+			tell(c, w, old)
+			c.settle()
+			for _, run := range c.ask(&api.ListRuns{}).GetListRuns().GetRuns() {
+				c.tryEffect(&api.Control{RunId: run.RunId, Action: terminate})
+			}
+			c.settle()
+			c.pass(retention + 1)
+			c.wantNoRows()
+		})
+	}
+}
+
+func replacing(id, input string) *api.Start {
+	return &api.Start{RunId: id, Workflow: flow, Input: []byte(input), IfRunning: replace}
+}
+
+func replacingChild(id string) *api.Command {
+	cmd := child(id)
+	cmd.Step.Sent[0].GetStart().IfRunning = replace
+	return cmd
+}
+
+func TestAStartKeepsToItsPolicyWhileTheLastRunHasAStepOut(t *testing.T) {
+	withAndWithoutAStepOut(t, "after a terminate", func(c *cluster, w *worker, old *held) {
+		c.control(old.id(), terminate)
+		want(c.t, "a start that replaces only a live run", c.start(replacing(old.id(), "new")), "already_exists")
+		want(c.t, "start", c.start(&api.Start{RunId: old.id(), Workflow: flow, Input: old.Input, IfEnded: replaceIfFailed}), "created")
+		want(c.t, "a repeat", c.start(&api.Start{RunId: old.id(), Workflow: flow, Input: old.Input, IfEnded: replace}), "existing")
+		want(c.t, "using it", c.start(&api.Start{RunId: old.id(), Workflow: flow, IfRunning: useExisting}), "existing")
+		c.settle()
+		w.take()
+	})
+	withAndWithoutAStepOut(t, "replaced twice", func(c *cluster, w *worker, old *held) {
+		id, parent := old.id(), w.begin("parent")
+		start := replacingChild(id)
+		start.Step.Sent[0].GetStart().Input = []byte(largest)
+		parent.step("0", start)
+		parent.step("1", awaitChild(id))
+		want(c.t, "a signal", c.send(keyed(id, "lost")), "accepted")
+		want(c.t, "a signal with a start", c.send(withStart(id, "kept")), "accepted")
+		awaiting := &api.DescribeRun{RunId: id}
+		_, topic := c.query(awaiting)
+		want(c.t, "the second", c.do(replacing(id, "newest")).GetStart().Created, true)
+		want(c.t, "woken", c.wasWoken(topic), true)
+		want(c.t, "the first", c.ask(awaiting).GetRun().Status, terminated)
+		c.wantHistory(parent.id(), "0:child 1:await!terminated")
+		c.wantUndelivered("unread:signal=lost")
+		c.settle()
+		next := w.take()
+		want(c.t, "input and signal", string(next.Input)+" "+next.read("0"), "newest kept")
+		want(c.t, "previous", c.describe(id).PreviousUid, awaiting.Uid)
+	})
+	withAndWithoutAStepOut(t, "a signal with the start of another workflow", func(c *cluster, _ *worker, old *held) {
+		c.do(&api.Start{RunId: old.id(), Workflow: "other", IfRunning: replace})
+		signal := withStart(old.id(), "a")
+		want(c.t, "for the old run's workflow", c.send(signal), "already_exists")
+		signal.Start.Workflow = "other"
+		want(c.t, "for the new run's", c.send(signal), "accepted")
+	})
+}
+
+func TestARunCanBeControlledWhileItWaitsForTheOneThatItReplaces(t *testing.T) {
+	withAndWithoutAStepOut(t, "cancel", func(c *cluster, w *worker, old *held) {
+		start := replacing(old.id(), "new")
+		start.DelayMs = minute
+		c.do(start)
+		c.control(old.id(), cancel)
+		c.settle()
+		want(c.t, "canceled", w.take().CancelRequested, true)
+	})
+	withAndWithoutAStepOut(t, "pause", func(c *cluster, w *worker, old *held) {
+		c.do(replacing(old.id(), "new"))
+		c.control(old.id(), pause)
+		c.wantStatus(old.id(), paused)
+		c.settle()
+		w.findsNothing()
+		c.control(old.id(), resume)
+		w.take()
+	})
+	withAndWithoutAStepOut(t, "terminate", func(c *cluster, w *worker, old *held) {
+		uid := c.do(replacing(old.id(), "new")).GetStart().Uid
+		c.send(withStart(old.id(), "a"))
+		c.control(old.id(), terminate)
+		want(c.t, "a later signal", c.send(keyed(old.id(), "b")), "run_ended")
+		c.settle()
+		w.findsNothing()
+		c.wantStatus(old.id(), terminated)
+		want(c.t, "uid", c.describe(old.id()).Uid, uid)
+		c.wantUndelivered("unread:signal=a")
+	})
+	withAndWithoutAStepOut(t, "terminate, and start again", func(c *cluster, w *worker, old *held) {
+		c.do(replacing(old.id(), "new"))
+		c.control(old.id(), terminate)
+		want(c.t, "start", c.start(&api.Start{RunId: old.id(), Workflow: flow, Input: []byte("again"), IfEnded: replace}), "created")
+		c.settle()
+		want(c.t, "input", string(w.take().Input), "again")
+	})
+}
+
+func TestAChildThatWaitsForItsIDCanBeCanceledAndFollowed(t *testing.T) {
+	withAndWithoutAStepOut(t, "by its parent", func(c *cluster, w *worker, old *held) {
+		parent := w.begin("parent")
+		parent.step("0", replacingChild(old.id()))
+		parent.step("1", awaitChild(old.id()))
+		c.control(parent.id(), cancel)
+		c.settle()
+		want(c.t, "canceled", w.take().CancelRequested, true)
+	})
+	withAndWithoutAStepOut(t, "by its parent's fork", func(c *cluster, w *worker, old *held) {
+		parent, fork := w.begin("parent"), in(home, "fork")
+		parent.step("0", replacingChild(old.id()))
+		c.control(parent.id(), pause)
+		c.do(&api.Fork{RunId: parent.id(), NewRunId: fork, FromStep: 1})
+		runs := map[string]*held{}
+		claim := func() {
+			for _, h := range w.claim(10) {
+				runs[h.id()] = h
+			}
+		}
+		claim()
+		runs[fork].step("1", awaitChild(old.id()))
+		c.settle()
+		claim()
+		runs[old.id()].finish("done")
+		c.wantHistory(fork, "0:child 1:await=done")
+	})
+}

@@ -1,0 +1,25 @@
+# V3: parents that had ended filled the list of a shared child
+
+## How it showed
+
+After 64 parents had come and gone, every wait for a shared child failed as too large.
+
+## Cause
+
+Nothing took a follower out of the child's list.
+
+## Fix
+
+A run that ends or continues as new tells each child that has not ended. The child marks that follower as gone, and gives its place to the next that needs it.
+
+## Test
+
+`TestOnlyParentsThatStillWaitCountTowardTheLimit`.
+
+## Cost
+
+Format: a new kind of notice. It is sent for each child that outlives its parent, at the parent's end and again at its removal. Speed was not measured.
+
+## Relatives
+
+The source of a fork leaves its children in the same way. After a recovery, an ended run sends its notices again. One that has continued as new cannot, so a notice that the recovery has lost costs the child one place.
