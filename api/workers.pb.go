@@ -639,7 +639,8 @@ type Activation struct {
 	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	// The highest Step.needs_version so far.
 	NeedsVersion uint32 `protobuf:"varint,71,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
-	// The run has been blocked, or goes on after a restore or a recovery, so each call must be opened before its code starts: see Retry.postponed.
+	// The run has been blocked, goes on after a restore or a recovery, or keeps losing workers in a parallel step.
+	// So each call must be opened before its code starts: see Retry.postponed.
 	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
 	// The highest version among this worker, and the earlier holders that may have begun a call which is not recorded.
 	NewestVersion uint32 `protobuf:"varint,73,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`

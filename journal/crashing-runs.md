@@ -49,8 +49,8 @@ go on to be tried alone. The price is a few more deaths when the culprit is far 
 
 The run is paused, and its step is not failed, even when `MaxAttempts` is used up. A failure would start compensations on evidence that can be wrong, and a pause can be undone.
 
-**What is still open.** A branch's recorded step resets the growth of probations, so that a long parallel step is not suspected for ordinary kills over its life. So a slow crash beside a branch that keeps recording
-steps is caught only when that branch stops, or the history is full. The run shows its lost leases meanwhile.
+**What is still open.** A branch's recorded step resets the growth of probations, so that a long parallel step is not suspected for ordinary kills over its life. [A call that keeps being cut short](bug-K5-slow-crash-beside-progress.md)
+outweighs that, but a slow crash in the code of a `Commit` is caught only when the other branch stops, or the history is full. The run shows its lost leases meanwhile.
 
 ## Abandoning code in Go
 

@@ -30,6 +30,9 @@ type Options struct {
 	// run but before it is recorded, and again just after. So each Commit and Call is executed at
 	// least twice, and the workflow is replayed at every point in its history.
 	CrashAtEveryStep bool
+	// RunRetention is how long a run is kept after its end, and a signal before its run's start. By default it is a day, as in a
+	// new cluster. Raise it if yours has, or to look at a run long after its end.
+	RunRetention time.Duration
 	// Worker's Logger is by default the test's output.
 	Worker keelson.WorkerOptions
 }
@@ -69,7 +72,7 @@ func New(t testing.TB, options ...Options) *Env {
 		opts = options[len(options)-1]
 	}
 	env := &Env{t: t, queues: map[string]string{}}
-	addr, err := env.startNode()
+	addr, err := env.startNode(opts.RunRetention)
 	if err != nil {
 		t.Fatalf("keelsontest: start a node: %v", err)
 	}
@@ -91,7 +94,7 @@ func New(t testing.TB, options ...Options) *Env {
 	return env
 }
 
-func (e *Env) startNode() (addr string, err error) {
+func (e *Env) startNode(runRetention time.Duration) (addr string, err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return "", err
@@ -104,9 +107,10 @@ func (e *Env) startNode() (addr string, err error) {
 	if _, err := n.Init(e.t.Context(), &api.Init{Addrs: []string{n.Addr()}}); err != nil {
 		return "", err
 	}
-	// However far the clock skips, the test can still look at the runs that have ended.
-	_, err = apiconnect.NewClusterClient(trust.Client{}.At(n.Addr())).Configure(e.t.Context(),
-		&api.Configure{RunRetentionMs: new(api.MaxDuration.Milliseconds())})
+	if runRetention != 0 {
+		_, err = apiconnect.NewClusterClient(trust.Client{}.At(n.Addr())).Configure(e.t.Context(),
+			&api.Configure{RunRetentionMs: new(api.Millis(runRetention))})
+	}
 	return n.Addr(), err
 }
 

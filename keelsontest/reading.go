@@ -98,7 +98,7 @@ func (r reading) find(runID string) *keelson.RunInfo {
 func (r reading) whyNotEnded(runID string) string {
 	switch run := r.find(runID); {
 	case run == nil:
-		return "has not started"
+		return "has not started, or its retention is over: see Options.RunRetention"
 	case !run.Served:
 		return fmt.Sprintf("has no worker: call Handle for the workflow %q with env.Worker", run.Workflow)
 	case run.HeldBy != nil:

@@ -44,7 +44,7 @@ func bothWays(t *testing.T, test func(t *testing.T, env *keelsontest.Env)) {
 	t.Parallel()
 	for _, crash := range []bool{false, true} {
 		t.Run(fmt.Sprint("crash=", crash), func(t *testing.T) {
-			test(t, keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: crash}))
+			test(t, keelsontest.New(t, keelsontest.Options{CrashAtEveryStep: crash, RunRetention: 365 * 24 * time.Hour}))
 		})
 	}
 }

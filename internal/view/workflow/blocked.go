@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
@@ -55,7 +56,7 @@ func (r *run) noteTried() {
 
 // wantsOtherCode tells whether the run belongs in the line of blocked runs.
 func (r *run) wantsOtherCode() bool {
-	return r.Blocks > 0 && r.WakeAtMs != 0 && len(r.TriedBy) < maxTriedBy && r.wantsWorker()
+	return r.Blocks > 0 && r.WakeAtMs != 0 && len(r.TriedBy) < maxTriedBy && r.wantsWorker() && !limit.Asking(r.Permits)
 }
 
 func loadLease(tx *state.Tx, number uint64) *pb.Lease {

@@ -2,6 +2,7 @@ package workflow_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -174,5 +175,17 @@ func TestAForkFindsASharedChildThatHasForgottenItsSource(t *testing.T) {
 		kid.finish("done")
 		c.settle()
 		c.wantHistory(in(home, "fork"), "0:child 1:await=done")
+	})
+}
+
+func TestAStepThatReplacesAChildEndsTheWaitForIt(t *testing.T) {
+	family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+		parent.step("0", child(id))
+		parent.step("1.0/0", awaitChild(id))
+		c.settle()
+		parent.step("1.1/0", commit("replace", replacing(id, "second")))
+		c.settle()
+		history := show(c.events(parent.id())...)
+		want(c.t, history, strings.Contains(history, "1.0/0:await!terminated") && strings.Contains(history, "1.1/0:replace"), true)
 	})
 }

@@ -43,7 +43,14 @@ func (r *run) terminate(why string, copied int) {
 		r.unsettle()
 	}
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
+	if r.hasRemoteStep() {
+		r.ProbeAtMs = r.tx.After(probeAfterMs)
+	}
 }
+
+// The end of a terminated run waits for its steps that are out. If they take this long, a probe follows them, and
+// closes any whose outcome will never come, whatever has become of it. By then a visit is over.
+const probeAfterMs = 4 * visitMs
 
 // terminateForGood is for a run that no other is to follow under its id, as a signal with a start would have one do.
 func (r *run) terminateForGood(why string, copied int) {

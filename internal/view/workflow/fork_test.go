@@ -124,3 +124,28 @@ func TestAForkTakesOverAFullHistoryOfChildrenWithinItsBudget(t *testing.T) {
 	c.control(h.id(), pause)
 	c.measure(state.MaxItemWork/2, func() { c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: children}) })
 }
+
+func TestAForkThatWaitsForNewerCodeKeepsToItsLimit(t *testing.T) {
+	c := newCluster(t)
+	newer, older := c.deployed(2, 0), c.deployed(1, 0)
+	for _, name := range []string{"a", "b", "c"} {
+		h := newer.begin(name)
+		step := call("on the new path", "")
+		step.Step.NeedsVersion = 2
+		h.step("0", step)
+		h.finish("")
+	}
+	c.do(&api.Limit{Scope: &api.LimitScope{Workflow: flow}, Concurrency: 1})
+	c.settle()
+	for _, name := range []string{"a", "b", "c"} {
+		c.do(&api.Fork{RunId: in(home, name), NewRunId: in(home, name+"f"), FromStep: 1})
+	}
+	for range 3 {
+		for range 3 {
+			c.pass(1)
+			c.settle()
+			older.findsNothing()
+		}
+		newer.take().finish("")
+	}
+}

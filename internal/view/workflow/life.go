@@ -111,7 +111,7 @@ func (r *run) conclude() {
 		return
 	}
 	r.leaveChildren()
-	r.Wanted = false
+	r.Wanted, r.ProbeAtMs = false, 0
 	r.EndedAtMs = r.tx.Now
 	r.beginRetention()
 	r.tx.Tally.Ended[r.Ending.Status]++

@@ -21,7 +21,7 @@ func (r *run) settlePermits() {
 		vacate(r.tx, r.OrderPlace)
 		r.OrderPlace = nil
 	case r.Begun:
-	case r.needsWorker():
+	case r.needsWorker(), r.Blocks > 0 && r.wantsWorker(): // Other code may take a blocked run at any moment.
 		r.Permits = limit.Ask(r.tx, r.Permits, limit.Work{Workflow: r.Workflow, RunID: r.id, Key: r.FairnessKey, Slot: r.slot})
 	default:
 		r.Permits = limit.Withdraw(r.tx, r.Permits)

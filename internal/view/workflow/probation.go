@@ -3,6 +3,7 @@ package workflow
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -20,7 +21,7 @@ import (
 //  3. Many runs crash together, so after one crash a worker begins with only a few such runs, and after two, with only
 //     one, with nothing else running. Only crashes in that isolation count as attempts, and lead to a pause.
 //  4. Code may take longer to kill its worker than the probation lasts. So the next probation is longer if the lease
-//     expires after one was survived, with no step recorded.
+//     expires after one was survived, with no step recorded. Other branches' steps do not count while a call keeps being cut short.
 //
 // A run that has lost no lease pays nothing for this. journal/crashing-runs.md has the options that were not taken.
 const (
@@ -81,6 +82,9 @@ func (r *run) loseLease() {
 	} else if losses.Survived {
 		losses.Late = min(losses.Late+1, maxLateLosses)
 	}
+	for _, o := range r.Open {
+		o.Interrupted = o.Step.Kind == api.StepKind_STEP_KIND_CALL && !pending(o)
+	}
 	r.release(true)
 	if crashed && (losses.Crashes >= pauseAfter || losses.Crashes > aloneAfter && lastAttempt) {
 		r.pause(r.crashFailure("it is paused so that it kills no more: deploy a fix and resume it, or cancel it"))
@@ -96,14 +100,24 @@ func (r *run) endProbation() {
 
 // noteProgress is for a step that has come from the run's worker. One of the main line clears the run, unless it is
 // only put off. One of a branch does not, since another branch may be about to crash, but it makes a later loss
-// no reason for a longer probation.
+// no reason for a longer probation, unless another branch is still in a call that an earlier loss has cut short.
 func (r *run) noteProgress(step *api.Step) {
-	if step.Place.Branch == "" && !step.Retry.GetPostponed() {
+	if r.Losses == nil || step.Retry.GetPostponed() {
+		return
+	}
+	if o := r.openAt(step.Place); o != nil {
+		o.Interrupted = false
+	}
+	if step.Place.Branch == "" {
 		r.Losses = nil
-	} else if losses := r.Losses; losses.GetSurvived() && step.Retry == nil {
-		losses.Survived, losses.Late = false, 0
+	} else if r.Losses.Survived && step.Retry == nil && !slices.ContainsFunc(r.Open, (*pb.Open).GetInterrupted) {
+		r.Losses.Survived, r.Losses.Late = false, 0
 	}
 }
+
+// mustShowCalls tells whether the run's calls are to be opened before they begin. Home could otherwise not know
+// of a branch that never gets to record anything. A run pays for that only from its second loss on.
+func (r *run) mustShowCalls() bool { return r.Losses.GetLeases() > 1 && len(r.Branches) > 0 }
 
 // crashFailure tells an operator of the evidence, and what comes of it.
 func (r *run) crashFailure(consequence string) *api.Failure {

@@ -141,3 +141,34 @@ func TestAProbationBeginsWithNewsOfACancel(t *testing.T) {
 	begun := c.do(&api.Probation{Hold: h.Hold, Stage: &api.Probation_Begin{Begin: true}})
 	want(t, "canceled", begun.GetProbation().CancelRequested, true)
 }
+
+func TestOnlyACallThatKeepsBeingCutShortOutweighsTheStepsOfOtherBranches(t *testing.T) {
+	for name, callsEnd := range map[string]bool{"the call kills its workers": false, "the calls end, and workers are killed": true} {
+		t.Run(name, func(t *testing.T) {
+			c, id := lostOnce(t)
+			calls := 0
+			for deaths := 0; deaths < 12 && c.describe(id).Status != paused; deaths++ {
+				c.loseWith(func(h *held) {
+					open := func() {
+						if opening := retry("render", 0); h.OpenCallsFirst {
+							opening.Step.Retry = &api.Retry{Postponed: true}
+							h.step(fmt.Sprint("0.0/", calls), opening)
+						}
+					}
+					h.beginProbation()
+					open()
+					if h.Probation.LengthMs < second {
+						h.survive()
+					}
+					if callsEnd {
+						h.step(fmt.Sprint("0.0/", calls), call("render", ""))
+						calls++
+						open()
+					}
+					h.step(fmt.Sprint("0.1/", deaths), commit("report"))
+				})
+			}
+			want(t, "paused", c.describe(id).Status == paused, !callsEnd)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -247,18 +248,59 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 	}
 }
 
-// DeadLetter makes a dead letter of the write or the start in a message that could not be handled.
+// DeadLetter is for a message that could not be handled. It makes a dead letter of a write or a start, and
+// sees to it that no run waits for ever for what the message should have led to.
 func DeadLetter(tx *state.Tx, body []byte, why *api.Error) {
 	var message pb.Message
 	if message.UnmarshalVTUnsafe(body) != nil {
 		return
 	}
-	if start := message.GetNotice().GetStart(); start != nil {
-		undeliveredEffect(tx, &api.Effect{Kind: &api.Effect_Start{Start: start}}, why)
-		vacate(tx, message.GetNotice().OrderPlace)
-	} else if effect := message.GetSent(); effect != nil {
-		undeliveredEffect(tx, effect, why)
+	tx.Origin = message.Origin
+	switch kind := message.Kind.(type) {
+	case *pb.Message_Request:
+		failRequest(tx, kind.Request, why)
+	case *pb.Message_Outcome:
+		load(tx, kind.Outcome.Step.Hold.RunId).dropOutcome(kind.Outcome)
+	case *pb.Message_Sent:
+		undeliveredEffect(tx, kind.Sent, why)
+	case *pb.Message_Notice:
+		notice := kind.Notice
+		if start := notice.GetStart(); start != nil {
+			undeliveredEffect(tx, &api.Effect{Kind: &api.Effect_Start{Start: start}}, why)
+			vacate(tx, notice.OrderPlace)
+		}
+		if notice.Follower != nil && (notice.GetStart() != nil || notice.GetFollow() || notice.GetEnded() != nil) {
+			refuseFollower(tx, notice.RunId, notice.Follower, why)
+		}
 	}
+}
+
+// failRequest fails a step of which nothing has been applied, as if its effects had met a bug. Such an outcome sends nothing.
+func failRequest(tx *state.Tx, request *pb.Request, why *api.Error) {
+	if mustSkip(tx, request) {
+		skipRequest(tx, request, nil)
+		return
+	}
+	event := newEvent(tx, request.Step)
+	event.TimeMs, event.Result, event.Failure = tx.Now, nil, why.AsFailure()
+	sendHome(tx, &pb.Outcome{Step: &api.Step{Hold: request.Step.Hold, Place: request.Step.Place}, Request: request.Number, Event: event}, nil)
+}
+
+// dropOutcome closes a step whose outcome cannot be recorded, and pauses the run if the step has succeeded.
+func (r *run) dropOutcome(outcome *pb.Outcome) {
+	o := r.remoteStepOf(outcome.Step)
+	if o == nil || outcome.OpenAtSite {
+		return
+	}
+	if outcome.Event != nil && r.Ending.GetStatus() != api.RunStatus_RUN_STATUS_TERMINATED {
+		// This comes first, since a run keeps the first reason for its pause.
+		r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("step %q has been decided in another partition, but the message that says so "+
+			"was refused or met a bug: resume the run to do the step again, perhaps for the second time, or terminate it", o.Step.Name)))
+	}
+	if max(outcome.Request, outcome.Skipped) >= o.Request { // After an earlier attempt's outcome, the present one's is still to come.
+		r.closeAsLost(o, false)
+	}
+	r.save()
 }
 
 func undeliveredEffect(tx *state.Tx, effect *api.Effect, why *api.Error) {

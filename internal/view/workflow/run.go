@@ -239,7 +239,7 @@ func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
 
 // nextDue is the earliest of the run's times, or 0. So a run is on an agenda once, however many timers it has.
 func (r *run) nextDue() int64 {
-	due := max(r.ExpiresAtMs, r.WakeAtMs)
+	due := max(r.ExpiresAtMs, r.WakeAtMs, r.ProbeAtMs)
 	for _, o := range r.Open {
 		if at := o.Step.WakeAtMs; at != 0 && (due == 0 || at < due) {
 			due = at
@@ -282,6 +282,11 @@ func (r *run) due(at int64) (rows int) {
 		return r.expire()
 	}
 	r.ScheduledMs = 0
+	if r.ProbeAtMs != 0 {
+		r.ProbeAtMs = 0
+		r.probe(false)
+		return 1
+	}
 	waited := !r.claimable()
 	r.fireTimers()
 	if waited && r.claimable() {

@@ -227,9 +227,8 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if step.OpenAt != "" || route != "" && !tx.Owns(site) {
 		return r.sendRequest(site, request), nil
 	}
-	// A signal loads and saves its run, so this copy must be saved before it, and loaded again after.
-	signalsItself := slices.ContainsFunc(cmd.Effects, func(e *api.Effect) bool { return e.GetSignal().GetRunId() == r.id })
-	if signalsItself {
+	reachesItself := slices.ContainsFunc(cmd.Effects, r.mayBeReachedBy)
+	if reachesItself { // This copy must be saved before the effects, and loaded again after them.
 		r.save()
 	}
 	tx.Origin, tx.Trace = r.origin(step.Place), r.Trace
@@ -237,11 +236,19 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if err != nil {
 		return nil, err
 	}
-	if signalsItself {
+	if reachesItself {
 		r = load(tx, r.id)
 	}
 	r.recordSuccess(event, step.Sent, execute)
 	return r.outcome(event), nil
+}
+
+// mayBeReachedBy tells whether an effect may load and save the run. A signal to it does. So may whatever replaces
+// another run, since that one tells its followers and its children at once.
+func (r *run) mayBeReachedBy(effect *api.Effect) bool {
+	signal, start := effect.GetSignal(), effect.GetStart()
+	return signal.GetRunId() == r.id || signal.GetStart() != nil ||
+		start.GetIfRunning() != api.IdPolicy_ID_POLICY_UNSPECIFIED || start.GetIfEnded() != api.IdPolicy_ID_POLICY_UNSPECIFIED
 }
 
 // applyAtSite applies a step's conditions and effects, and makes its event. The caller undoes a failure.

@@ -94,6 +94,8 @@ type Run struct {
 	// How it ends, as soon as no step is out in another partition.
 	Ending    *Ending `protobuf:"bytes,30,opt,name=ending,proto3" json:"ending,omitempty"`
 	EndedAtMs int64   `protobuf:"varint,31,opt,name=ended_at_ms,json=endedAtMs,proto3" json:"ended_at_ms,omitempty"`
+	// When a terminated run looks for the steps that are still out.
+	ProbeAtMs int64 `protobuf:"varint,39,opt,name=probe_at_ms,json=probeAtMs,proto3" json:"probe_at_ms,omitempty"`
 	// When a run that has ended, or has not started, is removed, on the aging clock.
 	ExpiresAtMs int64 `protobuf:"varint,32,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// When its retention began, on the same clock.
@@ -455,6 +457,13 @@ func (x *Run) GetEnding() *Ending {
 func (x *Run) GetEndedAtMs() int64 {
 	if x != nil {
 		return x.EndedAtMs
+	}
+	return 0
+}
+
+func (x *Run) GetProbeAtMs() int64 {
+	if x != nil {
+		return x.ProbeAtMs
 	}
 	return 0
 }
@@ -1279,7 +1288,9 @@ type Open struct {
 	// Of a remote step: its Request.recovered.
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
-	Relative      bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
+	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
+	// Of a call: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
+	Interrupted   bool `protobuf:"varint,60,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1419,13 @@ func (x *Open) GetRecovered() uint64 {
 func (x *Open) GetRelative() bool {
 	if x != nil {
 		return x.Relative
+	}
+	return false
+}
+
+func (x *Open) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
 	}
 	return false
 }
@@ -2005,7 +2023,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x83\x14\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xa3\x14\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2054,7 +2072,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\atrouble\x18\x1c \x01(\v2\x13.keelson.v1.FailureR\atrouble\x12+\n" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +
 	"\x06ending\x18\x1e \x01(\v2\x1d.keelson.view.workflow.EndingR\x06ending\x12\x1e\n" +
-	"\vended_at_ms\x18\x1f \x01(\x03R\tendedAtMs\x12\"\n" +
+	"\vended_at_ms\x18\x1f \x01(\x03R\tendedAtMs\x12\x1e\n" +
+	"\vprobe_at_ms\x18' \x01(\x03R\tprobeAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rkept_since_ms\x18& \x01(\x03R\vkeptSinceMs\x12\x12\n" +
 	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
@@ -2124,7 +2143,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xca\x03\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xec\x03\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2141,7 +2160,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1c\n" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x1a\n" +
-	"\brelative\x182 \x01(\bR\brelative\"\xab\x01\n" +
+	"\brelative\x182 \x01(\bR\brelative\x12 \n" +
+	"\vinterrupted\x18< \x01(\bR\vinterrupted\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +

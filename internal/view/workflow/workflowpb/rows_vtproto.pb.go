@@ -351,6 +351,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.ProbeAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeAtMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.KeptSinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptSinceMs))
 		i--
@@ -1374,6 +1381,18 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Interrupted {
+		i--
+		if m.Interrupted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Relative {
 		i--
 		if m.Relative {
@@ -2253,6 +2272,9 @@ func (m *Run) SizeVT() (n int) {
 	if m.KeptSinceMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptSinceMs))
 	}
+	if m.ProbeAtMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProbeAtMs))
+	}
 	if m.Trace != nil {
 		if size, ok := interface{}(m.Trace).(interface {
 			SizeVT() int
@@ -2672,6 +2694,9 @@ func (m *Open) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recovered))
 	}
 	if m.Relative {
+		n += 3
+	}
+	if m.Interrupted {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3975,6 +4000,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeAtMs", wireType)
+			}
+			m.ProbeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6553,6 +6597,26 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relative = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Interrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8989,6 +9053,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 39:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeAtMs", wireType)
+			}
+			m.ProbeAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProbeAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11579,6 +11662,26 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Relative = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Interrupted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Interrupted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -453,7 +453,8 @@ export type Activation = Message<"keelson.v1.Activation"> & {
   needsVersion: number;
 
   /**
-   * The run has been blocked, or goes on after a restore or a recovery, so each call must be opened before its code starts: see Retry.postponed.
+   * The run has been blocked, goes on after a restore or a recovery, or keeps losing workers in a parallel step.
+   * So each call must be opened before its code starts: see Retry.postponed.
    *
    * @generated from field: bool open_calls_first = 72;
    */

@@ -1,0 +1,82 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
+)
+
+// firstRefuser refuses the first item of a kind, as `keelson cluster refuse --force` does.
+type firstRefuser struct {
+	kind api.EntryItem_Kind
+	done bool
+}
+
+func (r *firstRefuser) Enter(item view.Item) (refused bool) {
+	refused = item.Kind == r.kind && !r.done
+	r.done = r.done || refused
+	return refused
+}
+
+func (c *cluster) refuseNext(p int, kind api.EntryItem_Kind) {
+	c.partitions[p].machine.Supervisor = &firstRefuser{kind: kind}
+}
+
+func TestARunWhoseStepWasRefusedOnItsWayCanBeTerminated(t *testing.T) {
+	for name, story := range map[string]func(*cluster, *held){
+		"the request": func(c *cluster, h *held) {
+			c.refuseNext(site, api.EntryItem_KIND_MESSAGE)
+			h.step("0", commit("remote", add(in(site, "n"))))
+			c.settle()
+			c.wantHistory(h.id(), "0:remote!refused")
+			want(c.t, "the step's write", c.value(in(site, "n")), "")
+		},
+		"the outcome": func(c *cluster, h *held) {
+			c.refuseNext(home, api.EntryItem_KIND_MESSAGE)
+			h.step("0", commit("remote", add(in(site, "n"))))
+			c.settle()
+			c.wantStatus(h.id(), paused)
+		},
+		"the outcome that the run's end waits for": func(c *cluster, h *held) {
+			c.refuseNext(home, api.EntryItem_KIND_MESSAGE)
+			h.step("0", commit("remote", add(in(site, "n"))))
+			h.finish("")
+			c.settle()
+			c.wantStatus(h.id(), paused)
+		},
+		"the end of a visit": func(c *cluster, h *held) {
+			h.step("0", openAt(site))
+			c.settle()
+			c.refuseNext(site, api.EntryItem_KIND_DUE_ROW)
+			c.pass(2 * second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			h := c.worker(home, longLease).begin("b1")
+			story(c, h)
+			c.control(h.id(), terminate)
+			c.pass(minute)
+			c.settle()
+			c.wantStatus(h.id(), terminated)
+		})
+	}
+}
+
+func TestAWaitForAChildFailsIfAMessageBetweenThemIsRefused(t *testing.T) {
+	for name, refusedIn := range map[string]int{"the start": site, "the end": home} {
+		t.Run(name, func(t *testing.T) {
+			c, _, parent := story(t)
+			c.refuseNext(refusedIn, api.EntryItem_KIND_MESSAGE)
+			parent.step("0", child(in(site, "kid")))
+			parent.step("1", awaitChild(in(site, "kid")))
+			c.settle()
+			for _, kid := range c.worker(site, longLease).claim(1) {
+				kid.finish("")
+			}
+			c.settle()
+			c.wantHistory(parent.id(), "0:child 1:await!refused")
+		})
+	}
+}

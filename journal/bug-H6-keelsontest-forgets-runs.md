@@ -1,0 +1,25 @@
+# H6: `keelsontest` never forgot a run
+
+## How it showed
+
+Five days after a run's end, a second start of its id was still a repeat, where a cluster would have made a new run.
+
+## Cause
+
+The test's node kept runs for 100 years, so that tests could look at them.
+
+## Fix
+
+It has a cluster's default. `Options.RunRetention` sets another, and a wait for a run that is gone names that option.
+
+## Test
+
+`TestRunsAreForgottenAsOnACluster`.
+
+## Cost
+
+A test that looks at a run more than a day after its end must set the option.
+
+## Relatives
+
+Early signals and the keys of signals last by the same setting.
