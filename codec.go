@@ -68,7 +68,7 @@ func encodeByType[T any](value T) ([]byte, error) {
 		return nil, invalidf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
 	if mayLoseFields(reflect.TypeFor[T]()) {
-		if lost := lostField(reflect.ValueOf(&value).Elem()); lost != "" {
+		if lost := lostField(reflect.ValueOf(&value).Elem(), false); lost != "" {
 			return nil, invalidf("a %T would be stored without %s", value, lost)
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	jobsPerPop = 128
 	// stopGrace is how long a consumer that was told to stop goes on trying to report what it has done.
 	stopGrace = time.Second
+	// codecPause is how long a consumer keeps a job that its codec cannot open. It would otherwise pop that in a tight loop.
+	codecPause = time.Second
 )
 
 // ErrAcked is for a handler of [Queue.Consume] to return once it has acked its job itself. That saves
@@ -40,6 +42,7 @@ type ConsumeOptions struct {
 // Consume calls handle for the queue's jobs until ctx ends, then waits for the calls under way and,
 // for at most a second more, for their acks. It then returns nil. It leases only as many jobs as it can start at once, and extends each lease while
 // handle runs. A job is acked if handle returns nil, and released if it fails or panics.
+// One that the [PayloadCodec] cannot open is given back, and loses no attempt.
 //
 // The context that handle is given ends with ctx, or when the lease is lost. handle may ack the job
 // itself, in a Tx with the writes that the job stands for: they then apply exactly once. See [ErrAcked].
@@ -130,6 +133,15 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	}
 	var job Job[T]
 	failure := job.fill(k.client.sealer, raw)
+	if errors.Is(failure, ErrCodec) {
+		k.opts.Logger.Warn("a job was given back, since the payload codec could not open it", "queue", k.queue.name, "job", job.ID, "error", failure)
+		select {
+		case <-time.After(min(codecPause, k.opts.Lease/3)):
+		case <-ctx.Done():
+		}
+		k.client.driver.GiveBack(k.client.namespace, raw)
+		return
+	}
 	if failure == nil {
 		failure = k.handleLeased(ctx, job, asked)
 	}

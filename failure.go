@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
 )
@@ -62,7 +64,9 @@ func isPermanent(err error) bool {
 // chain keeps only its message, and matches nothing.
 //
 // For an error without data, use [NewError]. For one with data, give your own type this method. Its
-// exported fields are recorded as JSON, and [errors.As] fills them in again from a [Failure].
+// exported fields are recorded as JSON, and [errors.As] fills them in again from a [Failure]. One of the type
+// error comes back as a Failure. An error that would not come back whole, as with data in an unexported field that is not
+// tagged `json:"-"`, blocks its run.
 type Coded interface {
 	error
 	// FailureCode is a name such as "card_declined". Live runs depend on it, so it must never change.
@@ -133,6 +137,7 @@ func (f *Failure) Is(target error) bool {
 
 // As rebuilds an error of the user's own [Coded] type from the details, if it has the failure's code.
 // Like any change of a stored type, a change of its fields must leave it able to read old details.
+// If it cannot, that blocks the run in a workflow, and anywhere else is no match.
 func (f *Failure) As(target any) bool {
 	to := reflect.ValueOf(target).Elem()
 	if f.Code == "" || isOwnCode(f.Code) || to.Kind() == reflect.Interface || !to.Type().Implements(reflect.TypeFor[Coded]()) {
@@ -144,9 +149,12 @@ func (f *Failure) As(target any) bool {
 	}
 	var err error
 	if len(f.Details) > 0 && string(f.Details) != "null" {
-		err = unmarshalJSON(f.Details, made.Interface())
+		err = unmarshalDetails(f.Details, made.Interface())
 	}
 	if made.Elem().Interface().(Coded).FailureCode() != f.Code {
+		return false
+	}
+	if err != nil && !worker.InBranch() {
 		return false
 	}
 	if err != nil { // To report no match would send a live run down another path than it first took.
@@ -185,18 +193,77 @@ func causeOf(err error) *api.Cause {
 		}
 		return nil
 	}
-	data, problem := marshalJSON(details)
+	data, problem := marshalDetails(details)
 	if problem != nil {
 		panic(fmt.Sprintf("keelson: the fields of the error %q cannot be recorded as JSON: %v", code, problem))
 	}
 	return &api.Cause{Code: code, Details: data}
 }
 
+// recordedError is a field of the type error, in another error's details.
+type recordedError struct {
+	Message string          `json:"message"`
+	Causes  []recordedCause `json:"causes,omitempty"`
+}
+
+type recordedCause struct {
+	Code    string          `json:"code"`
+	Details json.RawMessage `json:"details,omitempty"`
+}
+
+// marshalDetails fails for an error that [Failure.As] could not rebuild.
+func marshalDetails(details any) ([]byte, error) {
+	withErrors := jsonv2.WithMarshalers(jsonv2.JoinMarshalers(jsonv2.MarshalFunc(writeError), ownMarshalers))
+	data, err := marshalWith(jsonv2.JoinOptions(jsonOptions, withErrors), details)
+	if err != nil {
+		return nil, err
+	}
+	if lost := lostField(reflect.ValueOf(details), true); lost != "" {
+		return nil, fmt.Errorf("it would be recorded without %s", lost)
+	}
+	return data, unmarshalDetails(data, reflect.New(reflect.TypeOf(details)).Interface())
+}
+
+func unmarshalDetails(data []byte, into any) error {
+	withErrors := jsonv2.WithUnmarshalers(jsonv2.JoinUnmarshalers(jsonv2.UnmarshalFunc(readError), ownUnmarshalers))
+	return unmarshalWith(jsonv2.JoinOptions(jsonOptions, withErrors), data, into)
+}
+
+func writeError(field *error) ([]byte, error) {
+	if *field == nil {
+		return []byte("null"), nil
+	}
+	failure := encodeFailure(*field)
+	recorded := recordedError{Message: failure.Message}
+	for _, cause := range failure.Causes {
+		recorded.Causes = append(recorded.Causes, recordedCause{cause.Code, cause.Details})
+	}
+	return json.Marshal(recorded)
+}
+
+func readError(data []byte, field *error) error {
+	var recorded *recordedError
+	if err := json.Unmarshal(data, &recorded); err != nil || recorded == nil {
+		return err
+	}
+	failure := &api.Failure{Message: recorded.Message}
+	for _, cause := range recorded.Causes {
+		failure.Causes = append(failure.Causes, &api.Cause{Code: cause.Code, Details: cause.Details})
+	}
+	*field = decodeFailure(failure)
+	return nil
+}
+
 // appendCauses walks an error's chain in the order of errors.As, and keeps the first error with each code.
 func appendCauses(causes []*api.Cause, err error) []*api.Cause {
-	cause := causeOf(err)
-	if cause != nil && !slices.ContainsFunc(causes, func(c *api.Cause) bool { return c.Code == cause.Code }) {
-		causes = append(causes, cause)
+	isNew := func(code string) bool {
+		return !slices.ContainsFunc(causes, func(c *api.Cause) bool { return c.Code == code })
+	}
+	// An error's details hold those of its causes, so making them for every link of a long chain would take very long.
+	if coded, ok := err.(Coded); !ok || isNew(coded.FailureCode()) { //nolint:errorlint // each link is a cause of its own
+		if cause := causeOf(err); cause != nil && isNew(cause.Code) {
+			causes = append(causes, cause)
+		}
 	}
 	switch e := err.(type) { //nolint:errorlint // this is the walk along the chain
 	case interface{ Unwrap() error }:

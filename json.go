@@ -18,22 +18,31 @@ var jsonOptions = jsonv2.JoinOptions(
 	jsonv1.DefaultOptionsV1(),
 	jsontext.AllowInvalidUTF8(false),
 	jsonv1.UnmarshalArrayFromAnyLength(false),
-	jsonv2.WithMarshalers(jsonv2.JoinMarshalers(jsonv2.MarshalToFunc(writeNumber), jsonv2.MarshalToFunc(writeText))),
-	jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(readNumber)),
+	jsonv2.WithMarshalers(ownMarshalers),
+	jsonv2.WithUnmarshalers(ownUnmarshalers),
 )
 
-func marshalJSON(value any) ([]byte, error) {
+var (
+	ownMarshalers   = jsonv2.JoinMarshalers(jsonv2.MarshalToFunc(writeNumber), jsonv2.MarshalToFunc(writeText))
+	ownUnmarshalers = jsonv2.UnmarshalFromFunc(readNumber)
+)
+
+func marshalJSON(value any) ([]byte, error) { return marshalWith(jsonOptions, value) }
+
+func unmarshalJSON(data []byte, into any) error { return unmarshalWith(jsonOptions, data, into) }
+
+func marshalWith(options jsonv2.Options, value any) ([]byte, error) {
 	if err := writable.check(reflect.TypeOf(value)); err != nil {
 		return nil, err
 	}
-	return jsonv2.Marshal(value, jsonOptions)
+	return jsonv2.Marshal(value, options)
 }
 
-func unmarshalJSON(data []byte, into any) error {
+func unmarshalWith(options jsonv2.Options, data []byte, into any) error {
 	if err := readable.check(reflect.TypeOf(into)); err != nil {
 		return err
 	}
-	return jsonv2.Unmarshal(data, into, jsonOptions)
+	return jsonv2.Unmarshal(data, into, options)
 }
 
 // The package has a Number of its own, and would take that of encoding/json for a string.

@@ -278,7 +278,8 @@ func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) 
 }
 
 // Changes yields each change once, in order for each key, until ctx ends or another error is
-// yielded. Called again, it goes on after the last change that it yielded.
+// yielded. Called again, it goes on after the last change that it yielded. A change that failed with [ErrCodec] then
+// comes again. One whose value is not a T never will be, so it is passed over after its error.
 func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 	return func(yield func(Change[T], error) bool) {
 		for raw, err := range w.watch.Changes(ctx) {
@@ -291,6 +292,9 @@ func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 				change.Version = raw.Key.Version
 			} else if err == nil {
 				change.Entry, err = w.keys.entry(w.client.sealer, raw.Key)
+			}
+			if errors.Is(err, ErrCodec) {
+				w.watch.Unread()
 			}
 			if !yield(change, publicError(err)) || err != nil {
 				return

@@ -72,13 +72,14 @@ func isDropped(field reflect.StructField) bool {
 }
 
 // lostField says what JSON would lose of v, and how to keep it, or is "". JSON has accepted v, so it has no cycle.
-func lostField(v reflect.Value) string {
-	if !v.IsValid() || !mayLoseFields(v.Type()) {
+// keepsErrors is for an error's details, where a field of the type error is recorded in a way of its own.
+func lostField(v reflect.Value, keepsErrors bool) string {
+	if !v.IsValid() || keepsErrors && v.Type() == reflect.TypeFor[error]() || !mayLoseFields(v.Type()) {
 		return ""
 	}
 	switch v.Kind() {
 	case reflect.Pointer:
-		return lostField(v.Elem())
+		return lostField(v.Elem(), keepsErrors)
 	case reflect.Interface:
 		if v.IsNil() {
 			return ""
@@ -86,7 +87,7 @@ func lostField(v reflect.Value) string {
 		if err := writable.check(v.Elem().Type()); err != nil {
 			return fmt.Sprintf("the true form of the %v in it: %v", v.Elem().Type(), err)
 		}
-		return cmp.Or(lostField(v.Elem()), skippedJSON(v.Elem().Type()), emptiedError(v.Elem().Type()))
+		return cmp.Or(lostField(v.Elem(), keepsErrors), skippedJSON(v.Elem().Type()), emptiedError(v.Elem().Type()))
 	case reflect.Struct:
 		if hasOwnJSON(reflect.PointerTo(v.Type())) {
 			return jsonForm.lostBesideEmbedded(v)
@@ -102,7 +103,7 @@ func lostField(v reflect.Value) string {
 			if m.hidden {
 				return fmt.Sprintf("its field %v.%s, whose name in JSON another field has too: tag it with another name, or `json:\"-\"`", m.owner, m.Name)
 			}
-			if lost := lostField(value); lost != "" {
+			if lost := lostField(value, keepsErrors); lost != "" {
 				return lost
 			}
 		}
@@ -113,7 +114,7 @@ func lostField(v reflect.Value) string {
 			}
 		}
 		for key, element := range v.Seq2() {
-			if lost := cmp.Or(changedKey(key), lostField(element)); lost != "" {
+			if lost := cmp.Or(changedKey(key), lostField(element, keepsErrors)); lost != "" {
 				return lost
 			}
 		}
@@ -139,7 +140,7 @@ func isReadOtherwise(key reflect.Type) bool {
 // changedKey is lostField for a map's key.
 func changedKey(key reflect.Value) string {
 	if !isReadOtherwise(key.Type()) {
-		return lostField(key)
+		return lostField(key, false)
 	}
 	text := key.String()
 	if key.CanInt() {

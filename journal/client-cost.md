@@ -84,7 +84,7 @@ No one change was large, so the rule of 3% had been the wrong rule. We took them
 | change | what it had cost the worker |
 |---|---|
 | Threads follow the load, from two up, where a worker always had three | 60 µs with three, 54 with two |
-| The search for a panic follows frame pointers, in assembly for amd64 | 4 to 5% |
+| The search for a panic follows frame pointers, in assembly for amd64 ([since taken out](bug-G10-a-crash-when-c-had-called.md)) | 4 to 5% |
 | A run's stack is grown once, at its start | 5%, and now under 2 |
 | An attempt gets its timer only when it is needed, and a call's watch has no context of its own | about 3% |
 | A nap is one system call on a pooled timer. It was three, and the making and closing of the timer | 3% |

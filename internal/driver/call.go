@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -252,10 +253,18 @@ func (c *call) withdraw(lane *lane) {
 }
 
 // tellsOfSteps is true of a reply from which the caller may conclude that a step's effects have applied: the step's
-// own outcome, its run's history, or the news that the run has ended.
+// own outcome, its run's history, or the news that the run has ended. That news can come in a description, a list, a count,
+// a refusal, or the end of a wait for a child.
 func tellsOfSteps(reply *api.Reply) bool {
 	if results := reply.GetResults(); len(results) > 0 {
 		return slices.ContainsFunc(results[0].GetClaim().GetRuns(), func(run *api.Activation) bool { return len(run.History) > 0 })
 	}
-	return len(reply.GetStep().GetEvent().GetEffects()) > 0 || reply.GetHistory() != nil || reply.GetRun().GetStatus().Ended()
+	switch cmp.Or(reply.GetError(), reply.GetStep().GetRefusal()).GetCode() {
+	case api.Code_CODE_RUN_ENDED, api.Code_CODE_WRONG_STATUS, api.Code_CODE_ALREADY_EXISTS:
+		return true
+	}
+	event := reply.GetStep().GetEvent()
+	hasEnded := func(run *api.RunInfo) bool { return run.GetStatus().Ended() }
+	return len(event.GetEffects()) > 0 || event.GetKind() == api.StepKind_STEP_KIND_WAIT || reply.GetHistory() != nil ||
+		hasEnded(reply.GetRun()) || slices.ContainsFunc(reply.GetListRuns().GetRuns(), hasEnded) || reply.GetCountRuns() != nil
 }

@@ -25,6 +25,9 @@ type Watch struct {
 	namespace, key string
 	prefix         bool
 	positions      map[span]uint64
+	// last is the span of the change that Changes has yielded last, and beforeLast its position until then.
+	last       span
+	beforeLast uint64
 }
 
 // batch is one span's next changes.
@@ -148,6 +151,7 @@ func (w *Watch) Changes(ctx context.Context) iter.Seq2[*api.Change, error] {
 				return
 			}
 			for _, change := range b.result.Changes {
+				w.last, w.beforeLast = b.span, w.positions[b.span]
 				w.positions[b.span] = change.Key.Version
 				if !yield(change, nil) {
 					return
@@ -157,6 +161,9 @@ func (w *Watch) Changes(ctx context.Context) iter.Seq2[*api.Change, error] {
 		}
 	}
 }
+
+// Unread makes the change that Changes has just yielded come again. The loop over Changes must end after it.
+func (w *Watch) Unread() { w.positions[w.last] = w.beforeLast }
 
 // Batches is Changes, several at a time. An empty batch means that only the cursor has moved.
 func (w *Watch) Batches(ctx context.Context) iter.Seq2[[]*api.Change, error] {

@@ -5,8 +5,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
 	"keelson.dev/keelson/internal/lab/cluster/process"
@@ -72,4 +74,24 @@ func TestThePackageServesAnEmptyProject(t *testing.T) {
 			t.Errorf("%s said %q, want %q", example, said, want)
 		}
 	}
+}
+
+// Go takes the partitions one after the other. TypeScript takes them at once, so one can refuse while another's command is on its way.
+func TestARedriveOfAllIsNotCalledUnappliedWhileAPartOfItIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	var firstSlot atomic.Pointer[uint32]
+	p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
+	p.answer.Store(new(func(cmd *api.Command, query *api.Query) *api.Reply {
+		if query.GetDescribeQueue() != nil {
+			return &api.Reply{Kind: &api.Reply_Queue{Queue: &api.QueueInfo{Dead: 1}}}
+		}
+		if cmd.Id != nil && !firstSlot.CompareAndSwap(nil, &cmd.Slot) && *firstSlot.Load() != cmd.Slot {
+			return &api.Reply{Error: api.Errorf(api.Code_CODE_INTERNAL, "it has met a bug")}
+		}
+		return nil
+	}))
+	p.withhold.Store(new(func(*api.Command) bool { return true }))
+	user := client{startSubject(t, "typescript"), t, with(newPlace(c), "addr", p.addr)}
+	user.begin("redrive").want(`error {"unknown": true}`)
 }

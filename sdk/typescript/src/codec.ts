@@ -131,7 +131,8 @@ type Element<T> = T extends void ? null : Stored<T>;
 
 type Plain = string | number | boolean | null | readonly Plain[] | { readonly [key: string]: Plain | undefined };
 
-function refuseLosses(value: unknown): void {
+/** `isOwnForm` is for what a `toJSON` has given. JSON does not ask that for its own again. */
+function refuseLosses(value: unknown, isOwnForm = false): void {
   if (typeof value === "number" && !Number.isFinite(value)) throw new Error(`JSON would turn ${value} into null`);
   if (typeof value === "function" || typeof value === "symbol") throw new Error(`JSON has no ${typeof value}`);
   if (typeof value !== "object" || value === null) return;
@@ -139,8 +140,8 @@ function refuseLosses(value: unknown): void {
   if (value instanceof Date && value.toJSON === Date.prototype.toJSON && Object.keys(value).length > 0) {
     throw new Error(`JSON would keep only the time of a Date, and not its field "${Object.keys(value)[0]}"`);
   }
-  if ("toJSON" in value) return;
-  if (Array.isArray(value)) return value.forEach(refuseLosses);
+  if (!isOwnForm && "toJSON" in value && typeof value.toJSON === "function") return refuseLosses(value.toJSON(""), true);
+  if (Array.isArray(value)) return value.forEach((element) => refuseLosses(element));
   if (value instanceof Promise) throw new Error("it holds a promise: await that first");
   const parts = Object.values(value);
   // JSON keeps only enumerable fields. Built-in objects such as a Map, an Error or a Response have a tag, and keep their data elsewhere.

@@ -3,13 +3,17 @@ import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
+import type { Job as JobMessage } from "./gen/api/queues_pb.js";
 import { rawJobOf, type Job } from "./job.js";
 import { sparingly, type Logger } from "./logger.js";
+import { isSealed } from "./payload.js";
 import type { PopOptions, Queue } from "./queue.js";
 
 const DEFAULT_CONCURRENCY = 16;
 /** Bounds what one pop asks for. More room than that is filled by pops side by side. */
 const JOBS_PER_POP = 128;
+/** How long a consumer keeps a job that its codec cannot open. It would otherwise pop that in a tight loop. */
+const CODEC_PAUSE_MS = 1000;
 
 /** Options of `Queue.consume`. The lease is how long a job stays with a consumer that has died. */
 export interface ConsumeOptions extends PopOptions {
@@ -34,6 +38,11 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   let free = concurrency;
   const vacate = (places: number) => ((free += places), freed.ring());
 
+  const giveBack = async (job: JobMessage) => {
+    warn(`job ${job.id} of queue "${queue}" was given back, since the payload codec could not open it`);
+    await sleep(Math.min(CODEC_PAUSE_MS, Number(leaseMs) / 3), stop);
+    await client.driver.giveBack([job]);
+  };
   const feed = async () => {
     while (!popping.signal.aborted) {
       const limit = Math.min(free, JOBS_PER_POP);
@@ -44,7 +53,10 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
       free -= limit;
       try {
         const { jobs, since } = await client.popper.pop({ queue, leaseMs, route, limit }, popping.signal);
-        for (const job of jobs) void work(consumer, rawJobOf(job, client.sealer), since, stop, warn).finally(() => vacate(1));
+        for (const stored of jobs) {
+          const job = rawJobOf(stored, client.sealer);
+          void (isSealed(job.payload) ? giveBack(stored) : work(consumer, job, since, stop, warn)).finally(() => vacate(1));
+        }
         vacate(limit - jobs.length);
       } catch (error) {
         vacate(limit);

@@ -8,7 +8,7 @@ import { Watcher } from "./driver/watch.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
-import type { Sealer } from "./payload.js";
+import { CodecError, type Sealer } from "./payload.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 
@@ -68,7 +68,10 @@ export interface WatchOptions extends RequestOptions {
   cursor?: string;
 }
 
-/** Yields each change once, in order for each key, until its signal aborts. A second loop goes on where the first has ended. */
+/**
+ * Yields each change once, in order for each key, until its signal aborts. A second loop goes on where the first has ended. A change
+ * that threw a `CodecError` then comes again. One whose value is not a T never will be, so it is passed over after its error.
+ */
 export interface Watch<T> extends AsyncIterable<Change<T>> {
   /** Lets another watch, in any process, go on after the last change that was yielded. */
   readonly cursor: string;
@@ -163,8 +166,15 @@ export class Keys<T> {
   async *#changes(watcher: Watcher, { namespace, sealer }: Client, signal?: AbortSignal): AsyncGenerator<Change<T>, void> {
     for await (const { key: stored, deleted } of watcher.changes(signal)) {
       enclosing.getStore()?.noteRead?.(namespace, stored!.key);
-      if (deleted) yield { key: stored!.key.slice(this.#prefix.length), version: Number(stored!.version), deleted };
-      else yield { ...this.#entry(stored!, sealer), deleted };
+      let change: Change<T>;
+      try {
+        if (deleted) change = { key: stored!.key.slice(this.#prefix.length), version: Number(stored!.version), deleted };
+        else change = { ...this.#entry(stored!, sealer), deleted };
+      } catch (error) {
+        if (error instanceof CodecError) watcher.unread();
+        throw error;
+      }
+      yield change;
     }
   }
 
@@ -216,9 +226,15 @@ export class Counters extends Keys<number> {
   }
 }
 
+/** Beyond 2^53, JSON writes the shortest digits that give the same number, and the cluster would count with those. So this keeps to the exact ones. */
 const wholeNumbers: Codec<number> = {
-  encode: (value) => json.encode(asCounter(value)),
-  decode: (data) => asCounter(json.decode(data)),
+  encode: (value) => Buffer.from(BigInt(asCounter(value)).toString()),
+  decode(data) {
+    const digits = Buffer.from(data).toString().trim();
+    if (!/^-?\d{16,}$/.test(digits)) return asCounter(json.decode(data));
+    if (BigInt(asCounter(Number(digits))) !== BigInt(digits)) throw new Error(`a number cannot hold ${digits}`);
+    return Number(digits);
+  },
 };
 
 function asCounter(value: unknown): number {

@@ -6,7 +6,7 @@ import { partOf } from "./driver/driver.js";
 import { DEFAULT_JOB_LEASE_MS, MAX_PAGE, storable } from "./driver/limits.js";
 import { countJobs } from "./driver/pop.js";
 import { eachPart, merge, spanOf, type Span } from "./driver/spans.js";
-import { giveUp, invalid, messageOf } from "./errors.js";
+import { giveUp, invalid, KeelsonError, messageOf } from "./errors.js";
 import type { Job as JobMessage, QueueInfo as QueueCounts, RedriveCursor } from "./gen/api/queues_pb.js";
 import { rawJobOf, type Job } from "./job.js";
 import { write, type Answer, type Pending, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
@@ -208,10 +208,19 @@ export class Queue<T> {
     if (!options?.jobId === !options?.all) throw invalid("name one dead letter with { jobId }, or say { all: true }");
     const { jobId, signal } = options;
     const { driver } = client;
-    let total = 0;
+    // The partitions are taken side by side. So when one fails, the others' commands may be under way, and no more must follow.
+    let [total, underWay, failed] = [0, 0, false];
     const revive = async (slot: number, page: { limit?: number; slotEnd?: number; next?: RedriveCursor }) => {
       Tx.checkOutside();
-      const result = await driver.applyOne({ case: "redrive", value: { queue: this.name, jobId, discard, ...page } }, { slot }, signal);
+      if (failed) return undefined;
+      underWay++;
+      const result = await driver
+        .applyOne({ case: "redrive", value: { queue: this.name, jobId, discard, ...page } }, { slot }, signal)
+        .catch((error: unknown) => {
+          if (error instanceof KeelsonError && !error.outcomeUnknown) underWay--;
+          throw error;
+        });
+      underWay--;
       const done = result.case === "redrive" ? result.value : undefined;
       total += done?.jobs ?? 0;
       return done;
@@ -230,7 +239,11 @@ export class Queue<T> {
     };
     await eachPart(driver, spanOf(client.namespace), async (part) => {
       if ((await this.#count(client, part, signal)).dead > 0) await reviveAll(part);
-    }).catch((error: unknown) => Promise.reject(total > 0 ? giveUp(error, true) : error));
+    }).catch((error: unknown) => {
+      failed = true;
+      const saysSo = error instanceof KeelsonError && error.outcomeUnknown;
+      throw total + underWay > 0 && !saysSo ? giveUp(error, true) : error;
+    });
     return total;
   }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { json, keys, type Codec } from "keelson";
+import { counters, json, keys, queue, signal, text, type Codec } from "keelson";
 import { open } from "./fixture.js";
 
 test("a write stores what a codec gave, though the codec uses its buffer again", async (t) => {
@@ -15,4 +15,25 @@ test("a write stores what a codec gave, though the codec uses its buffer again",
 
 test("a Date with fields of its own is refused", () => {
   assert.throws(() => json.encode([Object.assign(new Date(5000), { cents: 2500 })]), /cents/);
+});
+
+test("what toJSON gives is checked too", () => {
+  assert.throws(() => json.encode({ order: { toJSON: () => ({ lines: new Map([["lamp", 1]]) }) } }), /Map/);
+  const itself = { cents: 1, toJSON: (): object => itself };
+  assert.equal(Buffer.from(json.encode([itself, new Date(0)])).toString(), '[{"cents":1},"1970-01-01T00:00:00.000Z"]');
+});
+
+test("a large counter is read and written with its exact digits", async (t) => {
+  const client = await open(t);
+  await keys("", text).put(client, "big", "1152921504606847000");
+  await assert.rejects(counters("").get(client, "big"), /cannot hold/);
+  await counters("").put(client, "big", 2 ** 60);
+  assert.equal(await keys("", text).get(client, "big"), "1152921504606846976");
+});
+
+test("half of a character is refused in any key", async (t) => {
+  const [client, key, refusal] = [await open(t), "\ud83d", { code: "invalid" }];
+  await assert.rejects(signal("paid").send(client, "run", undefined, { key, beforeStart: true }), refusal);
+  await assert.rejects(queue<number>("jobs").push(client, 1, { route: "r", orderKey: key }), refusal);
+  await assert.rejects(counters("").add(client, "n", 1, { idempotencyKey: key }), refusal);
 });

@@ -5,7 +5,7 @@ import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
 import type { Answer, Command, EffectSchema, Reply } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
-import { RunStatus } from "../gen/api/runs_pb.js";
+import { RunStatus, StepKind } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
 import type { Activation, ClaimSchema } from "../gen/api/workers_pb.js";
 import type { Connection } from "./connection.js";
@@ -251,11 +251,14 @@ export class Driver {
 }
 
 /** Whether the caller may conclude from a reply that a step's effects have applied: it has the step's outcome, its run's history, or the run's end. */
-function tellsOfSteps({ kind, results }: Reply): boolean {
+function tellsOfSteps({ kind, results, error }: Reply): boolean {
   const first = results[0]?.kind;
   if (first) return first.case === "claim" && first.value.runs.some((run) => run.history.length > 0);
-  if (kind.case === "step") return !!kind.value.event?.effects.length;
-  return kind.case === "history" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
+  const code = (kind.case === "step" ? kind.value.refusal : error)?.code;
+  if (code === Code.RUN_ENDED || code === Code.WRONG_STATUS || code === Code.ALREADY_EXISTS) return true;
+  if (kind.case === "step") return !!kind.value.event?.effects.length || kind.value.event?.kind === StepKind.WAIT; // It may be for a child.
+  if (kind.case === "listRuns") return kind.value.runs.some(({ status }) => status >= RunStatus.COMPLETED);
+  return kind.case === "history" || kind.case === "countRuns" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
 }
 
 function isLonePop({ effects, conditions, step, idempotencyKey }: Command): boolean {

@@ -8,12 +8,23 @@ import { SLOTS } from "./limits.js";
 
 /** The part of a name that decides where it lives: what is inside its first braces, or else all of it. */
 export function routeOf(name: string): string {
-  // In UTF-8 all halves of surrogate pairs are the same character, so different names would be one.
-  if (typeof name !== "string" || !name.isWellFormed())
-    throw invalid(`the name ${JSON.stringify(name)} must be a string of whole characters`);
+  checkName(name);
   const open = name.indexOf("{");
   const close = open < 0 ? -1 : name.indexOf("}", open);
   return close > open + 1 ? name.slice(open + 1, close) : name;
+}
+
+/** In UTF-8 all halves of surrogate pairs are the same character, so different names would be one. */
+function checkName(name: string): void {
+  if (typeof name !== "string" || !name.isWellFormed())
+    throw invalid(`the name ${JSON.stringify(name)} must be a string of whole characters`);
+}
+
+/** Checks the names that decide no route, but are compared all the same. */
+function checkOtherNames({ kind }: Effect): void {
+  if (kind.case === "signal") [kind.value.name, kind.value.key, kind.value.start?.fairnessKey ?? ""].forEach(checkName);
+  if (kind.case === "push") [kind.value.queue, kind.value.orderKey, kind.value.fairnessKey, kind.value.runId].forEach(checkName);
+  if (kind.case === "start") [kind.value.workflow, kind.value.fairnessKey].forEach(checkName);
 }
 
 /** Whether all of a namespace's names live together. */
@@ -117,6 +128,9 @@ export function siteOf(command: Command): string {
 /** Gives a route to each push and pop that needs one, and sets the slot. A command for a whole partition keeps its own. */
 export function addressCommand(command: Command): void {
   const { namespace, step, idempotencyKey } = command;
+  checkName(idempotencyKey);
+  command.effects.forEach(checkOtherNames);
+  step?.sent.forEach((effect) => (effectRoute(effect), checkOtherNames(effect)));
   // A repeat under an idempotency key has to meet the record of the first.
   const anyRoute = () => routeOf(idempotencyKey) || Math.floor(Math.random() * 2 ** 32).toString(36);
   const home = routeOf(step?.hold?.runId ?? "");

@@ -31,6 +31,8 @@ export class Watcher {
   readonly #driver: Driver;
   readonly #subject: Subject;
   #marks: Mark[] = [];
+  /** Makes the change that `changes` has just yielded come again. The loop must end after it. */
+  unread = (): void => {};
 
   /** Begins at a cursor from an earlier watch of the same keys, or else at the present. */
   static async open(driver: Driver, key: string, prefix: boolean, cursor?: string, signal?: AbortSignal): Promise<Watcher> {
@@ -64,7 +66,7 @@ export class Watcher {
         .then(() => arrived.ring());
     try {
       for (this.#marks.forEach(follow); ;) {
-        if (arrivals.length === 0) await arrived.next();
+        while (arrivals.length === 0) await arrived.next();
         const { mark, page, error } = arrivals.shift()!;
         if (!page) {
           if (!isMoved(error)) throw error;
@@ -72,6 +74,8 @@ export class Watcher {
           continue;
         }
         for (const change of page.changes) {
+          const before = mark.position;
+          this.unread = () => void (mark.position = before);
           mark.position = change.key!.version;
           yield change;
         }

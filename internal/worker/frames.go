@@ -1,5 +1,3 @@
-//go:build !amd64
-
 package worker
 
 import (
@@ -7,7 +5,8 @@ import (
 	"slices"
 )
 
-// returnsTo tells whether one of the nearest frames returns to pc.
+// returnsTo tells whether one of the nearest frames returns to pc. To follow the frame pointers would be quicker, but
+// where C has called Go they lead into frames that have none.
 func returnsTo(pc uintptr, frames int) bool {
 	var callers [searchedFrames]uintptr
 	for skip := 0; skip < frames; skip += len(callers) {

@@ -1,0 +1,25 @@
+# G4: `errors.As` panicked on a recorded error with an `Err error` field
+
+## How it showed
+
+A step failed with a coded error that had its cause in a field. That was recorded as `{}`, and `errors.As` then panicked in the client that awaited the run, or blocked the workflow before its compensations.
+
+## Cause
+
+An error's details were written without the checks that other values get, and without making sure that they could be read. `Failure.As` panicked wherever it was called.
+
+## Fix
+
+A field of the type `error` is recorded with its message and its causes, and comes back as a `Failure`. Details get the checks of any stored value, and are read back once. An error that fails either blocks its run before anything is recorded. Outside a workflow, `As` reports no match for details that do not fit.
+
+## Test
+
+`failure_cause_test.go`.
+
+## Cost
+
+A coded error with data in an unexported field now blocks its run, until that field is exported or tagged `json:"-"`.
+
+## Relatives
+
+Fields of other interface types that cannot be read, unexported fields and an embedded `error` are all refused in that way. TypeScript's details already go through the checks of its `json` codec.

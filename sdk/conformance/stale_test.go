@@ -1,0 +1,51 @@
+package conformance
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+)
+
+// A run's steps may have written in any partition, whose followers may lag. So once a client has seen a run's end, in whichever
+// way, only the leader can answer its next stale read.
+func TestAStaleReadAfterTheEndOfARunIsLinearizable(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin(`start {"run": "r", "steps": []}`).value()
+		user.begin(`terminate {"run": "r"}`).value()
+
+		var wasStale atomic.Bool
+		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
+		p.answer.Store(new(func(_ *api.Command, query *api.Query) *api.Reply {
+			if query.GetGet() != nil {
+				wasStale.Store(query.Consistency == api.Consistency_CONSISTENCY_STALE)
+			}
+			return nil
+		}))
+		reader := client{user.subject, t, with(user.options, "addr", p.addr)}
+		readsStale := func() bool {
+			reader.begin(`get {"key": "k", "stale": true}`).value()
+			return wasStale.Load()
+		}
+		for way, sees := range map[string]func(){
+			"a list":   func() { reader.begin("runs").value() },
+			"a signal": func() { reader.begin(`signal {"run": "r", "name": "s", "value": "v"}`).want(`error {"code": "run_ended"}`) },
+			"a pause":  func() { reader.begin(`pause {"run": "r"}`).want(`error {"code": "wrong_status"}`) },
+			"a start": func() {
+				reader.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).want(`error {"code": "already_exists"}`)
+			},
+		} {
+			if readsStale(); !readsStale() {
+				t.Fatal("a stale read is linearizable for no reason")
+			}
+			if sees(); readsStale() {
+				t.Errorf("%s has told of the run's end, and a follower may answer the next read", way)
+			}
+		}
+	})
+}

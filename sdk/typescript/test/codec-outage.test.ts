@@ -1,0 +1,33 @@
+// A payload codec that fails for a moment loses no change of a watch, and uses up no attempt of a job.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { CodecError, keys, queue, type PayloadCodec } from "keelson";
+import { open } from "./fixture.js";
+
+function failingOnce(): PayloadCodec {
+  let failures = 0;
+  const decode = (data: Uint8Array) => (failures++ === 0 ? assert.fail("the key service did not answer") : data);
+  return { encode: (data) => data, decode, digest: (data) => data };
+}
+
+test("a watch loses no change when its codec fails for a moment", async (t) => {
+  const [client, prices] = [await open(t, { codec: failingOnce() }), keys<number>("{shop}/")];
+  const watch = await prices.watch(client);
+  await prices.put(client, "lamp", 10);
+  await prices.put(client, "sofa", 20);
+  const first = async () => {
+    for await (const change of watch) return change.key;
+    return undefined;
+  };
+  await assert.rejects(first(), CodecError);
+  assert.equal(await first(), "lamp");
+});
+
+test("a job loses no attempt while its consumer's codec fails", async (t) => {
+  const [client, chores] = [await open(t, { codec: failingOnce() }), queue<number>("chores")];
+  await chores.push(client, 1);
+  const logger = { warn() {}, error() {} };
+  const attempt = await new Promise((resolve) => void chores.consume(client, (job) => resolve(job.attempt), { logger }));
+  assert.equal(attempt, 1);
+});
