@@ -121,6 +121,7 @@ func (c *Command) Site() (string, *Error) {
 	for _, effect := range c.Effects {
 		note(effect.Route())
 	}
+	note(c.GetStep().GetCloseAt())
 	if other != "" && !SingleRoute(c.Namespace) {
 		what, wayOut := "one transaction", "split it in two"
 		if c.Step != nil {

@@ -242,7 +242,9 @@ func (k *checker) step(c *Command) {
 	k.require(s.Kind == StepKind_STEP_KIND_COMMIT || len(c.Conditions)+len(c.Effects) == 0,
 		"only a commit step has conditions or effects")
 	k.require(s.Failure == nil && s.Retry == nil || len(c.Effects)+len(s.Sent) == 0, "a failed step has no effects")
-	k.require(!s.AtSite || len(c.Conditions)+len(c.Effects) > 0, "only a step with conditions or effects can be open at its site")
+	k.require(!s.AtSite || s.CloseAt != "" || len(c.Conditions)+len(c.Effects) > 0, "only a step with conditions or effects can be open at its site")
+	k.optionalName("route", s.CloseAt)
+	k.require(s.CloseAt == "" || s.AtSite && len(c.Conditions)+len(c.Effects)+len(s.Sent) == 0, "a step is closed at its site by a command that does nothing else")
 	k.optionalName("route", s.OpenAt)
 	k.require(s.OpenAt == "" || s.Kind == StepKind_STEP_KIND_COMMIT && s.Retry == nil && len(c.Conditions)+len(c.Effects)+len(s.Sent) == 0,
 		"only a commit step can be opened at a route, and by a command that is no attempt at it")

@@ -1200,6 +1200,8 @@ type Step struct {
 	Finish *Finish `protobuf:"bytes,14,opt,name=finish,proto3" json:"finish,omitempty"`
 	// With open_at: how much of the history to keep free for the attempt's result and its effects' records.
 	ReserveBytes uint32 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// With at_site: the command is no attempt. It closes the step at this route, with nothing applied.
+	CloseAt string `protobuf:"bytes,16,opt,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"`
 	// The code has taken a path that only this version and later ones have, so no older worker may get the run.
 	NeedsVersion  uint32 `protobuf:"varint,70,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1339,6 +1341,13 @@ func (x *Step) GetReserveBytes() uint32 {
 		return x.ReserveBytes
 	}
 	return 0
+}
+
+func (x *Step) GetCloseAt() string {
+	if x != nil {
+		return x.CloseAt
+	}
+	return ""
 }
 
 func (x *Step) GetNeedsVersion() uint32 {
@@ -2597,7 +2606,7 @@ const file_api_command_proto_rawDesc = "" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
 	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimitB\x06\n" +
-	"\x04kind\"\xb3\x04\n" +
+	"\x04kind\"\xce\x04\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2614,7 +2623,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\aat_site\x18\f \x01(\bR\x06atSite\x12\x17\n" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
-	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\x12#\n" +
+	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\x12\x19\n" +
+	"\bclose_at\x18\x10 \x01(\tR\acloseAt\x12#\n" +
 	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\x92\v\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +

@@ -11,14 +11,16 @@ Such a step is open at its site, as a visit. A command that does not belong ther
 
 ## Fix
 
-The worker waits for up to 10 s. That also covers the commands that put a step off or record a cancel. A refusal from before the site's log is the attempt's outcome at once, so that its reads are confirmed while they are fresh.
+The worker closes its own visit, with `Step.close_at`, and keeps the run for up to 10 s until home has heard of that. That also covers the commands that put a step off or record a cancel. A refusal from before the site's log is the attempt's outcome at once, so that its reads are confirmed while they are fresh.
+
+A site's final refusal, such as a counter's bound, was lost in the same way if the relay took longer than the worker's patience. Home now keeps it for the next holder, whose activation shows the step as still out.
 
 One relative is left: in Go, code that panics after it has read a busy key of another partition gets no turn, so the panic counts as a conflict for as long as the key is busy.
 
 ## Test
 
-`TestAStepOverALimitFailsThoughItsDataIsInAnotherPartition`, `TestAFailedAttemptOnABusyKeyCountsWhicheverPartitionHasTheKey` and `busy-elsewhere.test.ts`.
+`TestAStepOverALimitFailsThoughItsDataIsInAnotherPartition`, `TestAWorkerClosesItsOwnVisit`, `TestTheNextHolderHearsOfAFinalRefusal`, `TestAFailedAttemptOnABusyKeyCountsWhicheverPartitionHasTheKey` and `busy-elsewhere.test.ts`.
 
 ## Cost
 
-Each such failure keeps its run in memory until the visit has closed, or for 10 s if the site is down. No format or message has changed.
+Each such failure costs one more command at the site, and keeps its run in memory for up to 10 s if the site is down. `Step` has one more field.

@@ -37,7 +37,7 @@ func (s *step) beginVisit(cmd *api.Command) *api.StepOutcome {
 }
 
 // sendToSite returns nil once the step has closed at its site with nothing applied. An attempt that
-// does not belong there waits for that.
+// does not belong there has it closed, and waits until home knows.
 func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 	if route, _ := cmd.Site(); route == s.site {
 		if outcome := s.doAtSite(cmd); outcome.Event != nil || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
@@ -46,6 +46,10 @@ func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 		} else if driver.SkipsConditions(outcome.Refusal) {
 			return outcome // Home would say the same, and by then the attempt's reads could no longer be confirmed.
 		}
+	} else {
+		closing := s.command()
+		closing.Step.CloseAt = s.site
+		s.doAtSite(closing)
 	}
 	s.turn.Pass()
 	outcome := s.await(s.run.News, visitPatience)

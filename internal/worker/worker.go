@@ -53,7 +53,7 @@ const (
 	shortWait = 250 * time.Millisecond
 	// remotePatience is how long a run stays in memory for a step in another partition.
 	remotePatience = time.Second
-	// visitPatience is how long it stays for a visit to close. That is far longer than a visit lasts, since what the
+	// visitPatience is how long it stays for home to hear that a visit has closed. It is long, since what the
 	// worker has yet to record of the attempt would be lost with the run.
 	visitPatience = 10 * time.Second
 	// holdCheckEvery is how often a run asks, during an outside call, whether it is still held.

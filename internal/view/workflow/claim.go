@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/queue"
@@ -257,15 +259,40 @@ func (c *claim) give(r *run, source *api.Claim_Source) {
 }
 
 // forgetAnswers drops what was meant for an earlier holder. The new one tries those places afresh,
-// and must meet no trace of them that its activation does not show.
+// and must meet no trace of them that its activation does not show. Only a final refusal is kept for it.
 func (r *run) forgetAnswers() {
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !isShown(o) })
 	for _, o := range r.Open {
-		o.Refusal = nil
+		if !isRefusedForGood(o) {
+			o.Refusal = nil
+		}
 	}
 	r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool {
 		return b.Next == 0 && r.openAt(&api.Place{Branch: b.Name}) == nil
 	})
+}
+
+// isRefusedForGood tells whether an open step's site has found its reads sound, and has still refused it. Behind a slow relay
+// that always comes after the holder has left, so the step would never fail unless the next holder heard of it.
+func isRefusedForGood(o *pb.Open) bool {
+	switch o.Refusal.GetCode() {
+	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_NOT_FOUND, api.Code_CODE_LEASE_LOST, api.Code_CODE_ALREADY_EXISTS,
+		api.Code_CODE_RUN_ENDED, api.Code_CODE_WRONG_STATUS:
+		return true
+	}
+	return false
+}
+
+// stepsToResume are the open steps for an activation. One that is refused for good is shown as still out, so that its holder asks for the outcome.
+func (r *run) stepsToResume() []*api.OpenStep {
+	steps := r.openSteps()
+	for i, step := range steps {
+		if isRefusedForGood(r.openAt(step.Place)) {
+			steps[i] = proto.CloneOf(step)
+			steps[i].Remote = true
+		}
+	}
+	return steps
 }
 
 // CompleteClaim fills in a claim's activations from the present state. It leaves out a run that has
@@ -291,7 +318,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.Workflow = r.Workflow
 		a.Incarnation = r.Incarnation
 		a.Input = r.readTape(r.Input)
-		a.OpenSteps = r.openSteps()
+		a.OpenSteps = r.stepsToResume()
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion

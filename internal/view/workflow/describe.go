@@ -61,11 +61,11 @@ func (r *run) info(w workers) *api.RunInfo {
 	return info
 }
 
-// isShown leaves out a place that is open only to keep an answer for the holder, such as a refusal.
+// isShown leaves out a place that is open only to keep an answer for the holder, such as a conflict.
 // An open call is always shown, since it may have had its effect. So is a step in a branch that was once put off:
 // a holder may have seen its stamp meanwhile, and answered a question about the version in another branch by it.
 func isShown(o *pb.Open) bool {
-	return pending(o) || o.Step.Attempts > 0 || o.Step.Kind == api.StepKind_STEP_KIND_CALL ||
+	return pending(o) || isRefusedForGood(o) || o.Step.Attempts > 0 || o.Step.Kind == api.StepKind_STEP_KIND_CALL ||
 		o.Step.Place.Branch != "" && o.Step.LastError != ""
 }
 

@@ -11,8 +11,8 @@ import (
 // the worker then sends its attempts straight there, taking turns with everyone else. A visit begins
 // when the worker has asked home for it, or when a relayed attempt loses a conflict on a key.
 //
-// For home the step is simply out. A visit ends with the first attempt that meets no conflict, or when
-// its time is up, and that same entry sends the outcome home. Without a visit's row nothing is
+// For home the step is simply out. A visit ends with the first attempt that meets no conflict, when its worker
+// closes it, or when its time is up, and that same entry sends the outcome home. Without a visit's row nothing is
 // accepted, so no record has to outlive it to fence a late worker.
 
 // visitMs is short, since the run can be neither claimed nor ended meanwhile.
@@ -53,6 +53,10 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
 	}
 	step.Place, tx.Origin = barePlace(tx, step.Place), visit.Origin
+	if step.CloseAt != "" {
+		cutVisitShort(tx, key, execute)
+		return new(api.StepOutcome), nil
+	}
 	var outcome *pb.Outcome
 	if room := int(visit.Room) - eventBytes(step); room < 0 {
 		// The attempt's size may come from a stale read, and then it is only a conflict.

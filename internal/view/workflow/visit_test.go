@@ -204,3 +204,25 @@ func TestAnAttemptThatIsTooLargeForItsVisitIsJudgedByItsReadsFirst(t *testing.T)
 	c.settle()
 	want(t, "effect", c.value(key), "3")
 }
+
+func TestAWorkerClosesItsOwnVisit(t *testing.T) {
+	c, _, h, key := visiting(t)
+	closing := atSite(commit("swap"))
+	closing.Step.CloseAt = api.Route(key)
+	want(t, "event", h.step("0", closing).Event, nil)
+	c.refused(h.try("0", atSite(swap(key, "2", "late"))), api.Code_CODE_LEASE_LOST)
+	c.settle()
+	h.step("0", commit("swap"))
+	c.wantHistory(h.id(), "0:swap")
+}
+
+// Behind a slow relay the holder has always left by then, and each new one would only try again.
+func TestTheNextHolderHearsOfAFinalRefusal(t *testing.T) {
+	c, w, h := story(t)
+	h.step("0", commit("reserve", &api.Add{Key: in(site, "seats"), Delta: -1, Min: new(int64)}))
+	h.yield(0)
+	c.settle()
+	h = w.take()
+	want(t, "the step is to be awaited", len(h.OpenSteps) == 1 && h.OpenSteps[0].Remote, true)
+	want(t, "refusal", c.ok(h.await("0")).GetStep().Refusal.GetCode(), api.Code_CODE_OUT_OF_BOUNDS)
+}

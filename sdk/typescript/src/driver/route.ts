@@ -112,8 +112,8 @@ export function conditionRoute({ kind }: Condition): string {
   return kind.case === "stream" ? routeOf(kind.value.stream) : carriedRoute(kind.value?.lease ?? "");
 }
 
-function routesOf({ conditions, effects }: Command): string[] {
-  const routes: string[] = [];
+function routesOf({ conditions, effects, step }: Command): string[] {
+  const routes = step?.closeAt ? [step.closeAt] : [];
   let route;
   for (const condition of conditions) if ((route = conditionRoute(condition))) routes.push(route);
   for (const effect of effects) if ((route = effectRoute(effect))) routes.push(route);

@@ -31,7 +31,7 @@ export const EXTRA_CLAIM_LIMIT = 32;
 export const SHORT_WAIT_MS = 250;
 /** How long a run stays in memory for a step in another partition. */
 export const REMOTE_PATIENCE_MS = 1000;
-/** How long it stays for a visit to close. That is far longer than a visit lasts, since the attempt's record would be lost with the run. */
+/** How long it stays for home to hear that a visit has closed. It is long, since the attempt's record would be lost with the run. */
 export const VISIT_PATIENCE_MS = 10_000;
 /** How often a run asks, during an outside call, whether it is still held. */
 export const HOLD_CHECK_MS = 1000;

@@ -393,7 +393,7 @@ export class Step {
 
   /**
    * A step that has lost a conflict in another partition stays open there for a moment, and its attempts go straight there. This
-   * gives nothing once the step has closed there with nothing applied. An attempt that does not belong there waits for that.
+   * gives nothing once the step has closed there with nothing applied. An attempt that does not belong there has it closed.
    */
   async #sendToSite(command: Command): Promise<StepOutcome | undefined> {
     if (siteOf(command) === this.#site) {
@@ -404,6 +404,10 @@ export class Step {
       if (outcome.event || outcome.refusal?.code === Code.CONFLICT) return outcome;
       // Home would say the same, and by then the attempt's reads could no longer be confirmed.
       if (skipsConditions(outcome.refusal?.code)) return outcome;
+    } else {
+      const closing = this.#command({});
+      [closing.step!.atSite, closing.step!.closeAt] = [true, this.#site];
+      await this.#applyAtSite(closing);
     }
     this.#turn?.pass();
     const outcome = await this.#await(this.#run.activation.news, VISIT_PATIENCE_MS);
