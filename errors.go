@@ -65,7 +65,7 @@ type Error struct {
 	Message string
 	// OutcomeUnknown is false if the request was surely not applied.
 	OutcomeUnknown bool
-	// Offset is a stream's end after a conflict, or its first offset kept after ErrTruncated.
+	// Offset is a stream's end after a conflict, or after ErrTruncated its first offset kept, or that to which a recovery has taken it back.
 	Offset uint64
 
 	cause error

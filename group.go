@@ -111,13 +111,19 @@ type member[T any] struct {
 
 // reader handles one stream. The member holds the stream until the reader has stopped.
 type reader struct {
-	next    atomic.Uint64
-	stop    context.CancelFunc
-	stopped atomic.Bool
+	// next is set before its epoch, and read after it. An offset with too early an epoch can only repeat records.
+	next, epoch atomic.Uint64
+	stop        context.CancelFunc
+	stopped     atomic.Bool
 	// begun is set once next is a place that the group has to read from, and saved is closed once the group knows that.
 	begun     atomic.Bool
 	saved     chan struct{}
 	markSaved func()
+}
+
+func (r *reader) moveTo(offset, epoch uint64) {
+	r.next.Store(offset)
+	r.epoch.Store(epoch)
 }
 
 // serve joins the group, reads the streams that it is given until ctx or the lease ends, and leaves.
@@ -207,8 +213,8 @@ func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Po
 		if r.stopped.Load() {
 			list = &request.Releasing
 		}
-		begun := r.begun.Load() // before next, which is set first
-		*list = append(*list, &api.Position{Stream: stream, Offset: r.next.Load(), Begun: begun})
+		begun, epoch := r.begun.Load(), r.epoch.Load() // before next, which is set first
+		*list = append(*list, &api.Position{Stream: stream, Offset: r.next.Load(), Begun: begun, Epoch: &epoch})
 	}
 	reply, err := m.client.do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: request}}}})
 	if err != nil {
@@ -236,7 +242,7 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 		ctx, stop := context.WithCancel(life)
 		r := &reader{stop: stop, saved: make(chan struct{})}
 		r.markSaved = sync.OnceFunc(func() { close(r.saved) })
-		r.next.Store(position.Offset)
+		r.moveTo(position.Offset, position.GetEpoch())
 		if position.Begun || position.Offset > 0 {
 			r.begun.Store(true)
 			r.markSaved()
@@ -262,11 +268,11 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 	}
 	var unprefixed Streams[T]
 	if !r.begun.Load() { // A new stream begins at its first record kept.
-		info, err := unprefixed.Describe(ctx, m.client, stream)
+		reply, err := m.client.ask(ctx, &api.Query{Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: stream}}})
 		if err != nil {
 			return err
 		}
-		r.next.Store(info.First)
+		r.moveTo(reply.GetStream().GetFirstOffset(), reply.GetStream().GetEpoch())
 		r.begun.Store(true)
 		select {
 		case m.syncSoon <- struct{}{}:
@@ -274,9 +280,11 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		}
 	}
 	for {
-		for record, err := range unprefixed.Follow(ctx, m.client, stream, ReadOptions{Offset: new(r.next.Load())}) {
-			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && m.opts.SkipTruncated {
-				r.next.Store(gone.Offset)
+		epoch := r.epoch.Load()
+		for record, err := range unprefixed.records(ctx, m.client, stream, []ReadOptions{{Offset: new(r.next.Load())}}, true, &epoch) {
+			// To go back, as after a recovery, skips nothing.
+			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || gone.Offset < r.next.Load()) {
+				r.moveTo(gone.Offset, driver.Refusal(gone.cause).GetEpoch())
 				break
 			}
 			if err == nil {
@@ -295,7 +303,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 			if err := m.handle(ctx, record); err != nil {
 				return err
 			}
-			r.next.Store(record.Offset + 1)
+			r.moveTo(record.Offset+1, epoch)
 		}
 	}
 }

@@ -84,16 +84,21 @@ type ReadOptions struct {
 
 // Read yields a stream's records in order, until it has caught up. An error is the last thing yielded.
 func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, options, false)
+	return st.records(ctx, c, stream, options, false, nil)
 }
 
 // Follow is Read, but then waits for new records until ctx ends. It fetches more only when the loop
 // asks for more, so a slow reader piles nothing up.
+//
+// If a recovery loses records that it has yielded, it fails with ErrTruncated, and the error's Offset is where the new ones begin.
 func (st Streams[T]) Follow(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, options, true)
+	return st.records(ctx, c, stream, options, true, nil)
 }
 
-func (st Streams[T]) records(ctx context.Context, c *Client, stream string, options []ReadOptions, follow bool) iter.Seq2[Record[T], error] {
+// records begins in an epoch, if it is given one, and sets that to the epoch of each record before it yields the record.
+func (st Streams[T]) records(
+	ctx context.Context, c *Client, stream string, options []ReadOptions, follow bool, epoch *uint64,
+) iter.Seq2[Record[T], error] {
 	opts, err := optionsOf(options)
 	if err != nil {
 		return failing[Record[T]](err)
@@ -102,6 +107,9 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 		return failing[Record[T]](invalidf("a read can begin at an offset or at a time, but both are given"))
 	}
 	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage}
+	if epoch != nil {
+		read.Epoch = new(*epoch)
+	}
 	if !opts.Since.IsZero() {
 		read.From = &api.Read_TimeMs{TimeMs: opts.Since.UnixMilli()}
 	} else if opts.Offset != nil {
@@ -112,6 +120,9 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 			if err != nil {
 				yield(Record[T]{}, publicError(err))
 				return
+			}
+			if epoch != nil {
+				*epoch = page.Epoch
 			}
 			for _, raw := range page.Records {
 				record := Record[T]{Stream: stream, Offset: raw.Offset, Time: timeOf(raw.TimeMs)}

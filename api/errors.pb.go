@@ -151,7 +151,9 @@ type Error struct {
 	// CONFLICT on a stream: its end. TRUNCATED: the first offset or position kept.
 	Offset uint64 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
 	// TOO_OLD: the partition's time, by which a client can correct its own.
-	TimeMs        int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// For a stream's TRUNCATED: the epoch that goes with offset.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,19 +230,27 @@ func (x *Error) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *Error) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_api_errors_proto protoreflect.FileDescriptor
 
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xd1\x01\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\xe7\x01\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
 	"\x0foutcome_unknown\x18\x03 \x01(\bR\x0eoutcomeUnknown\x12.\n" +
 	"\acurrent\x18\x04 \x01(\v2\x14.keelson.v1.KeyValueR\acurrent\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x17\n" +
-	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs*\xae\x03\n" +
+	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +

@@ -159,7 +159,9 @@ type ReadRequest struct {
 	From  isReadRequest_From `protobuf_oneof:"from"`
 	Limit uint32             `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How long Read may wait for a record.
-	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// As in Read.
+	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *ReadRequest) GetLimit() uint32 {
 func (x *ReadRequest) GetWaitMs() uint32 {
 	if x != nil {
 		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
 	}
 	return 0
 }
@@ -565,14 +574,17 @@ const file_api_service_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"U\n" +
 	"\rWatchResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.keelson.v1.ChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\x91\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xb6\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMsB\x06\n" +
-	"\x04from\"\x82\x01\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04H\x01R\x05epoch\x88\x01\x01B\x06\n" +
+	"\x04fromB\b\n" +
+	"\x06_epoch\"\x82\x01\n" +
 	"\n" +
 	"PopRequest\x12\x14\n" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x14\n" +

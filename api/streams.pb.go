@@ -318,8 +318,11 @@ type Read struct {
 	//
 	//	*Read_Offset
 	//	*Read_TimeMs
-	From          isRead_From `protobuf_oneof:"from"`
-	Limit         uint32      `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	From  isRead_From `protobuf_oneof:"from"`
+	Limit uint32      `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// With an offset: the epoch of the answer that the offset comes from. If a recovery has since lost records below it,
+	// the read is refused as TRUNCATED, with the lower offset at which the new records begin.
+	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +396,13 @@ func (x *Read) GetLimit() uint32 {
 	return 0
 }
 
+func (x *Read) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
 type isRead_From interface {
 	isRead_From()
 }
@@ -414,8 +424,10 @@ type ReadResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Where to go on from.
-	NextOffset    uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
-	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	NextOffset uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
+	End        uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Rises whenever the stream's partition may have lost entries, and so may give out offsets again.
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +483,13 @@ func (x *ReadResult) GetEnd() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type DescribeStream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -516,13 +535,15 @@ func (x *DescribeStream) GetStream() string {
 }
 
 type StreamInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	FirstOffset   uint64                 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
-	End           uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	MaxAgeMs      int64                  `protobuf:"varint,5,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	MaxBytes      uint64                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Stream      string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	FirstOffset uint64                 `protobuf:"varint,2,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
+	End         uint64                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Bytes       uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	MaxAgeMs    int64                  `protobuf:"varint,5,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	MaxBytes    uint64                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// As in ReadResult.
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +616,13 @@ func (x *StreamInfo) GetMaxAgeMs() int64 {
 func (x *StreamInfo) GetMaxBytes() uint64 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *StreamInfo) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -729,7 +757,9 @@ type Position struct {
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The group has found where the stream begins, so records that are missing from offset on are lost. An offset
 	// above 0 implies it. A stream that has not begun is read from its first record kept.
-	Begun         bool `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun bool `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`
+	// That of the answer which the offset comes from. A position of a later epoch replaces any of an earlier one. Left out, it is the saved one.
+	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +815,13 @@ func (x *Position) GetBegun() bool {
 	return false
 }
 
+func (x *Position) GetEpoch() uint64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
 // SyncGroup is all that a member of a consumer group ever says: it joins or stays, saves its
 // progress, and learns which streams are its own. A stream has one owner at a time. It moves only
 // when its owner has released it, or has let its lease run out.
@@ -796,7 +833,7 @@ type SyncGroup struct {
 	// Streams to add to the group. They start at offset 0.
 	AddStreams []string `protobuf:"bytes,3,rep,name=add_streams,json=addStreams,proto3" json:"add_streams,omitempty"`
 	// The streams that this member still reads, and how far it has come. Positions in streams that
-	// it does not own are not saved, and a position never goes back.
+	// it does not own are not saved, and a position never goes back within an epoch.
 	Holding []*Position `protobuf:"bytes,4,rep,name=holding,proto3" json:"holding,omitempty"`
 	// Streams that it has stopped reading, with their last positions.
 	Releasing []*Position `protobuf:"bytes,5,rep,name=releasing,proto3" json:"releasing,omitempty"`
@@ -1181,6 +1218,7 @@ type GroupInfo_Stream struct {
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Owner         string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1236,6 +1274,13 @@ func (x *GroupInfo_Stream) GetOwner() string {
 	return ""
 }
 
+func (x *GroupInfo_Stream) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_api_streams_proto protoreflect.FileDescriptor
 
 const file_api_streams_proto_rawDesc = "" +
@@ -1261,21 +1306,26 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"q\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\x96\x01\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limitB\x06\n" +
-	"\x04from\"m\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04H\x01R\x05epoch\x88\x01\x01B\x06\n" +
+	"\x04fromB\b\n" +
+	"\x06_epoch\"\x83\x01\n" +
 	"\n" +
 	"ReadResult\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.keelson.v1.RecordR\arecords\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +
 	"nextOffset\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"(\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"(\n" +
 	"\x0eDescribeStream\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xaa\x01\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xc0\x01\n" +
 	"\n" +
 	"StreamInfo\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
@@ -1284,7 +1334,9 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x05 \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\"Q\n" +
+	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"Q\n" +
 	"\vListStreams\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -1292,11 +1344,14 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x11ListStreamsResult\x120\n" +
 	"\astreams\x18\x01 \x03(\v2\x16.keelson.v1.StreamInfoR\astreams\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"P\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"u\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05begun\x18\x05 \x01(\bR\x05begun\"\x8b\x02\n" +
+	"\x05begun\x18\x05 \x01(\bR\x05begun\x12\x19\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04H\x00R\x05epoch\x88\x01\x01B\b\n" +
+	"\x06_epoch\"\x8b\x02\n" +
 	"\tSyncGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x1f\n" +
@@ -1310,15 +1365,17 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x0fSyncGroupResult\x120\n" +
 	"\bassigned\x18\x01 \x03(\v2\x14.keelson.v1.PositionR\bassigned\"%\n" +
 	"\rDescribeGroup\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\xc3\x01\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xd9\x01\n" +
 	"\tGroupInfo\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x126\n" +
 	"\astreams\x18\x02 \x03(\v2\x1c.keelson.v1.GroupInfo.StreamR\astreams\x12\x14\n" +
-	"\x05group\x18\x03 \x01(\tR\x05group\x1aN\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x1ad\n" +
 	"\x06Stream\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\"h\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\"h\n" +
 	"\n" +
 	"ListGroups\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
@@ -1389,6 +1446,7 @@ func file_api_streams_proto_init() {
 		(*Read_Offset)(nil),
 		(*Read_TimeMs)(nil),
 	}
+	file_api_streams_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -51,7 +51,7 @@ heir's log, or from a second fork.
 | watches | A position in the gap is `truncated`. |
 | stored replies | They are lost with their effects, so a retry rightly applies again. |
 | permits | Gates count afresh, and asks are repeated. |
-| stream offsets | **Reused.** They could leap only by breaking the promise of no gaps. |
+| stream offsets | **Reused.** They could leap only by breaking the promise of no gaps. Readers and groups [go back](bug-K6-a-group-skips-records-after-a-recovery.md). |
 
 Runs are found through the indexes of held runs, troubled runs and children, and not by reading all runs. The only new cost of a step is its site and its request's number in the run's row,
 that number in the request, and a term in each message.

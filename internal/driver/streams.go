@@ -13,17 +13,20 @@ func (d *Driver) Records(
 	ctx context.Context, namespace string, consistency api.Consistency, from *api.Read, follow bool,
 ) iter.Seq2[*api.ReadResult, error] {
 	return func(yield func(*api.ReadResult, error) bool) {
-		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit}
+		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit, Epoch: from.Epoch}
 		q := &api.Query{Namespace: namespace, Consistency: consistency, Kind: &api.Query_Read{Read: read}}
-		if follow {
-			q.WaitMs = longWaitMs
-		}
 		for {
+			// It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
+			if follow && read.Epoch != nil {
+				q.WaitMs = longWaitMs
+			}
 			reply, err := d.Ask(ctx, q)
 			page := reply.GetRead()
-			if !yield(page, err) || err != nil {
+			tellsNothing := err == nil && follow && q.WaitMs == 0 && len(page.Records) == 0
+			if !tellsNothing && !yield(page, err) || err != nil {
 				return
 			}
+			read.Epoch = new(page.Epoch)
 			if !follow && page.NextOffset >= page.End {
 				return
 			}

@@ -17,7 +17,7 @@ import (
 // A consumer group's position never goes back, so one beyond its stream's end would make the group skip records for
 // good. The log cannot judge this, since the stream may live in another partition. So the leader holds a command that
 // saves positions until it has read the streams' ends. Every client's commands come this way, whatever its protocol.
-// An end only grows, so a position that has passed is still right when the command applies.
+// An end only grows within an epoch, so a position that has passed is still right when the command applies.
 
 const (
 	// maxHeldSyncs bounds the commands that a replica holds in this way, and maxEndReads the reads for each at a time.
@@ -88,14 +88,14 @@ func (l *loop) checkPositions(ctx context.Context, namespace string, sync *api.S
 	if err != nil {
 		return err
 	}
-	saved := map[string]uint64{}
+	saved := map[string]*api.GroupInfo_Stream{}
 	for _, s := range reply.GetGroup().GetStreams() {
-		saved[s.Stream] = s.Offset
+		saved[s.Stream] = s
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxEndReads)
 	for _, position := range slices.Concat(sync.Holding, sync.Releasing) {
-		if position.Offset <= saved[position.Stream] {
+		if old := saved[position.Stream]; position.Offset <= old.GetOffset() && position.GetEpoch() <= old.GetEpoch() {
 			continue
 		}
 		// Without a place it reads for itself. To wait for one would be to wait for other groups, whose streams may be down.
@@ -113,16 +113,28 @@ func (l *loop) checkPositions(ctx context.Context, namespace string, sync *api.S
 
 // checkPosition first asks any replica, which can answer without a leader. Only a linearizable read may refuse the position.
 func (l *loop) checkPosition(ctx context.Context, namespace string, position *api.Position) error {
-	var end uint64
+	var stream *api.StreamInfo
 	for _, consistency := range []api.Consistency{api.Consistency_CONSISTENCY_STALE, api.Consistency_CONSISTENCY_LINEARIZABLE} {
 		reply, err := l.cfg.Ask(ctx, &api.Query{
 			Namespace: namespace, Consistency: consistency,
 			Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: position.Stream}},
 		})
-		if end = reply.GetStream().GetEnd(); err != nil || position.Offset <= end {
+		if stream = reply.GetStream(); err != nil || mayHaveRead(position, stream) {
 			return err
 		}
 	}
+	if position.GetEpoch() > stream.Epoch {
+		return api.Errorf(api.Code_CODE_INVALID, "the position in the stream %q has the epoch %d, and the stream is at %d: "+
+			"give the epoch that came with the last record that was handled", position.Stream, position.GetEpoch(), stream.Epoch)
+	}
 	return api.Errorf(api.Code_CODE_INVALID, "the position %d is beyond the end of the stream %q, which is %d: "+
-		"give the offset after the last record that was handled", position.Offset, position.Stream, end)
+		"give the offset after the last record that was handled", position.Offset, position.Stream, stream.End)
+}
+
+// mayHaveRead is true of any offset from an earlier epoch. The stream may have been longer then, and a read will take it back.
+func mayHaveRead(position *api.Position, stream *api.StreamInfo) bool {
+	if position.Epoch != nil && *position.Epoch != stream.GetEpoch() {
+		return *position.Epoch < stream.GetEpoch()
+	}
+	return position.Offset <= stream.GetEnd()
 }

@@ -13,7 +13,7 @@ import (
 //
 // Nothing happens to it but in a member's sync or at the end of a lease, and a sync only ever gives streams to the member
 // that sent it. A member with more than its share is told to release the rest, and owns them until
-// it has, so no two live members ever read one stream. Positions never go back.
+// it has, so no two live members ever read one stream. A position goes back only with a new epoch of its stream.
 type group struct {
 	viewpb.Group
 }
@@ -101,7 +101,7 @@ func DescribeGroup(tx *state.Tx, q *api.DescribeGroup) *api.GroupInfo {
 		info.Members = append(info.Members, m.Name)
 	}
 	for _, s := range g.Streams {
-		info.Streams = append(info.Streams, &api.GroupInfo_Stream{Stream: s.Name, Offset: s.Offset, Owner: s.Owner})
+		info.Streams = append(info.Streams, &api.GroupInfo_Stream{Stream: s.Name, Offset: s.Offset, Owner: s.Owner, Epoch: s.Epoch})
 	}
 	return info
 }
@@ -121,7 +121,11 @@ func (g *group) advance(member string, position *api.Position) *viewpb.Group_Str
 		return nil
 	}
 	s := g.Streams[i]
-	s.Offset = max(s.Offset, position.Offset)
+	if position.GetEpoch() > s.Epoch {
+		s.Epoch, s.Offset = position.GetEpoch(), position.Offset
+	} else if position.Epoch == nil || *position.Epoch == s.Epoch {
+		s.Offset = max(s.Offset, position.Offset)
+	}
 	s.Begun = s.Begun || position.Begun
 	return s
 }
@@ -169,7 +173,7 @@ func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (as
 		if holding[s] && excess > 0 {
 			excess--
 		} else if s.Owner == member {
-			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset, Begun: s.Begun})
+			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset, Begun: s.Begun, Epoch: new(s.Epoch)})
 		}
 	}
 	return assigned

@@ -73,6 +73,9 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	if s.First == s.End {
 		s.markFirst(s.markAt(tx, s.End))
 	}
+	if n := len(s.Epochs); tx.LastLoss() != 0 && (n == 0 || s.Epochs[n-1].Epoch != tx.LastLoss()) {
+		s.Epochs = append(s.Epochs, &viewpb.StreamEpoch{Epoch: tx.LastLoss(), Offset: s.End})
+	}
 	first := s.End
 	record := state.Borrow[viewpb.StreamRecord](tx)
 	record.TimeMs, record.AgingMs, record.UncertainUpToMs = tx.Now, tx.Aging(), tx.UncertainUpTo()
@@ -94,7 +97,7 @@ func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) 
 	if err != nil {
 		return nil, 0, err
 	}
-	result := &api.ReadResult{NextOffset: from, End: s.End}
+	result := &api.ReadResult{NextOffset: from, End: s.End, Epoch: tx.LastLoss()}
 	if from >= s.End {
 		return result, s.topic(tx), nil
 	}
@@ -140,14 +143,30 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 		return s.search(tx, bound), nil
 	}
 	offset := q.GetOffset()
+	if end := s.endOfEpoch(q.GetEpoch()); q.Epoch != nil && *q.Epoch < tx.LastLoss() && offset > end {
+		err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q has lost its records from offset %d on in a recovery, and gives "+
+			"their offsets out again: go back there from offset %d", s.name, end, offset)
+		err.Offset, err.Epoch = end, tx.LastLoss()
+		return 0, err
+	}
 	if offset >= s.First && s.reaches(tx, offset, bound) {
 		return offset, nil
 	}
 	first := s.search(tx, bound)
 	err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q no longer keeps offset %d: the first offset kept is %d",
 		s.name, offset, first)
-	err.Offset = first
+	err.Offset, err.Epoch = first, tx.LastLoss()
 	return 0, err
+}
+
+// endOfEpoch is the offset up to which the stream still has what it had in an earlier epoch.
+func (s *stream) endOfEpoch(epoch uint64) uint64 {
+	for _, later := range s.Epochs {
+		if later.Epoch > epoch {
+			return later.Offset
+		}
+	}
+	return s.End
 }
 
 // Describe tells what a stream keeps, and by which limits.
@@ -156,7 +175,7 @@ func Describe(tx *state.Tx, q *api.DescribeStream) *api.StreamInfo {
 	first := s.search(tx, s.retention(tx))
 	return &api.StreamInfo{
 		Stream: s.name, FirstOffset: first, End: s.End, Bytes: s.TotalBytes - s.markAt(tx, first).bytesBefore,
-		MaxAgeMs: s.maxAge(tx), MaxBytes: s.MaxBytes,
+		MaxAgeMs: s.maxAge(tx), MaxBytes: s.MaxBytes, Epoch: tx.LastLoss(),
 	}
 }
 

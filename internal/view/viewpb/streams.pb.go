@@ -35,10 +35,12 @@ type StreamHead struct {
 	FirstUncertainUpToMs int64  `protobuf:"varint,30,opt,name=first_uncertain_up_to_ms,json=firstUncertainUpToMs,proto3" json:"first_uncertain_up_to_ms,omitempty"`
 	FirstBytesBefore     uint64 `protobuf:"varint,6,opt,name=first_bytes_before,json=firstBytesBefore,proto3" json:"first_bytes_before,omitempty"`
 	// The limits are the stream's own, in place of the cluster's default.
-	OwnRetention  bool   `protobuf:"varint,7,opt,name=own_retention,json=ownRetention,proto3" json:"own_retention,omitempty"`
-	MaxAgeMs      int64  `protobuf:"varint,8,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	MaxBytes      uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	ScheduledMs   int64  `protobuf:"varint,10,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	OwnRetention bool   `protobuf:"varint,7,opt,name=own_retention,json=ownRetention,proto3" json:"own_retention,omitempty"`
+	MaxAgeMs     int64  `protobuf:"varint,8,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	MaxBytes     uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	ScheduledMs  int64  `protobuf:"varint,10,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	// Where each epoch begins in which records have been appended, the oldest first. Epoch 0 is left out.
+	Epochs        []*StreamEpoch `protobuf:"bytes,40,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,66 @@ func (x *StreamHead) GetScheduledMs() int64 {
 	return 0
 }
 
+func (x *StreamHead) GetEpochs() []*StreamEpoch {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
+type StreamEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A Head.last_loss.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamEpoch) Reset() {
+	*x = StreamEpoch{}
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamEpoch) ProtoMessage() {}
+
+func (x *StreamEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamEpoch.ProtoReflect.Descriptor instead.
+func (*StreamEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StreamEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *StreamEpoch) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type StreamRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When it was appended, in log time and on the aging clock.
@@ -173,7 +235,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[1]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +247,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[1]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +260,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{1}
+	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StreamRecord) GetTimeMs() int64 {
@@ -250,7 +312,7 @@ type StreamDefaults struct {
 
 func (x *StreamDefaults) Reset() {
 	*x = StreamDefaults{}
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[2]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +324,7 @@ func (x *StreamDefaults) String() string {
 func (*StreamDefaults) ProtoMessage() {}
 
 func (x *StreamDefaults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[2]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +337,7 @@ func (x *StreamDefaults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDefaults.ProtoReflect.Descriptor instead.
 func (*StreamDefaults) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{2}
+	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StreamDefaults) GetDroppedBeforeMs() int64 {
@@ -312,7 +374,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +386,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +399,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Group) GetMembers() []*Group_Member {
@@ -374,7 +436,7 @@ type Group_Member struct {
 
 func (x *Group_Member) Reset() {
 	*x = Group_Member{}
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +448,7 @@ func (x *Group_Member) String() string {
 func (*Group_Member) ProtoMessage() {}
 
 func (x *Group_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +461,7 @@ func (x *Group_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group_Member.ProtoReflect.Descriptor instead.
 func (*Group_Member) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{3, 0}
+	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Group_Member) GetName() string {
@@ -429,14 +491,15 @@ type Group_Stream struct {
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Owner  string                 `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// As in api.Position.
-	Begun         bool `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun         bool   `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
+	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group_Stream) Reset() {
 	*x = Group_Stream{}
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +511,7 @@ func (x *Group_Stream) String() string {
 func (*Group_Stream) ProtoMessage() {}
 
 func (x *Group_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_streams_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_streams_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +524,7 @@ func (x *Group_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group_Stream.ProtoReflect.Descriptor instead.
 func (*Group_Stream) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{3, 1}
+	return file_internal_view_viewpb_streams_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Group_Stream) GetName() string {
@@ -492,11 +555,18 @@ func (x *Group_Stream) GetBegun() bool {
 	return false
 }
 
+func (x *Group_Stream) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 var File_internal_view_viewpb_streams_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xa0\x03\n" +
+	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xd3\x03\n" +
 	"\n" +
 	"StreamHead\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x04R\x06stored\x12\x14\n" +
@@ -513,7 +583,11 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"max_age_ms\x18\b \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
 	"\tmax_bytes\x18\t \x01(\x04R\bmaxBytes\x12!\n" +
 	"\fscheduled_ms\x18\n" +
-	" \x01(\x03R\vscheduledMs\"\xa6\x01\n" +
+	" \x01(\x03R\vscheduledMs\x121\n" +
+	"\x06epochs\x18( \x03(\v2\x19.keelson.view.StreamEpochR\x06epochs\";\n" +
+	"\vStreamEpoch\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa6\x01\n" +
 	"\fStreamRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\baging_ms\x18\x04 \x01(\x03R\aagingMs\x12+\n" +
@@ -525,7 +599,7 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x11dropped_before_ms\x18\x01 \x01(\x03R\x0fdroppedBeforeMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\x02 \x01(\fR\tsweepFrom\x12!\n" +
-	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xd4\x02\n" +
+	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xea\x02\n" +
 	"\x05Group\x124\n" +
 	"\amembers\x18\x01 \x03(\v2\x1a.keelson.view.Group.MemberR\amembers\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.keelson.view.Group.StreamR\astreams\x12!\n" +
@@ -534,12 +608,14 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\flease_end_ms\x18\x02 \x01(\x03R\n" +
 	"leaseEndMs\x12\x1a\n" +
-	"\bstopping\x18\x03 \x01(\bR\bstopping\x1a`\n" +
+	"\bstopping\x18\x03 \x01(\bR\bstopping\x1av\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05begun\x18\x06 \x01(\bR\x05begunB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epochB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_streams_proto_rawDescOnce sync.Once
@@ -553,23 +629,25 @@ func file_internal_view_viewpb_streams_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_streams_proto_rawDescData
 }
 
-var file_internal_view_viewpb_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_view_viewpb_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_view_viewpb_streams_proto_goTypes = []any{
 	(*StreamHead)(nil),     // 0: keelson.view.StreamHead
-	(*StreamRecord)(nil),   // 1: keelson.view.StreamRecord
-	(*StreamDefaults)(nil), // 2: keelson.view.StreamDefaults
-	(*Group)(nil),          // 3: keelson.view.Group
-	(*Group_Member)(nil),   // 4: keelson.view.Group.Member
-	(*Group_Stream)(nil),   // 5: keelson.view.Group.Stream
+	(*StreamEpoch)(nil),    // 1: keelson.view.StreamEpoch
+	(*StreamRecord)(nil),   // 2: keelson.view.StreamRecord
+	(*StreamDefaults)(nil), // 3: keelson.view.StreamDefaults
+	(*Group)(nil),          // 4: keelson.view.Group
+	(*Group_Member)(nil),   // 5: keelson.view.Group.Member
+	(*Group_Stream)(nil),   // 6: keelson.view.Group.Stream
 }
 var file_internal_view_viewpb_streams_proto_depIdxs = []int32{
-	4, // 0: keelson.view.Group.members:type_name -> keelson.view.Group.Member
-	5, // 1: keelson.view.Group.streams:type_name -> keelson.view.Group.Stream
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // 0: keelson.view.StreamHead.epochs:type_name -> keelson.view.StreamEpoch
+	5, // 1: keelson.view.Group.members:type_name -> keelson.view.Group.Member
+	6, // 2: keelson.view.Group.streams:type_name -> keelson.view.Group.Stream
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_streams_proto_init() }
@@ -583,7 +661,7 @@ func file_internal_view_viewpb_streams_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_streams_proto_rawDesc), len(file_internal_view_viewpb_streams_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

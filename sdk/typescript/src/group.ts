@@ -28,7 +28,7 @@ interface Membership<R> extends GroupOptions {
   client: Client;
   group: string;
   prefix: string;
-  follow(stream: string, offset: number, signal: AbortSignal): AsyncIterable<R>;
+  follow(stream: string, offset: number, seen: { epoch: bigint }, signal: AbortSignal): AsyncIterable<R>;
   handle(record: R, context: { signal: AbortSignal }): unknown;
 }
 
@@ -41,6 +41,8 @@ interface Change {
 /** Handles one stream. The member holds the stream until the reader has stopped. */
 interface Reader {
   next: number;
+  /** That of the answer which `next` comes from. */
+  epoch: bigint;
   stop: AbortController;
   stopped: boolean;
   /** `next` is a place that the group has to read from. */
@@ -161,7 +163,7 @@ class Member<R extends { offset: number }> {
     const positions = (stopped: boolean) =>
       [...this.#readers]
         .filter(([, reader]) => reader.stopped === stopped)
-        .map(([stream, { next, begun }]) => ({ stream, offset: BigInt(next), begun }));
+        .map(([stream, { next, epoch, begun }]) => ({ stream, offset: BigInt(next), epoch, begun }));
     const { client, group } = this.#of;
     const value = {
       ...change,
@@ -180,9 +182,9 @@ class Member<R extends { offset: number }> {
     return result.case === "syncGroup" ? result.value.assigned : [];
   }
 
-  #start({ stream, offset, begun }: Position): void {
+  #start({ stream, offset, epoch = 0n, begun }: Position): void {
     begun ||= offset > 0;
-    const reader: Reader = { next: Number(offset), stop: childOf(this.#life.signal), stopped: false, begun, saved: begun };
+    const reader: Reader = { next: Number(offset), epoch, stop: childOf(this.#life.signal), stopped: false, begun, saved: begun };
     this.#readers.set(stream, reader);
     reader.done = this.#read(stream, reader)
       .catch((error: unknown) => void (reader.stop.signal.aborted || this.#life.abort(error)))
@@ -194,24 +196,26 @@ class Member<R extends { offset: number }> {
     if (!reader.begun) {
       // A new stream begins at its first record kept.
       const info = partOf(await this.#of.client.driver.ask({ kind: { case: "describeStream", value: { stream } } }, signal), "stream");
-      [reader.next, reader.begun] = [Number(info.firstOffset), true];
+      [reader.next, reader.epoch, reader.begun] = [Number(info.firstOffset), info.epoch, true];
       this.#syncSoon?.abort(OVER);
     }
     for (let handling = false; ;) {
       try {
-        for await (const record of this.#of.follow(stream, reader.next, signal)) {
+        const seen = { epoch: reader.epoch };
+        for await (const record of this.#of.follow(stream, reader.next, seen, signal)) {
           // Otherwise a handler that kills its process would let the stream begin anew each time.
           while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;
           await this.#of.handle(record, { signal });
-          [handling, reader.next] = [false, record.offset + 1];
+          [handling, reader.next, reader.epoch] = [false, record.offset + 1, seen.epoch];
         }
       } catch (error) {
         const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";
-        if (!truncated || !this.#of.skipTruncated) throw error;
-        reader.next = error.offset;
+        // To go back, as after a recovery, skips nothing.
+        if (!truncated || (!this.#of.skipTruncated && error.offset >= reader.next)) throw error;
+        [reader.next, reader.epoch] = [error.offset, error.refusal?.epoch ?? 0n];
       }
     }
   }

@@ -128,7 +128,8 @@ export class Streams<T> {
     handle: (record: StreamRecord<T>, context: { signal: AbortSignal }) => unknown,
     options: GroupOptions = {},
   ): Promise<void> {
-    const follow = (name: string, offset: number, signal: AbortSignal) => this.#records(client, name, { offset, signal }, MAX_WAIT_MS);
+    const follow = (name: string, offset: number, seen: { epoch: bigint }, signal: AbortSignal) =>
+      this.#records(client, name, { offset, signal }, MAX_WAIT_MS, seen);
     const streams = options.streams?.map((stream) => fullName(this.#prefix, stream));
     return client.serve(options.signal, (signal) =>
       consumeInGroup({ ...options, streams, prefix: this.#prefix, client, group, follow, handle }, signal),
@@ -158,15 +159,25 @@ export class Streams<T> {
     return { first: Number(firstOffset), end: Number(end), bytes: Number(bytes), maxAgeMs: Number(maxAgeMs), maxBytes: Number(maxBytes) };
   }
 
-  async *#records(client: Client, name: string, options: StreamReadOptions, waitMs: number): AsyncGenerator<StreamRecord<T>, void> {
+  /** It begins in the epoch of `seen`, if that has one, and keeps there the epoch of the record that it yields. */
+  async *#records(
+    client: Client,
+    name: string,
+    options: StreamReadOptions,
+    waitMs: number,
+    seen: { epoch?: bigint } = {},
+  ): AsyncGenerator<StreamRecord<T>, void> {
     let from: Read["from"] = { case: undefined };
     if (options.since && options.offset !== undefined) throw invalid("a read can begin at an offset or at a time, but both are given");
     if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };
     else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
     for (const stream = this.#short(name); ;) {
-      const kind = { case: "read", value: { stream: name, from, limit: MAX_PAGE } } as const;
-      const reply = await client.driver.ask({ consistency: consistencyOf(options), waitMs, kind }, options.signal);
-      const { records, nextOffset, end } = partOf(reply, "read");
+      const kind = { case: "read", value: { stream: name, from, limit: MAX_PAGE, epoch: seen.epoch } } as const;
+      // It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
+      const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined ? 0 : waitMs, kind };
+      const reply = await client.driver.ask(query, options.signal);
+      const { records, nextOffset, end, epoch } = partOf(reply, "read");
+      seen.epoch = epoch;
       for (const { offset, timeMs, data } of records) {
         yield {
           stream,

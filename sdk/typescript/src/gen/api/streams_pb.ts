@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/streams.proto.
  */
 export const file_api_streams: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvc3RyZWFtcy5wcm90bxIKa2VlbHNvbi52MSI3CgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDAoEZGF0YRgDIAEoDCIuCg9TdHJlYW1Db25kaXRpb24SDgoGc3RyZWFtGAEgASgJEgsKA2VuZBgCIAEoBCJJCgZBcHBlbmQSDgoGc3RyZWFtGAEgASgJEg8KB3JlY29yZHMYAiADKAwSEwoGaWZfZW5kGAMgASgESACIAQFCCQoHX2lmX2VuZCIxCgxBcHBlbmRSZXN1bHQSFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEgsKA2VuZBgCIAEoBCI/CgZSZXRhaW4SDgoGc3RyZWFtGAEgASgJEhIKCm1heF9hZ2VfbXMYAiABKAMSEQoJbWF4X2J5dGVzGAMgASgEIlIKBFJlYWQSDgoGc3RyZWFtGAEgASgJEhAKBm9mZnNldBgCIAEoBEgAEhEKB3RpbWVfbXMYAyABKANIABINCgVsaW1pdBgEIAEoDUIGCgRmcm9tIlMKClJlYWRSZXN1bHQSIwoHcmVjb3JkcxgBIAMoCzISLmtlZWxzb24udjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBCIgCg5EZXNjcmliZVN0cmVhbRIOCgZzdHJlYW0YASABKAkidQoKU3RyZWFtSW5mbxIOCgZzdHJlYW0YASABKAkSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVieXRlcxgEIAEoBBISCgptYXhfYWdlX21zGAUgASgDEhEKCW1heF9ieXRlcxgGIAEoBCI7CgtMaXN0U3RyZWFtcxIOCgZwcmVmaXgYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0iWQoRTGlzdFN0cmVhbXNSZXN1bHQSJwoHc3RyZWFtcxgBIAMoCzIWLmtlZWxzb24udjEuU3RyZWFtSW5mbxIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJIjkKCFBvc2l0aW9uEg4KBnN0cmVhbRgBIAEoCRIOCgZvZmZzZXQYAiABKAQSDQoFYmVndW4YBSABKAgiwgEKCVN5bmNHcm91cBINCgVncm91cBgBIAEoCRIOCgZtZW1iZXIYAiABKAkSEwoLYWRkX3N0cmVhbXMYAyADKAkSJQoHaG9sZGluZxgEIAMoCzIULmtlZWxzb24udjEuUG9zaXRpb24SJwoJcmVsZWFzaW5nGAUgAygLMhQua2VlbHNvbi52MS5Qb3NpdGlvbhIQCghsZWFzZV9tcxgGIAEoAxINCgVsZWF2ZRgHIAEoCBIQCghzdG9wcGluZxgIIAEoCCI5Cg9TeW5jR3JvdXBSZXN1bHQSJgoIYXNzaWduZWQYASADKAsyFC5rZWVsc29uLnYxLlBvc2l0aW9uIh4KDURlc2NyaWJlR3JvdXASDQoFZ3JvdXAYASABKAkikwEKCUdyb3VwSW5mbxIPCgdtZW1iZXJzGAEgAygJEi0KB3N0cmVhbXMYAiADKAsyHC5rZWVsc29uLnYxLkdyb3VwSW5mby5TdHJlYW0SDQoFZ3JvdXAYAyABKAkaNwoGU3RyZWFtEg4KBnN0cmVhbRgBIAEoCRIOCgZvZmZzZXQYAiABKAQSDQoFb3duZXIYAyABKAkiSgoKTGlzdEdyb3VwcxIOCgZwcmVmaXgYASABKAkSDQoFYWZ0ZXIYAiABKAkSDQoFbGltaXQYAyABKA0SDgoGc3RyZWFtGAQgASgJIlYKEExpc3RHcm91cHNSZXN1bHQSJQoGZ3JvdXBzGAEgAygLMhUua2VlbHNvbi52MS5Hcm91cEluZm8SDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
+  fileDesc("ChFhcGkvc3RyZWFtcy5wcm90bxIKa2VlbHNvbi52MSI3CgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDAoEZGF0YRgDIAEoDCIuCg9TdHJlYW1Db25kaXRpb24SDgoGc3RyZWFtGAEgASgJEgsKA2VuZBgCIAEoBCJJCgZBcHBlbmQSDgoGc3RyZWFtGAEgASgJEg8KB3JlY29yZHMYAiADKAwSEwoGaWZfZW5kGAMgASgESACIAQFCCQoHX2lmX2VuZCIxCgxBcHBlbmRSZXN1bHQSFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEgsKA2VuZBgCIAEoBCI/CgZSZXRhaW4SDgoGc3RyZWFtGAEgASgJEhIKCm1heF9hZ2VfbXMYAiABKAMSEQoJbWF4X2J5dGVzGAMgASgEInAKBFJlYWQSDgoGc3RyZWFtGAEgASgJEhAKBm9mZnNldBgCIAEoBEgAEhEKB3RpbWVfbXMYAyABKANIABINCgVsaW1pdBgEIAEoDRISCgVlcG9jaBgKIAEoBEgBiAEBQgYKBGZyb21CCAoGX2Vwb2NoImIKClJlYWRSZXN1bHQSIwoHcmVjb3JkcxgBIAMoCzISLmtlZWxzb24udjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVlcG9jaBgKIAEoBCIgCg5EZXNjcmliZVN0cmVhbRIOCgZzdHJlYW0YASABKAkihAEKClN0cmVhbUluZm8SDgoGc3RyZWFtGAEgASgJEhQKDGZpcnN0X29mZnNldBgCIAEoBBILCgNlbmQYAyABKAQSDQoFYnl0ZXMYBCABKAQSEgoKbWF4X2FnZV9tcxgFIAEoAxIRCgltYXhfYnl0ZXMYBiABKAQSDQoFZXBvY2gYCiABKAQiOwoLTGlzdFN0cmVhbXMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNIlkKEUxpc3RTdHJlYW1zUmVzdWx0EicKB3N0cmVhbXMYASADKAsyFi5rZWVsc29uLnYxLlN0cmVhbUluZm8SDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCSJXCghQb3NpdGlvbhIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBWJlZ3VuGAUgASgIEhIKBWVwb2NoGAogASgESACIAQFCCAoGX2Vwb2NoIsIBCglTeW5jR3JvdXASDQoFZ3JvdXAYASABKAkSDgoGbWVtYmVyGAIgASgJEhMKC2FkZF9zdHJlYW1zGAMgAygJEiUKB2hvbGRpbmcYBCADKAsyFC5rZWVsc29uLnYxLlBvc2l0aW9uEicKCXJlbGVhc2luZxgFIAMoCzIULmtlZWxzb24udjEuUG9zaXRpb24SEAoIbGVhc2VfbXMYBiABKAMSDQoFbGVhdmUYByABKAgSEAoIc3RvcHBpbmcYCCABKAgiOQoPU3luY0dyb3VwUmVzdWx0EiYKCGFzc2lnbmVkGAEgAygLMhQua2VlbHNvbi52MS5Qb3NpdGlvbiIeCg1EZXNjcmliZUdyb3VwEg0KBWdyb3VwGAEgASgJIqIBCglHcm91cEluZm8SDwoHbWVtYmVycxgBIAMoCRItCgdzdHJlYW1zGAIgAygLMhwua2VlbHNvbi52MS5Hcm91cEluZm8uU3RyZWFtEg0KBWdyb3VwGAMgASgJGkYKBlN0cmVhbRIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBW93bmVyGAMgASgJEg0KBWVwb2NoGAogASgEIkoKCkxpc3RHcm91cHMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBnN0cmVhbRgEIAEoCSJWChBMaXN0R3JvdXBzUmVzdWx0EiUKBmdyb3VwcxgBIAMoCzIVLmtlZWxzb24udjEuR3JvdXBJbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
 
 /**
  * @generated from message keelson.v1.Record
@@ -179,6 +179,14 @@ export type Read = Message<"keelson.v1.Read"> & {
    * @generated from field: uint32 limit = 4;
    */
   limit: number;
+
+  /**
+   * With an offset: the epoch of the answer that the offset comes from. If a recovery has since lost records below it,
+   * the read is refused as TRUNCATED, with the lower offset at which the new records begin.
+   *
+   * @generated from field: optional uint64 epoch = 10;
+   */
+  epoch?: bigint | undefined;
 };
 
 /**
@@ -208,6 +216,13 @@ export type ReadResult = Message<"keelson.v1.ReadResult"> & {
    * @generated from field: uint64 end = 3;
    */
   end: bigint;
+
+  /**
+   * Rises whenever the stream's partition may have lost entries, and so may give out offsets again.
+   *
+   * @generated from field: uint64 epoch = 10;
+   */
+  epoch: bigint;
 };
 
 /**
@@ -267,6 +282,13 @@ export type StreamInfo = Message<"keelson.v1.StreamInfo"> & {
    * @generated from field: uint64 max_bytes = 6;
    */
   maxBytes: bigint;
+
+  /**
+   * As in ReadResult.
+   *
+   * @generated from field: uint64 epoch = 10;
+   */
+  epoch: bigint;
 };
 
 /**
@@ -359,6 +381,13 @@ export type Position = Message<"keelson.v1.Position"> & {
    * @generated from field: bool begun = 5;
    */
   begun: boolean;
+
+  /**
+   * That of the answer which the offset comes from. A position of a later epoch replaces any of an earlier one. Left out, it is the saved one.
+   *
+   * @generated from field: optional uint64 epoch = 10;
+   */
+  epoch?: bigint | undefined;
 };
 
 /**
@@ -397,7 +426,7 @@ export type SyncGroup = Message<"keelson.v1.SyncGroup"> & {
 
   /**
    * The streams that this member still reads, and how far it has come. Positions in streams that
-   * it does not own are not saved, and a position never goes back.
+   * it does not own are not saved, and a position never goes back within an epoch.
    *
    * @generated from field: repeated keelson.v1.Position holding = 4;
    */
@@ -518,6 +547,11 @@ export type GroupInfo_Stream = Message<"keelson.v1.GroupInfo.Stream"> & {
    * @generated from field: string owner = 3;
    */
   owner: string;
+
+  /**
+   * @generated from field: uint64 epoch = 10;
+   */
+  epoch: bigint;
 };
 
 /**
