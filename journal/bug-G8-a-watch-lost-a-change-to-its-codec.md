@@ -23,3 +23,5 @@ A change that no key opens stops its watch until the caller begins a new one. A 
 ## Relatives
 
 `Consume` released a job that the codec could not open, which used up its attempts. Both SDKs now give it back as unseen, after a second. The caller of a lone `Pop` gets the job with the error, and decides for itself.
+
+Lead 24 is in the same loop. TypeScript's watch could be woken for an arrival that it had already taken, and now waits again if there is none. That was found by reading, and no test shows it.

@@ -67,15 +67,20 @@ func interleave(a, b []string) (both []string) {
 func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	var pause Backoff
 	reason := ctx.Err()
-	for ctx.Err() == nil {
-		l, errs := d.dialEach(ctx, addrs)
+	for unnamedRounds := 0; ctx.Err() == nil; {
+		l, errs, refusers := d.dialEach(ctx, addrs)
 		if l != nil {
 			d.dialRefusal.Store(nil)
 			return l, nil
 		}
-		if i := slices.IndexFunc(errs, isBadToken); i >= 0 {
-			d.dialRefusal.Store(Refusal(errs[i]))
-			return nil, errs[i]
+		// A client that reaches no node by its own address, as behind a load balancer, cannot count nodes, and counts rounds.
+		bad := slices.IndexFunc(errs, isBadToken)
+		if unnamedRounds++; bad < 0 || refusers > 0 {
+			unnamedRounds = 0
+		}
+		if bad >= 0 && (d.paths.Load() == nil || refusers >= min(2, len(d.Layout().Nodes)) || unnamedRounds >= 2) {
+			d.dialRefusal.Store(Refusal(errs[bad]))
+			return nil, errs[bad]
 		}
 		err := errors.Join(errs[len(errs)-1], ctx.Err())
 		if i := slices.IndexFunc(errs, isLasting); i >= 0 {
@@ -95,10 +100,12 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 
 // dialEach tries each address once, and does not wait for a slow one to fail before it tries the next. It
 // takes the word of two nodes that the token is bad. One might have a wrong clock, and think it expired.
-func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, errs []error) {
+// refusers is how many have said so. A node may have several addresses, so only the one in the layout counts.
+func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, errs []error, refusers int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
+		addr string
 		link *link
 		err  error
 	}
@@ -108,7 +115,7 @@ func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, er
 		if len(addrs) > 0 && ctx.Err() == nil {
 			go func(addr string) {
 				l, err := d.open(ctx, addr)
-				results <- result{l, err}
+				results <- result{addr, l, err}
 			}(addrs[0])
 			running++
 			addrs = addrs[1:]
@@ -120,8 +127,11 @@ func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, er
 			running--
 			switch {
 			case r.err != nil:
-				if isBadToken(r.err) && slices.ContainsFunc(errs, isBadToken) {
-					cancel()
+				isNamed := func(node *api.Node) bool { return node.Addr == r.addr }
+				if isBadToken(r.err) && (d.paths.Load() == nil || slices.ContainsFunc(d.Layout().Nodes, isNamed)) {
+					if refusers++; refusers == 2 {
+						cancel()
+					}
 				}
 				errs = append(errs, r.err)
 			case winner == nil:
@@ -135,7 +145,7 @@ func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, er
 	if len(errs) == 0 {
 		errs = append(errs, ctx.Err())
 	}
-	return winner, errs
+	return winner, errs, refusers
 }
 
 // open connects to one node, and reads its greeting.

@@ -6,3 +6,6 @@ import "time"
 func (d *Driver) SkewClock(by time.Duration) { d.clockOffsetMs.Store(by.Milliseconds()) }
 
 const SearchTime = searchTime
+
+// RoomForWaits is how many queries of one purpose may wait in a partition.
+const RoomForWaits = laneBytes / waitingRequestBytes

@@ -12,8 +12,8 @@ import (
 const (
 	// laneBytes bounds a partition's outstanding requests, each of which counts as its size plus
 	// requestBytes. Callers beyond that wait here, which costs less than being refused and trying
-	// again. Requests that can wait at the leader count less, and have as much room again, so that
-	// they never keep out the writes that they are waiting for.
+	// again. Requests that can wait at the leader count less, and have as much room again for each
+	// purpose, so that they never keep out the requests that they are waiting for.
 	laneBytes           = 16 << 20
 	requestBytes        = 2 << 10
 	waitingRequestBytes = 1 << 10
@@ -25,15 +25,15 @@ const (
 
 // lane is what a Driver keeps for one partition.
 type lane struct {
-	partition         uint32
-	sessionPrefix     []byte
-	room, waitingRoom *semaphore.Weighted
-	index             atomic.Uint64             // the highest in any answer
-	effectsCovered    atomic.Uint64             // how many of Driver.effectsHeard are known to lie at or below index
-	keysHeard         atomic.Pointer[keysHeard] // nil until a claim has brought keys
-	trouble           streak
-	leader            leaderHint
-	stranded          atomic.Bool // a link has been retired since the last success
+	partition      uint32
+	sessionPrefix  []byte
+	rooms          [purposes]*semaphore.Weighted
+	index          atomic.Uint64             // the highest in any answer
+	effectsCovered atomic.Uint64             // how many of Driver.effectsHeard are known to lie at or below index
+	keysHeard      atomic.Pointer[keysHeard] // nil until a claim has brought keys
+	trouble        streak
+	leader         leaderHint
+	stranded       atomic.Bool // a link has been retired since the last success
 
 	mu       sync.Mutex
 	sweeps   int64 // the lane's clock
@@ -44,14 +44,16 @@ type lane struct {
 }
 
 func newLane(partition uint32, sessionPrefix []byte) *lane {
-	return &lane{
+	l := &lane{
 		partition:     partition,
 		sessionPrefix: sessionPrefix,
-		room:          semaphore.NewWeighted(laneBytes),
-		waitingRoom:   semaphore.NewWeighted(laneBytes),
 		pending:       map[uint64]*call{},
 		sessions:      map[string]*sessions{},
 	}
+	for i := range l.rooms {
+		l.rooms[i] = semaphore.NewWeighted(laneBytes)
+	}
+	return l
 }
 
 func laneOf(tag uint64) uint32 { return uint32(tag & (1<<laneBits - 1)) }
@@ -128,10 +130,43 @@ func raiseTo(mark *atomic.Uint64, to uint64) {
 	}
 }
 
-// roomFor gives the semaphore that a request must acquire, and how much of it.
-func (l *lane) roomFor(waitMs uint32, size int) (room *semaphore.Weighted, weight int64) {
-	if waitMs > 0 {
-		return l.waitingRoom, int64(size + waitingRequestBytes)
+// A purpose says which of a lane's rooms a request takes. Work that a wait is for has another purpose than that wait.
+type purpose int
+
+const (
+	forAnswer  purpose = iota // whatever does not wait
+	forLease                  // a worker's claims and renewals
+	forStep                   // a worker's waits for its open steps
+	forJobs                   // pops, and the waits that come before them
+	forRecords                // followers of streams, and members of groups
+	forNews                   // any other wait, such as for a run's end or a key's change
+	purposes
+)
+
+func purposeOf(cmd *api.Command, q *api.Query) purpose {
+	var effect *api.Effect
+	if effects := cmd.GetEffects(); len(effects) > 0 {
+		effect = effects[0]
 	}
-	return l.room, int64(size + requestBytes)
+	switch {
+	case effect.GetClaim() != nil, effect.GetRenew() != nil:
+		return forLease
+	case cmd.GetWaitMs() == 0 && q.GetWaitMs() == 0:
+		return forAnswer
+	case q.GetAwaitStep() != nil:
+		return forStep
+	case effect.GetPop() != nil, q.GetDescribeQueue() != nil:
+		return forJobs
+	case q.GetRead() != nil:
+		return forRecords
+	}
+	return forNews
+}
+
+// roomFor gives the semaphore that a request must acquire, and how much of it.
+func (l *lane) roomFor(p purpose, size int) (room *semaphore.Weighted, weight int64) {
+	if p == forAnswer {
+		return l.rooms[p], int64(size + requestBytes)
+	}
+	return l.rooms[p], int64(size + waitingRequestBytes)
 }

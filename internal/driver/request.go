@@ -58,7 +58,7 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 	if lane == nil {
 		return nil, false, errNoSlot(cmd.Slot)
 	}
-	room, weight := lane.roomFor(cmd.WaitMs, size)
+	room, weight := lane.roomFor(purposeOf(cmd, nil), size)
 	if err := room.Acquire(ctx, weight); err != nil {
 		return nil, false, giveUp(err, nil, false)
 	}
@@ -164,7 +164,7 @@ func (d *Driver) askOnce(ctx context.Context, q *api.Query) (*api.Reply, error) 
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
 	}
-	room, weight := lane.roomFor(q.WaitMs, 0)
+	room, weight := lane.roomFor(purposeOf(nil, q), 0)
 	if err := room.Acquire(ctx, weight); err != nil {
 		return nil, giveUp(err, nil, false)
 	}

@@ -21,6 +21,9 @@ import (
 // fronts has a proxy before each node, and layouts name those. So a client can open direct links, and all of them are seen.
 // They speak plain HTTP to the client, and pass its token on.
 type fronts struct {
+	// falseRefusals is how often the first front is still to call the token expired. Until it has, the others are down.
+	falseRefusals atomic.Int32
+
 	// addrs has each node's front, by the node's own address. A client is given first.
 	addrs map[string]string
 	first string
@@ -66,6 +69,15 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 }
 
 func (f *fronts) serve(c *cluster.Cluster, index int, w http.ResponseWriter, r *http.Request) {
+	if f.falseRefusals.Load() > 0 {
+		if index == 0 {
+			f.falseRefusals.Add(-1)
+			http.Error(w, "the token has expired", http.StatusUnauthorized)
+		} else {
+			http.Error(w, "the node is down", http.StatusServiceUnavailable)
+		}
+		return
+	}
 	if index > 0 && (f.refuse || f.misdirect) {
 		f.refused.Add(1)
 		if index = 0; f.refuse {
@@ -306,5 +318,25 @@ func TestARevokedTokenEndsEveryLink(t *testing.T) {
 		for key := range 24 {
 			user.begin(`add {"key": "k%d", "by": 1}`, key).want(`error {"code": "unauthenticated", "unknown": false}`)
 		}
+	})
+}
+
+// After a power cut, the first node to come back has a clock that is far ahead.
+func TestOneNodeThatCallsTheTokenExpiredDoesNotCloseAClient(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		var cut atomic.Pointer[fronts]
+		f := startFronts(t, c, frontRules{onAnswer: func(*api.Call, *api.Answer) verdict {
+			if f := cut.Load(); f != nil && f.falseRefusals.Load() > 0 {
+				return hangUp
+			}
+			return passOn
+		}})
+		user := client{startSubject(t, sdk), t, with(newPlace(c), "addr", f.first)}
+		user.begin(`add {"key": "k", "by": 1}`).want("1")
+		f.falseRefusals.Store(3)
+		cut.Store(f)
+		user.begin(`add {"key": "k", "by": 1}`).want("2")
 	})
 }

@@ -33,9 +33,11 @@ func TestAStaleReadAfterTheEndOfARunIsLinearizable(t *testing.T) {
 			return wasStale.Load()
 		}
 		for way, sees := range map[string]func(){
-			"a list":   func() { reader.begin("runs").value() },
-			"a signal": func() { reader.begin(`signal {"run": "r", "name": "s", "value": "v"}`).want(`error {"code": "run_ended"}`) },
-			"a pause":  func() { reader.begin(`pause {"run": "r"}`).want(`error {"code": "wrong_status"}`) },
+			"a list": func() { reader.begin("runs").value() },
+			"a signal": func() {
+				reader.begin(`signal {"run": "r", "name": "s", "value": "v"}`).want(`error {"code": "run_ended"}`)
+			},
+			"a pause": func() { reader.begin(`pause {"run": "r"}`).want(`error {"code": "wrong_status"}`) },
 			"a start": func() {
 				reader.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).want(`error {"code": "already_exists"}`)
 			},

@@ -24,16 +24,17 @@ export async function race(addrs: string[], credentials: Credentials, ours: Layo
     winner = link;
     racing.abort();
   };
-  const fail = (error: unknown) => {
+  const fail = (addr: string, error: unknown) => {
+    if (error instanceof BadToken) error.named = !ours || ours.nodes.some((node) => node.addr === addr);
     if (!racing.signal.aborted) errors.push(error);
-    if (errors.filter((each) => each instanceof BadToken).length > 1) racing.abort();
+    if (errors.filter((each) => each instanceof BadToken && each.named).length > 1) racing.abort();
     settled.ring();
   };
   let winner: Link | undefined;
   const tries: Promise<void>[] = [];
   for (const addr of addrs) {
     if (racing.signal.aborted) break;
-    tries.push(open(addr).catch(fail));
+    tries.push(open(addr).catch((error: unknown) => fail(addr, error)));
     await within(DIAL_STAGGER_MS, racing.signal, (limit) => settled.next(limit));
   }
   await Promise.all(tries);

@@ -33,7 +33,10 @@ export interface Credentials {
 }
 
 /** A node's word that the token is unknown, revoked or expired. */
-export class BadToken extends Error {}
+export class BadToken extends Error {
+  /** Set if it came from a node's address in the layout. A node may have other addresses too, so only these can be counted. */
+  named = false;
+}
 
 export function parseAddr(addr: string): { host: string; port: number } {
   const match = /^(?:\[(.+)\]|([^:/]*)):(\d+)$/.exec(addr);

@@ -181,6 +181,7 @@ export class Links {
     if (this.#replacing) return;
     this.#replacing = true;
     const { owner, reach } = this;
+    let unnamedRounds = 0;
     for (const pause = new Backoff(); !owner.life.aborted; await pause.wait(owner.life)) {
       const addrs = candidates(reach.addrs, owner.layout, old.addr, reach.zone);
       const spare = [...this.byNode.values()].filter((link) => link !== old && this.#isProven(link));
@@ -198,7 +199,11 @@ export class Links {
       }
       // A service should outlast a mistake with certificates, but nothing can mend a bad token.
       const badToken = outcome.find((error) => error instanceof BadToken);
-      if (badToken) owner.close(refuse(Code.UNAUTHENTICATED, badToken.message));
+      // That takes the word of two nodes, since one may have a wrong clock. Behind a load balancer only rounds can be counted.
+      const refusers = outcome.filter((error) => error instanceof BadToken && error.named).length;
+      unnamedRounds = badToken && refusers === 0 ? unnamedRounds + 1 : 0;
+      if (badToken && (refusers >= Math.min(2, owner.layout.nodes.length) || unnamedRounds >= 2))
+        owner.close(refuse(Code.UNAUTHENTICATED, badToken.message));
       this.barred = outcome.find((error) => error instanceof KeelsonError);
     }
   }

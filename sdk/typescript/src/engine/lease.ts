@@ -268,7 +268,7 @@ export class Lease {
         `keelson: the run ${workflow}/${hold!.runId} is blocked until other code can continue it: ${trouble.message}`,
       );
     if (trouble) trouble.message = this.config.sealer.sealText(trouble.message); // It may quote the run's data.
-    while (exit && !this.#life.signal.aborted) {
+    for (let first = true; exit && !this.#life.signal.aborted; first = false) {
       const effect: EffectInit =
         "finish" in exit
           ? { case: "finish", value: { hold, outcome: exit.finish, hasCompensations: exit.hasCompensations } }
@@ -279,7 +279,7 @@ export class Lease {
         const refusal = error instanceof KeelsonError ? error.refusal : undefined;
         if ("yield" in exit) return refusal && isGone(refusal) ? undefined : this.#end(error);
         // An end that is refused becomes a failure. If that is refused too, or the outcome is unknown, the run is handed back.
-        const recordable = refusal && isFinal(refusal) && !isGone(refusal) && exit.finish.case !== "failure";
+        const recordable = refusal && isFinal(refusal) && !isGone(refusal) && first;
         exit = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
       }
     }

@@ -1,0 +1,26 @@
+# G2: callers who awaited runs kept their client's worker from claiming them
+
+## How it showed
+
+With over 16,384 callers in `Execute` or `Await` on one partition, a worker on the same Go client got a few claims every 30 seconds.
+
+## Cause
+
+All waiting requests shared one bound, and queued for it in order. A claim is one too, so it stood behind the waits that only it could end.
+
+## Fix
+
+A lane has a room for each purpose: requests that do not wait, a worker's claims and renewals, its open steps, pops, followers of streams, and all other waits.
+
+## Test
+
+`TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose`.
+
+## Cost
+
+A partition's outstanding requests are bounded by six times 16 MiB, where it was twice.
+
+## Relatives
+
+- `Queue.Consume`, consumer groups and renewals have their own rooms, also in a node's own client for HTTP.
+- The TypeScript SDK exempts a worker's commands already. Its pops and followers of streams still share their room with other waits.
