@@ -10,7 +10,7 @@ The time of removal was worked out once, when the row was written or the run end
 
 ## Fix
 
-Each row notes when its retention began, on the aging clock. Its chore asks `Tx.KeptUntil`, and puts itself off if the present setting says so. The chore of an ordinary run carries that time in its own key, so it still reads no row. A retention that is cut holds only for later rows, as before.
+Each row notes when its retention began, on the aging clock. Its chore asks `Tx.KeptUntil`, and puts itself off if the present setting says so. The chore of an ordinary run reads the row only if the partition's head says that it may be from before a raise. A retention that is cut holds only for later rows, as before.
 
 ## Test
 
@@ -18,7 +18,7 @@ Each row notes when its retention began, on the aging clock. Its chore asks `Tx.
 
 ## Cost
 
-Format: one more number in an ended run's row, in its chore and in an idempotency record. The expiry of an idempotency key now reads its row. Speed was not measured.
+Format: one more number in an ended run's row, in the partition's head and in an idempotency record. The expiry of an idempotency key now reads its row. Speed was not measured.
 
 ## Relatives
 

@@ -69,9 +69,11 @@ func (m *Machine) executeGuarded(tx *state.Tx, kind api.EntryItem_Kind, conditio
 
 func configure(tx *state.Tx, config *viewpb.Config) {
 	retention := tx.Settings().GetStreamRetentionMs()
+	runRetention := tx.Settings().GetRunRetentionMs()
 	recovered := tx.Config().Recovered
 	tx.Enter("")
 	tx.Configure(config)
+	tx.NoteRunRetention(runRetention)
 	if tx.Settings().GetStreamRetentionMs() != retention {
 		stream.DefaultChanged(tx, retention)
 	}

@@ -97,6 +97,16 @@ func (tx *Tx) KeptUntil(since, retentionMs int64) int64 {
 	return 0
 }
 
+// NoteRunRetention follows a change of the settings.
+func (tx *Tx) NoteRunRetention(formerMs int64) {
+	if ms := tx.Settings().GetRunRetentionMs(); formerMs != 0 && ms > formerMs {
+		tx.head.EarlyRemovalsUntilMs = max(tx.head.EarlyRemovalsUntilMs, tx.Aged(ms))
+	}
+}
+
+// MayBeEarlyRemoval is false if a run's removal at this time was not scheduled under a shorter retention than the present one.
+func (tx *Tx) MayBeEarlyRemoval(at int64) bool { return at <= tx.head.EarlyRemovalsUntilMs }
+
 // age advances the aging clock to an entry. It takes the same two proofs as a doubt does: what the
 // steady clock has counted, or how far log time has passed the last entry's ceiling.
 func (tx *Tx) age(at Time) {

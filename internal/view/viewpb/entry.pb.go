@@ -385,6 +385,8 @@ type Head struct {
 	// The aging clock, and a time that was surely after the last entry.
 	AgingMs   int64 `protobuf:"varint,12,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
 	CeilingMs int64 `protobuf:"varint,13,opt,name=ceiling_ms,json=ceilingMs,proto3" json:"ceiling_ms,omitempty"`
+	// A run's removal that is scheduled up to this time on the aging clock may be from before a raise of the retention.
+	EarlyRemovalsUntilMs int64 `protobuf:"varint,70,opt,name=early_removals_until_ms,json=earlyRemovalsUntilMs,proto3" json:"early_removals_until_ms,omitempty"`
 	// After a split: the key from which the other half's rows have yet to be deleted.
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
@@ -508,6 +510,13 @@ func (x *Head) GetAgingMs() int64 {
 func (x *Head) GetCeilingMs() int64 {
 	if x != nil {
 		return x.CeilingMs
+	}
+	return 0
+}
+
+func (x *Head) GetEarlyRemovalsUntilMs() int64 {
+	if x != nil {
+		return x.EarlyRemovalsUntilMs
 	}
 	return 0
 }
@@ -1064,7 +1073,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xdd\x05\n" +
+	"restoredMs\"\x94\x06\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1076,7 +1085,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x19\n" +
 	"\baging_ms\x18\f \x01(\x03R\aagingMs\x12\x1d\n" +
 	"\n" +
-	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x12\x1d\n" +
+	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x125\n" +
+	"\x17early_removals_until_ms\x18F \x01(\x03R\x14earlyRemovalsUntilMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
 	"\alimited\x18\n" +

@@ -336,6 +336,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlyRemovalsUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlyRemovalsUntilMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.LateFlows) > 0 {
 		for iNdEx := len(m.LateFlows) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LateFlows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1066,6 +1073,9 @@ func (m *Head) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.EarlyRemovalsUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlyRemovalsUntilMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2603,6 +2613,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyRemovalsUntilMs", wireType)
+			}
+			m.EarlyRemovalsUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlyRemovalsUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4851,6 +4880,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyRemovalsUntilMs", wireType)
+			}
+			m.EarlyRemovalsUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlyRemovalsUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,3 +75,14 @@ func TestARunThatWasKeptForLongerCanBeReplaced(t *testing.T) {
 	c.pass(2 * retention)
 	c.wantStatus(h.id(), ready)
 }
+
+func TestARunIsKeptForARetentionThatWasCutAndThenRaised(t *testing.T) {
+	c, _, h := story(t)
+	h.finish("")
+	c.retain(second)
+	c.retain(2 * retention)
+	c.pass(2 * retention)
+	c.wantStatus(h.id(), completed)
+	c.pass(1)
+	c.wantNoRows()
+}

@@ -266,10 +266,9 @@ func (r *run) moveOnAgenda(s indexState, to int64) {
 	r.ScheduledMs = to
 }
 
-// dueRow is what stands for the run on its agenda. One that goes by its listing adds when its retention began.
 func (r *run) dueRow(s indexState) state.Key {
 	if s.byListing {
-		return listKey(r.tx, Listed, r.CreatedAtMs).Name(r.id).Uint(uint64(r.KeptSinceMs)).In(r.slot)
+		return r.listing(Listed)
 	}
 	return r.key
 }
@@ -322,15 +321,15 @@ func (r *run) remove() (rows int) {
 }
 
 // expireListed is expire for the usual run, which has left only its own row and that in the list. The
-// chore gives the keys of both, and when the retention began, which spares a read from disk.
-func expireListed(tx *state.Tx, chore state.Key) (rows int) {
-	parts := chore.Parts()
-	created, id, since := parts.Uint(), parts.Name(), int64(parts.Uint())
-	if tx.KeptUntil(since, tx.Settings().RunRetentionMs) != 0 {
-		return load(tx, id).expire()
+// key of the one gives that of the other, which spares a read from disk unless the retention has been raised.
+func expireListed(tx *state.Tx, listing state.Key, at int64) (rows int) {
+	if tx.MayBeEarlyRemoval(at) {
+		return load(tx, indexedRunID(listing)).expire()
 	}
-	tx.Delete(tx.Key(Runs).Name(id).In(chore.Slot()))
-	tx.Delete(tx.Key(Listed).Uint(created).Name(id).In(chore.Slot()))
+	parts := listing.Parts()
+	parts.Uint() // indexedRunID would allocate
+	tx.Delete(tx.Key(Runs).Name(parts.Name()).In(listing.Slot()))
+	tx.Delete(listing)
 	return 1
 }
 

@@ -68,7 +68,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	parts := row.Parts()
 	switch row.Table() {
 	case Listed:
-		return expireListed(tx, row)
+		return expireListed(tx, row, at)
 	case Leases:
 		return leaseDue(tx, parts.Uint(), parts.Name(), at)
 	case HeldRuns:
