@@ -22,6 +22,7 @@ and before each write the witness notes when the newest entry arrived. Log time 
 
 After a power cut of all replicas, a restore, or a restart without a witness, a lease runs for what was left of it. The same goes for the time before a new leader received the last entry, if it caught up late.
 In simulated time, a kill of all nodes for 20 s now loses 20 ms of steady time. The witness's mark is three words longer, and is stored once more for each write.
+One run of `storm.json`, with `--rate 300 --nodes 3 --partitions 2 --workers 1` on four shared cores, passed its audit, and had drained its 500,000 leases 48 s after the outage.
 
 ## Relatives
 

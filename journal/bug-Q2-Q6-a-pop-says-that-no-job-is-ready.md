@@ -26,4 +26,4 @@ A transaction or step that used to commit with a wrong answer is now refused. Wh
 ## Relatives
 
 - Steps, the TypeScript SDK and HTTP all use this view.
-- **Not mended:** just after a split, a pop in a transaction or step that has passed over 4 MiB of the other half's jobs still gives up with an empty result.
+- A scan that gives up after a split is no third way. A lone pop is then logged again, and one in a transaction or step has a route, whose line has no jobs of the other half.
