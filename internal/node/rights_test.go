@@ -196,7 +196,10 @@ func visit(t *testing.T, client *http.Client, addr, pattern string, need access.
 		}
 	}
 	path = regexp.MustCompile(`\{.*?\}`).ReplaceAllString(strings.TrimSuffix(path, "{$}"), "0")
-	request, err := http.NewRequestWithContext(t.Context(), method, trust.URL(addr)+path+"?seconds=1", strings.NewReader(body))
+	if strings.HasPrefix(path, "/debug/") {
+		path += "?seconds=1"
+	}
+	request, err := http.NewRequestWithContext(t.Context(), method, trust.URL(addr)+path, strings.NewReader(body))
 	if err != nil {
 		t.Error(err)
 		return "", ""
