@@ -268,9 +268,11 @@ type Holding struct {
 	// The stamp of the last entry that it has applied.
 	TimeMs int64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The newest table of members that it knows. While seats change there are old voters too.
-	Table         uint32   `protobuf:"varint,6,opt,name=table,proto3" json:"table,omitempty"`
-	Voters        []uint64 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	OldVoters     []uint64 `protobuf:"varint,8,rep,packed,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
+	Table     uint32   `protobuf:"varint,6,opt,name=table,proto3" json:"table,omitempty"`
+	Voters    []uint64 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	OldVoters []uint64 `protobuf:"varint,8,rep,packed,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
+	// The disk is known to be old, and has not been made good.
+	Lost          bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *Holding) GetOldVoters() []uint64 {
 	return nil
 }
 
+func (x *Holding) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 var File_api_recovery_proto protoreflect.FileDescriptor
 
 const file_api_recovery_proto_rawDesc = "" +
@@ -380,7 +389,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x04heir\x18\x03 \x01(\rR\x04heir\"M\n" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
-	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\xed\x01\n" +
+	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\x81\x02\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -393,7 +402,8 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x05table\x18\x06 \x01(\rR\x05table\x12\x16\n" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12\x1d\n" +
 	"\n" +
-	"old_voters\x18\b \x03(\x04R\toldVotersB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"old_voters\x18\b \x03(\x04R\toldVoters\x12\x12\n" +
+	"\x04lost\x18\x14 \x01(\bR\x04lostB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_recovery_proto_rawDescOnce sync.Once

@@ -38,7 +38,16 @@ func (s *session) vouchAll(without []uint, force bool) error {
 	for _, id := range without {
 		wish.Without = append(wish.Without, uint32(id))
 	}
-	if err := s.requireSilence(wish.Without); err != nil {
+	status, err := s.fetchStatus()
+	if err != nil {
+		return err
+	}
+	// A node that the status has heard from is not cut off from the one that is asked. If it is awaited, its replica is closed.
+	closed := func(id uint32) bool {
+		heard := func(n *api.NodeStatus) bool { return n.Node.GetId() == id && n.Error == "" }
+		return slices.Contains(status.Standstill.GetSilent(), id) && slices.ContainsFunc(status.Nodes, heard)
+	}
+	if err := s.requireSilence(slices.DeleteFunc(slices.Clone(wish.Without), closed)); err != nil {
 		return err
 	}
 	vouched, err := administerSlowly(s, apiconnect.ClusterClient.VouchAll, &wish)

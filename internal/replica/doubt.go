@@ -203,6 +203,15 @@ func (r *Replica) resume() {
 	r.startRaft()
 }
 
+// floorHolders lists the nodes whose logs have reached the floor, if this replica's has not. It helps to elect no other.
+func (r *Replica) floorHolders() []NodeID {
+	d := r.doubt
+	if !r.last().before(d.floor) {
+		return nil
+	}
+	return slices.DeleteFunc(r.roll(), func(node NodeID) bool { return positionOf(d.reports[node].GetLast()).before(d.floor) })
+}
+
 // disowned reports whether the group cannot take this member back as it is.
 // A Raft leader never resends what a follower has once acknowledged.
 func (r *Replica) disowned() bool {

@@ -31,6 +31,8 @@ type Holding struct {
 	// Of the newest table that it has heard of.
 	Table             uint32
 	Voters, OldVoters []uint64
+	// Lost says that the disk is known to be old, and has not been made good.
+	Lost bool
 }
 
 // Holding is nil while the disk is empty.
@@ -42,6 +44,7 @@ func (r *Replica) Holding() *Holding {
 	h := &Holding{
 		Recoveries: r.members.Recoveries, Time: r.clock.last.time,
 		Table: r.newestTable.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
+		Lost: r.doubt != nil && r.doubt.lost && !r.doubt.vouched,
 	}
 	if last := r.last(); !last.before(r.forks.born) {
 		h.LastTerm, h.LastIndex = last.term, last.index

@@ -39,7 +39,7 @@ type Status struct {
 	Digest                   uint64 // of the state at Applied
 
 	Waiting  string   // what keeps it from full service, if anything
-	Awaited  []NodeID // those whose reports it lacks, if nothing else speaks against its disk
+	Awaited  []NodeID // those whose reports or logs it lacks, if nothing else speaks against its disk
 	Mismatch string   // set while its state is known to differ from a peer's
 
 	LogBytes          int64
@@ -86,6 +86,10 @@ func (r *Replica) Leader() NodeID {
 	if r.err != nil || r.muted() {
 		return 0
 	}
+	// Only a campaign makes Raft forget a leader, and neither a learner nor a replica in doubt may begin one.
+	if r.soft.RaftState != raft.StateLeader && r.ticks-r.election.leaderSeen > 2*electionTicks {
+		return 0
+	}
 	return nodeOf(r.soft.Lead)
 }
 
@@ -105,6 +109,9 @@ func (r *Replica) Status() Status {
 	}
 	if d := r.doubt; r.err == nil && d != nil && !d.lost && (!d.resumed || d.vouched) {
 		s.Awaited = r.awaited()
+	}
+	if d := r.doubt; r.err == nil && d != nil && !d.lost && d.resumed && s.Leader == 0 && len(s.Awaited) == 0 {
+		s.Awaited = r.floorHolders()
 	}
 	if r.incoming != nil {
 		s.SnapshotFilesLeft = r.incoming.left()

@@ -67,10 +67,13 @@ func TestAStandstillNeedsAMajorityOfDisksThatMayBeSound(t *testing.T) {
 	}{
 		"two wait for the third":   {func(placement.Statuses) {}, true},
 		"one has not rebooted":     {func(s placement.Statuses) { s[2].Replicas[0].Role, s[2].Replicas[0].Awaited = "candidate", nil }, true},
-		"one disk is known as old": {func(s placement.Statuses) { s[2].Replicas[0].Awaited = nil }, false},
-		"only one answers":         {func(s placement.Statuses) { s[2] = s[3] }, false},
-		"the third answers":        {func(s placement.Statuses) { s[3] = &api.NodeStatus{} }, false},
-		"it has another history":   {func(s placement.Statuses) { s[3].Divergence = "two histories" }, false},
+		"one disk is known as old": {func(s placement.Statuses) { s[2].Replicas[0].Awaited, s[2].Replicas[0].Holding.Lost = nil, true }, false},
+		"the third is closed": {func(s placement.Statuses) {
+			s[3] = &api.NodeStatus{Replicas: []*api.ReplicaStatus{{Partition: 1, Role: "stopped"}}}
+		}, true},
+		"only one answers":       {func(s placement.Statuses) { s[2] = s[3] }, false},
+		"the third answers":      {func(s placement.Statuses) { s[3] = &api.NodeStatus{} }, false},
+		"it has another history": {func(s placement.Statuses) { s[3].Divergence = "two histories" }, false},
 	} {
 		layout, statuses := trio(func(uint32) *api.ReplicaStatus {
 			return &api.ReplicaStatus{Role: "unproven", Awaited: []uint32{3}, Holding: &api.Holding{Voters: []uint64{1, 2, 3}}}

@@ -88,17 +88,27 @@ func (s *survey) assess(headless bool) (*api.Recovery, *api.Error) {
 	return recovery, nil
 }
 
-// hasQuorum judges by the newest table that any replica knows. A voter counts even while its disk is unproven.
+// hasQuorum tells whether a group can go on without a recovery. It is the one test of that, for the status, a vouch and a recovery.
+//
+// It judges by the newest table that any replica knows. A voter counts even while its disk is unproven. One whose disk is known
+// to be old counts only if every voter is there, since nothing but their reports can bring it back.
 func (g *group) hasQuorum(s *survey) bool {
 	var newest *api.Holding
-	var present []uint64
+	var present, sound []uint64
 	for _, id := range g.Hosts() {
 		if r := s.nodes[id].replica(g.Id); r.GetHolding() != nil {
 			present = append(present, r.MemberId)
-			if r.Holding.Table > newest.GetTable() {
+			if !r.Holding.Lost {
+				sound = append(sound, r.MemberId)
+			}
+			if newest == nil || r.Holding.Table > newest.Table {
 				newest = r.Holding
 			}
 		}
+	}
+	absent := func(voter uint64) bool { return !slices.Contains(present, voter) }
+	if slices.ContainsFunc(slices.Concat(newest.GetVoters(), newest.GetOldVoters()), absent) {
+		present = sound
 	}
 	return isMajority(present, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(present, newest.OldVoters))
 }

@@ -6,7 +6,7 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// Standstill finds the groups that would have a leader if their rebooted replicas did not wait for silent nodes.
+// Standstill finds the groups that would have a leader if their rebooted replicas did not wait for silent nodes, or for closed replicas.
 // It is nil if there are none. A group that has lost its majority is not among them, and a disk that is known
 // to be old or empty does not count towards one: those need a recovery.
 func Standstill(layout *api.Layout, statuses Statuses) *api.Standstill {
@@ -25,23 +25,19 @@ func Standstill(layout *api.Layout, statuses Statuses) *api.Standstill {
 }
 
 func (s *survey) waitingGroup(g *group) *api.WaitingGroup {
-	if g.leader != nil {
+	if g.leader != nil || !g.hasQuorum(s) {
 		return nil
 	}
-	w, sound := &api.WaitingGroup{Partition: g.Id}, map[uint64]bool{}
-	var newest *api.Holding
+	w := &api.WaitingGroup{Partition: g.Id}
 	for _, id := range g.Hosts() {
 		r := s.nodes[id].replica(g.Id)
 		if r.GetHolding() == nil {
 			continue
 		}
-		if newest == nil || r.Holding.Table > newest.Table {
-			newest = r.Holding
-		}
-		// A node that answers will soon have reported. One with another history has a runbook of its own.
+		// A node that answers will soon have reported, unless its replica is closed. One with another history has a runbook of its own.
 		alive := func(id uint32) bool {
 			n := s.nodes[id]
-			return n != nil && (!n.silent() || n.status.Divergence != "")
+			return n != nil && (!n.silent() && n.replica(g.Id).GetRole() != "stopped" || n.status.Divergence != "")
 		}
 		if slices.ContainsFunc(r.Awaited, alive) {
 			return nil
@@ -49,12 +45,8 @@ func (s *survey) waitingGroup(g *group) *api.WaitingGroup {
 		if len(r.Awaited) > 0 {
 			w.Waiting, w.Silent = append(w.Waiting, id), append(w.Silent, r.Awaited...)
 		}
-		sound[r.MemberId] = len(r.Awaited) > 0 || r.TakesPart() || r.Role == "candidate"
 	}
-	hasMajority := func(voters []uint64) bool {
-		return len(voters) == 0 || 2*len(slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return !sound[id] })) > len(voters)
-	}
-	if len(w.Waiting) == 0 || !hasMajority(newest.Voters) || !hasMajority(newest.OldVoters) {
+	if len(w.Waiting) == 0 {
 		return nil
 	}
 	slices.Sort(w.Silent)

@@ -107,6 +107,9 @@ func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty
 	if err != nil {
 		return nil, err
 	}
+	if err := requireCurrentCaller(ctx, m); err != nil {
+		return nil, err
+	}
 	return &api.Empty{}, m.Vouch(ctx, vouch.Partition)
 }
 

@@ -17,6 +17,9 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	if err != nil {
 		return nil, err
 	}
+	if err := requireCurrentCaller(ctx, m); err != nil {
+		return nil, err
+	}
 	layout, statuses, err := askUnderNewest(ctx, m)
 	if err != nil {
 		return nil, err

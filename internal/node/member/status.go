@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -25,9 +26,14 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	status.SavedLayoutVersion = m.savedVersion.Load()
 	status.Detours = m.listDetours()
 	status.Error = m.Halted() // so that nobody counts on the node, or takes it to have no copies
-	for _, hosted := range m.Replicas.All() {
-		status.Replicas = append(status.Replicas, hosted.Status(ctx))
+	// They are asked side by side, or one that hangs would use up the time of the others.
+	replicas := m.Replicas.All()
+	status.Replicas = make([]*api.ReplicaStatus, len(replicas))
+	var asking sync.WaitGroup
+	for i, hosted := range replicas {
+		asking.Go(func() { status.Replicas[i] = hosted.Status(ctx) })
 	}
+	asking.Wait()
 	m.suspectDisk(layout, status)
 	status.DiskFailure = m.DiskFailure()
 	return status

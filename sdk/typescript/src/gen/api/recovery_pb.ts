@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/recovery.proto.
  */
 export const file_api_recovery: GenFile = /*@__PURE__*/
-  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iPgoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nIp0BCgdIb2xkaW5nEhIKCnJlY292ZXJpZXMYASABKA0SEQoJbGFzdF90ZXJtGAIgASgEEhIKCmxhc3RfaW5kZXgYAyABKAQSEwoLdW5jb25maXJtZWQYBCABKAQSDwoHdGltZV9tcxgFIAEoAxINCgV0YWJsZRgGIAEoDRIOCgZ2b3RlcnMYByADKAQSEgoKb2xkX3ZvdGVycxgIIAMoBEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
+  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iPgoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nIqsBCgdIb2xkaW5nEhIKCnJlY292ZXJpZXMYASABKA0SEQoJbGFzdF90ZXJtGAIgASgEEhIKCmxhc3RfaW5kZXgYAyABKAQSEwoLdW5jb25maXJtZWQYBCABKAQSDwoHdGltZV9tcxgFIAEoAxINCgV0YWJsZRgGIAEoDRIOCgZ2b3RlcnMYByADKAQSEgoKb2xkX3ZvdGVycxgIIAMoBBIMCgRsb3N0GBQgASgIQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * Recover is about the groups that have lost their majority. See docs/operations.md.
@@ -184,6 +184,13 @@ export type Holding = Message<"keelson.v1.Holding"> & {
    * @generated from field: repeated uint64 old_voters = 8;
    */
   oldVoters: bigint[];
+
+  /**
+   * The disk is known to be old, and has not been made good.
+   *
+   * @generated from field: bool lost = 20;
+   */
+  lost: boolean;
 };
 
 /**

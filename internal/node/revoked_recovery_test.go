@@ -1,0 +1,75 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/trust"
+)
+
+func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirmed(t *testing.T) {
+	t.Parallel()
+	const odd = 2
+	var cutOff atomic.Pointer[string]
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Secure: true, Configure: func(i int, cfg *node.Config) {
+		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if cut := cutOff.Load(); cut != nil && (i == odd) != (addr == *cut) {
+				return nil, errors.New("the link is cut")
+			}
+			return new(net.Dialer).DialContext(ctx, network, addr)
+		}
+	}})
+	ctx := t.Context()
+	stolen := cluster.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces})
+	writer := cluster.Token(&api.CreateToken{Name: "writer", Right: api.Right_RIGHT_WRITE, Namespace: api.DefaultNamespace})
+	put := func(patience time.Duration) (err error) {
+		for began := time.Now(); time.Since(began) < patience; {
+			if _, err = apiconnect.NewKeysClient(writer.At(cluster.Addrs[0])).Put(ctx, &api.Put{Key: "k"}); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	if err := put(time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Await("the tokens at every node", func() bool { return len(cluster.Node(odd).Layout().Tokens) == 2 })
+	cutOff.Store(&cluster.Addrs[odd])
+	cluster.Restart(odd) // which ends the links that it had
+
+	operator, err := trust.NewClient("", "", filepath.Join(cluster.CertsDir, "operator"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	revocation, err := apiconnect.NewTokensClient(operator.At(cluster.Addrs[0])).Revoke(ctx, &api.RevokeToken{Name: "stolen"})
+	if err != nil || !slices.Equal(revocation.Unconfirmed, cluster.Addrs[odd:]) {
+		t.Fatal(revocation, err)
+	}
+	thief := apiconnect.NewClusterClient(stolen.At(cluster.Addrs[odd]))
+	_, recovered := thief.Recover(ctx, &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
+	_, vouched := thief.Vouch(ctx, &api.Vouch{})
+	_, vouchedForAll := thief.VouchAll(ctx, &api.VouchAll{Without: []uint32{1, 2}})
+	for _, err := range []error{recovered, vouched, vouchedForAll} {
+		if err == nil || !strings.Contains(err.Error(), "operator's certificate") {
+			t.Fatalf("the revoked token got %v", err)
+		}
+	}
+	cutOff.Store(nil)
+	cluster.Await("the node to hear of the revocation", func() bool {
+		return cluster.Node(odd).Layout().Version >= cluster.Node(0).Layout().Version
+	})
+	if err := put(time.Minute); err != nil {
+		t.Errorf("the two nodes that had confirmed the revocation take no more writes: %v", err)
+	}
+}

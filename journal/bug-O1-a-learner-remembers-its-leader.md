@@ -1,0 +1,13 @@
+# O1: `cluster recover` was refused for ever because a learner remembered its leader
+
+**How it showed.** The majority was lost while a new replica was catching up. Every recovery was refused with "node 7 says that node 4 leads", though node 4 had stepped down.
+
+**Cause.** Only a campaign makes Raft forget a leader, and a learner never campaigns.
+
+**Fix.** A replica that does not lead names no leader once it has had no heartbeat for two election time-outs. The time of a rest does not count.
+
+**Test.** `TestAMajorityThatIsLostWhileALearnerCatchesUpCanBeRecovered` in `internal/node`.
+
+**Cost.** None. Only the status has changed.
+
+**Relatives.** `cluster refuse`, the health check and the wait for a quarantine read the same field. The rule also covers a replica in doubt, which may not campaign either.

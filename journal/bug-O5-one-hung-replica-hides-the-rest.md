@@ -1,0 +1,13 @@
+# O5: one hung replica made a node's other replicas look stopped
+
+**How it showed.** Every replica with a higher partition id had the role `stopped`, and the controller acted on that.
+
+**Cause.** The status asked the replicas one after the other, under one time-out.
+
+**Fix.** It asks them side by side.
+
+**Test.** `TestAReplicaThatHangsDoesNotMakeItsNodesOtherReplicasLookStopped` in `internal/node`.
+
+**Cost.** A goroutine for each replica while a status is taken.
+
+**Relatives.** The metrics already asked side by side.
