@@ -44,6 +44,9 @@ type Branch struct {
 	// busy is the step in progress, or free, or ended.
 	busy   identity
 	busyMu sync.Mutex
+	// swaps counts the changes of busy.
+	swaps uint64
+	watched
 	// pending is a call that is not recorded yet. It is atomic only for code that misuses its Run from another goroutine.
 	pending atomic.Pointer[pendingCall]
 }
@@ -57,6 +60,9 @@ func (b *Branch) swapBusy(to identity, always bool) (was identity) {
 	defer b.busyMu.Unlock()
 	if was = b.busy; always || was == free {
 		b.busy = to
+		if to != was {
+			b.swaps++
+		}
 	}
 	return was
 }
@@ -188,7 +194,7 @@ func (b *Branch) end() {
 }
 
 // unwound is the last thing that a branch's goroutine does, and is given what that has panicked with. If the
-// goroutine was stuck in a step's code, another has done this in its place, and the second call does nothing.
+// goroutine was stuck in the user's code, another has done this in its place, and the second call does nothing.
 func (b *Branch) unwound(cause any) {
 	if b.gone.Swap(true) {
 		return

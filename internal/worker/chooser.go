@@ -77,6 +77,7 @@ func (c *chooser) run(ctx context.Context) error {
 		select {
 		case <-joins.C:
 			c.executions.watchAll() // It shares this tick, so that an idle worker wakes no more often.
+			c.branches.tick()
 			c.joinNext(ctx, all)
 		case <-c.shortHanded:
 			c.offerToAll(ctx, all)

@@ -106,7 +106,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		}
 		go func() {
 			defer func() { arm.unwound(recover()) }()
-			callBranchCode(func() { code(i, arm) })
+			arm.runCode(func() { code(i, arm) })
 			arm.end()
 		}()
 	}

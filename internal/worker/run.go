@@ -79,7 +79,7 @@ func (r *run) play() {
 	defer r.main.recordPending() // The code may panic, and that must not make it repeat a call.
 	r.observeTake()
 	var finish *api.Finish
-	callBranchCode(func() { finish = r.worker.Handlers[r.Workflow](&r.main, r.Input) })
+	r.main.runCode(func() { finish = r.worker.Handlers[r.Workflow](&r.main, r.Input) })
 	r.main.end()
 	if r.history.unmatched > 0 {
 		r.main.Mismatch(r.history.firstUnmatched() + ", but the code has ended")

@@ -12,7 +12,8 @@
 //   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - prefetch.go, ahead.go and visit.go are short cuts: for a run's first reads, its last call, and a step on a busy key.
-//   - execution.go watches a step's code that takes long, and probation.go isolates a run that may have killed a worker.
+//   - execution.go watches a step's code that takes long, and stuck.go the code between steps.
+//   - probation.go isolates a run that may have killed a worker.
 //
 // observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.
 package worker
@@ -97,6 +98,7 @@ type worker struct {
 	Config
 	calls      callSlots
 	executions executions
+	branches   watchedBranches
 	isolation  isolation
 	prefetcher prefetcher
 	// postponements says when the steps that are put off come back.

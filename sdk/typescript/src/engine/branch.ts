@@ -41,6 +41,7 @@ export class Branch {
     /** What the key paths of its steps begin with. */
     private readonly keyScope = "",
   ) {
+    run.moved(1);
     this.#track = run.history.track(path);
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
     this.compensating = parent?.compensating ?? false;
@@ -145,6 +146,7 @@ export class Branch {
   end(): void {
     if (this.#busy instanceof Step) void this.run.panic(`the workflow's code ended during the step "${this.#busy.name}": await each step`);
     this.#busy = "ended";
+    this.run.moved(-1);
     if (this.#track.next) void this.run.mismatch(`${this.#track.describeNext()}, but the code has ended`);
   }
 
@@ -177,6 +179,7 @@ export class Branch {
       void this.run.panic(`a step's name must have 1 to ${MAX_NAME_BYTES} bytes, and no control characters or halves of surrogate pairs`);
       return undefined;
     }
+    this.run.moved(-1);
     return (this.#busy = new Step(this, kind, name));
   }
 
@@ -185,6 +188,7 @@ export class Branch {
     if (this.run.stopped) return never();
     if (event.timeMs > this.lastMs) this.lastMs = event.timeMs;
     this.#busy = undefined;
+    this.run.moved(1);
     return event;
   }
 

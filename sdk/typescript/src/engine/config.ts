@@ -39,6 +39,8 @@ export const HOLD_CHECK_MS = 1000;
 export const NEWS_LIFE_MS = 100;
 /** How long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election. */
 export const CUT_OFF_GRACE_MS = 5000;
+/** After so long, code between two steps is taken to hang. */
+export const STUCK_MS = 30_000;
 /** How long a stopping worker waits for steps in progress, and then for the cluster to take its lease back. */
 export const STOP_GRACE_MS = 1000;
 /** After so many conflicts in a row a step is put off, so that the losers on a busy key leave the worker's memory. */

@@ -6,7 +6,7 @@ import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
 import type { Activation, Finish, Yield } from "../gen/api/workers_pb.js";
 import { Branch } from "./branch.js";
-import type { Handler } from "./config.js";
+import { STUCK_MS, type Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
 import type { Lease } from "./lease.js";
 import type { FirstReads } from "./prefetch.js";
@@ -63,6 +63,9 @@ export class Execution {
   /** Counts the branches that have neither ended nor forked. Of those, some stall until the replay is over. */
   #live = 1;
   #stalled = 0;
+  /** Counts the branches that are between steps, and has when `blockIfStuck` first saw that unchanged. */
+  #betweenSteps = 0;
+  #stillSinceMs?: number;
   #replayed?: Bell;
   /** The branches with nothing to do that is worth staying in memory for, and the news that each has taken into account. */
   #idle?: Map<Branch, bigint>;
@@ -189,6 +192,19 @@ export class Execution {
   branched(change: number): void {
     this.#live += change;
     this.#review();
+  }
+
+  /** Notes that a branch has gone on into the workflow's code, or has come from there to a step or to its end. */
+  moved(change: 1 | -1): void {
+    this.#betweenSteps += change;
+    this.#stillSinceMs = undefined;
+  }
+
+  /** Is called after each renewal, so that a process which was frozen blames no run. Blocking shows why the run stands, and frees its place. */
+  blockIfStuck(): void {
+    if (this.stopped || this.#betweenSteps === 0) return;
+    if (performance.now() - (this.#stillSinceMs ??= performance.now()) < STUCK_MS) return;
+    void this.panic(`the workflow's code has neither taken a step nor returned for ${STUCK_MS / 1000} s: it must await nothing but steps`);
   }
 
   get alone(): boolean {

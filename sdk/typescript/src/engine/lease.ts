@@ -156,6 +156,7 @@ export class Lease {
       else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - leaseClock(), signal);
       this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
       await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
+      for (const run of this.#runs.keys()) run.blockIfStuck();
     }
   }
 
