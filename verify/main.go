@@ -25,14 +25,6 @@ import (
 
 var errBroken = errors.New("a promise is broken")
 
-// showKnownBugs are the faults and extras that break a promise through a bug which is still open.
-// A run has them only if it is asked to. Take each out of this list when its bug is fixed.
-var showKnownBugs = []string{
-	"branch-versions", "causes", "command-line", "empty-conditions", "expiries", "large-pops", "late-calls", "lone-discards",
-	"pops-in-transactions", "refunds", "restarts", "rushes", "steps-elsewhere", "twin-routes", "unknown-fields",
-	record.LeftBehind, record.VouchForOldDisk, record.RaiseRetention, record.LiftRetention,
-}
-
 // extras leaves out the drills for a cluster that runs elsewhere, since they would check this machine's program in its place.
 func extras(local bool) []string {
 	if !local {
@@ -51,18 +43,14 @@ func main() {
 
 func runCommand() *cobra.Command {
 	var r run
-	var knownBugs bool
 	cmd := &cobra.Command{
 		Use: "run FOLDER", Short: "Make a record in a new folder, and check it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			leftOut := func(name string) bool {
-				return name == rig.Betray || !knownBugs && slices.Contains(showKnownBugs, name)
-			}
 			if !cmd.Flags().Changed("faults") {
-				r.faults = slices.DeleteFunc(rig.Faults(r.addrs == nil), leftOut)
+				r.faults = slices.DeleteFunc(rig.Faults(r.addrs == nil), func(name string) bool { return name == rig.Betray })
 			}
 			if !cmd.Flags().Changed("extras") {
-				r.extras = slices.DeleteFunc(extras(r.addrs == nil), leftOut)
+				r.extras = extras(r.addrs == nil)
 			}
 			r.dir = args[0]
 			return r.recordAndCheck(cmd.Context())
@@ -79,7 +67,6 @@ func runCommand() *cobra.Command {
 	flags.DurationVar(&r.skew, "clock-skew", 0, "how far the clocks of that cluster's machines may be from this one's")
 	flags.StringSliceVar(&r.faults, "faults", nil, "only these, of "+strings.Join(rig.Faults(true), ", "))
 	flags.StringSliceVar(&r.extras, "extras", nil, "only these further kinds of request and drills, of "+strings.Join(extras(true), ", "))
-	flags.BoolVar(&knownBugs, "known-bugs", false, "add the faults and extras that show bugs which are still open")
 	flags.DurationVar(&r.shape.WrongClock, "wrong-clock", 0, "add this to one node's time of day; it needs a program from \"make verify-clock\", and no --secure")
 	flags.StringVar(&r.beside, "beside", "", "a shell command to run meanwhile, with $KEELSON_ADDR set; it must succeed")
 	return cmd
