@@ -18,6 +18,15 @@ func idempotencyKeysAreKeptByRoute(h *history, f *finding) {
 	}
 }
 
+// No request of the load lasts for a minute, so none has a reason to be given up as too old.
+func noRequestIsTooOld(h *history, f *finding) {
+	for _, ops := range h.ops {
+		for _, op := range where(ops, func(op *record.Op) bool { return op.Client != "" && op.Outcome == record.Unknown }) {
+			f.require(op.Code != "too_old", "%v", op)
+		}
+	}
+}
+
 // The TTL began before the put was answered, and the read took effect after it was sent.
 func keysExpireInTime(h *history, f *finding) {
 	puts := first(acked(h.of(record.Overdue, record.Put)), name)

@@ -17,6 +17,9 @@ var extraForgeries = []forgery{
 	{"a key is taken by another route", idempotencyKeysAreKeptByRoute, func(s *story) {
 		s.then(record.Op{Kind: record.Add, Name: record.Counters + "{twin0}", Outcome: record.NotApplied, Code: either(s, "unavailable", "idempotency_mismatch")})
 	}},
+	{"a new request is too old", noRequestIsTooOld, func(s *story) {
+		s.then(record.Op{Kind: record.Put, Client: "client", Outcome: record.Unknown, Code: either(s, "unavailable", "too_old")})
+	}},
 	{"an expired key is read", keysExpireInTime, func(s *story) {
 		s.then(record.Op{Kind: record.Put, Name: record.Overdue, Value: "x", Span: time.Second})
 		s.then(record.Op{Kind: record.Get, Name: record.Overdue, Value: "x"}).End += time.Minute

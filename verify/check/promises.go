@@ -36,6 +36,7 @@ var promises = []promise{
 	promised("1h", "A request that is malformed or too large, or whose condition fails, is refused whole with its code.", misuseIsRefused),
 	promised("1i", "A transaction with an idempotency key, or with an ack in it, applies once.", receiptsAreWrittenOnce),
 	promised("1j", "An idempotency key that is used on two routes is kept for each.", idempotencyKeysAreKeptByRoute),
+	promised("1k", "No request that has only just been sent is given up as too old.", noRequestIsTooOld),
 	promised("2a", "Reads, scans, puts and swaps of a key are linearizable.", keysAreLinearizable),
 	promised("2b", "A stale read is never older than what its session knows.", staleReadsNeverGoBack),
 	promised("2c", "A transaction on one route is atomic and isolated.", transactionsAreAtomic),
