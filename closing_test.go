@@ -20,7 +20,7 @@ func TestClosingAWorkersClientFailsNoStep(t *testing.T) {
 	for round := range shutdowns {
 		f := f.in(fmt.Sprint("round", round))
 		for i := range runs {
-			go audit.Start(f.ctx, f.client, fmt.Sprint(i), i)
+			go func() { _, _ = audit.Start(f.ctx, f.client, fmt.Sprint(i), i) }() // Any number of them will do.
 		}
 		closing := f.in(fmt.Sprint("round", round)).client
 		worker := keelson.NewWorker(closing, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
@@ -41,7 +41,7 @@ func TestClosingAWorkersClientFailsNoStep(t *testing.T) {
 		f.cluster.Await("steps", func() bool { return attempts.Load() > runs })
 		time.Sleep(600 * time.Millisecond) // The client opens links to the leaders meanwhile.
 		closing.Close()
-		received(f, stopped)
+		_ = received(f, stopped) // It says that the client is closed.
 
 		for i := range runs {
 			history, err := f.client.RunHistory(f.ctx, fmt.Sprint(i))
