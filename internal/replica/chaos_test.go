@@ -32,6 +32,28 @@ func TestChaos(t *testing.T) {
 	t.Logf("checked %d writes and %d reads", writes, reads)
 }
 
+// With disks that keep what they have synced, a vouch loses nothing, however rash it is.
+func TestChaosWithVouches(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newChaos(t, seed)
+			c.frail = nil
+			stop := c.load(20 * time.Millisecond)
+			for range 60 {
+				c.strike()
+				c.runAWhile()
+				if p := c.procs[c.pick(c.ids)]; p != nil && p.r != nil {
+					p.Do(p.r.Vouch)
+				}
+			}
+			c.healAll()
+			c.write(20)
+			stop()
+			c.settle()
+		})
+	}
+}
+
 func TestOneSeedReplaysARun(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+3; seed++ {
 		first, second := runChaos(t, seed), runChaos(t, seed)
