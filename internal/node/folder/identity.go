@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/durable"
@@ -28,10 +29,10 @@ func (f Folder) LoadIdentity() (*nodepb.Identity, error) {
 	}
 	defer file.Close()
 	data, err := io.ReadAll(file)
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EIO) {
 		return nil, err
 	}
-	if len(data) <= crc32.Size {
+	if err != nil || len(data) <= crc32.Size {
 		return nil, ErrDamagedIdentity
 	}
 	sum, body := binary.BigEndian.Uint32(data), data[crc32.Size:]

@@ -92,6 +92,8 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
 	cfg.Progress = cmp.Or(cfg.Progress, new(witness.Progress))
 	cfg.ScrubPace = cmp.Or(cfg.ScrubPace, new(scrub.Pace))
+	disk := &badSectors{FS: cfg.Replica.FS}
+	cfg.Replica.FS = disk
 	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{
 		cfg: cfg, logger: cfg.Replica.Logger.With("partition", cfg.Replica.Group),
@@ -102,11 +104,11 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	h.Fitness = fitness.New(fitness.Config{
 		Partition: cfg.Replica.Group, Network: cfg.Network, Leads: h.leads, HandOver: h.HandOverTo, Logger: h.logger,
 	})
-	go h.run(ctx)
+	go h.run(ctx, disk)
 	return h
 }
 
-func (h *Hosted) run(ctx context.Context) {
+func (h *Hosted) run(ctx context.Context, disk *badSectors) {
 	defer close(h.stopped)
 	defer h.cfg.Replica.Newborn.Close()
 	var watching sync.WaitGroup
@@ -116,6 +118,7 @@ func (h *Hosted) run(ctx context.Context) {
 		watching.Go(func() { h.Fitness.Run(ctx) })
 	}
 	for {
+		disk.reopen()
 		err := h.sitOutQuarantine(ctx)
 		if err == nil {
 			err = newLoop(ctx, h).run()

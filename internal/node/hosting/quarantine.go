@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/durable"
+	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/witness"
 )
 
@@ -103,11 +104,11 @@ func (h *Hosted) loadQuarantine() (*api.Quarantine, error) {
 	}
 	defer file.Close()
 	text, err := io.ReadAll(file)
-	if err != nil {
+	if err != nil && !replica.IsDamage(err) {
 		return nil, err
 	}
 	q := new(api.Quarantine)
-	if protojson.Unmarshal(text, q) != nil || q.Item == nil {
+	if err != nil || protojson.Unmarshal(text, q) != nil || q.Item == nil {
 		return nil, h.cfg.Replica.FS.Remove(h.quarantinePath()) // If the entry still kills, the quarantine begins again.
 	}
 	return q, nil

@@ -1,0 +1,43 @@
+package hosting
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/durable"
+	"keelson.dev/keelson/internal/replica"
+)
+
+func TestAFailedReadIsDamageOnlyIfItOutlastsAReopening(t *testing.T) {
+	files := vfs.NewMem()
+	if err := errors.Join(durable.WriteFile(files, "/a", []byte("a")), durable.WriteFile(files, "/b", []byte("b"))); err != nil {
+		t.Fatal(err)
+	}
+	disk := &badSectors{FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	}))}
+	for i, opening := range []struct {
+		file   string
+		damage bool
+	}{{"/a", false}, {"/b", false}, {"/a", false}, {"/a", true}} {
+		disk.reopen()
+		for range 2 {
+			file, err := disk.Open(opening.file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := io.ReadAll(file); err == nil || replica.IsDamage(err) != opening.damage {
+				t.Errorf("in opening %d, reading %s gave %v", i+1, opening.file, err)
+			}
+			file.Close()
+		}
+	}
+}
