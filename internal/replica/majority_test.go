@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 // stalledFor is less than it takes for a leader to notice that its disk has stalled, and to hand over.
@@ -135,6 +138,11 @@ func TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp(t *testing.T) {
 	for range 2 {
 		g.kill(leader)
 		g.start(leader)
+		// A new leader has counted the start of its log.
+		s := g.status(leader)
+		other := s.Members[leader%3]
+		beat := &replicapb.Raft{Type: uint32(raftpb.MsgHeartbeat), From: other.ID, To: s.Member, Term: s.Term + 1, LogTerm: 1, Commit: 1}
+		g.deliver(other.Node, leader, &replicapb.Message{Raft: beat})
 		if g.RunUntil(5*time.Second, func() bool { return g.status(leader).Serving }) {
 			t.Fatalf("it serves with %d of the %d writes that it has answered for", g.procs[leader].count, g.acked)
 		}

@@ -71,6 +71,7 @@ var bugs = []bug{
 	{"old-disk-votes", []edit{
 		// It takes part at once, and still answers nothing before it has caught up.
 		{"internal/replica/doubt.go", "r.doubt.vouched || len(r.unheard()) == 0", "true || len(r.unheard()) == 0"},
+		{"internal/replica/doubt.go", " || !r.claimIncarnation()", ""},
 	}},
 	{"left-behind-folder-votes", []edit{
 		{"internal/replica/roster.go", "if r.incarnationOf(r.home.member) > own && !r.standsAside() {", "if own < 0 {"},
@@ -89,6 +90,7 @@ var bugs = []bug{
 
 	{"old-disk-answers", []edit{
 		{"internal/replica/status.go", "r.doubt == nil && r.applied.index >= r.servesFrom && ", ""},
+		{"internal/replica/status.go", " && r.accepted", ""},
 	}},
 	{"no-fsync", []edit{
 		{"internal/raftlog/disk.go", "err := d.head.SyncData();", "err := error(nil);"},
