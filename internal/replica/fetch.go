@@ -16,8 +16,12 @@ import (
 )
 
 const (
-	refetchTicks = second / 2 // before a chunk is asked for again
-	abandonTicks = 4 * second // without a chunk, before the snapshot is given up
+	// A link loses nothing while it stands, so chunks are asked for again only when none has come for this long,
+	// and the snapshot is given up after that long. Both stretch on a link that has shown itself to be slow.
+	refetchTicks = second / 2
+	abandonTicks = 4 * second
+	// maxChunkTicks bounds the time that one chunk is expected to take.
+	maxChunkTicks = 30 * second
 	// What a transfer has left behind waits this long for the next offer.
 	partialTicks = 30 * second
 )
@@ -34,6 +38,7 @@ type incoming struct {
 	extra   int // streams beyond fetchStreams, since the sender is slow to answer
 
 	heardAt   int64 // tick
+	retries   int   // how often it has asked again since
 	allowance int64 // bytes that the throttle still allows
 
 	opened files // by the install, and not yet in use
@@ -45,12 +50,22 @@ type stream struct {
 	at      int64
 	sum     *xxhash.Digest // of the bytes before at
 	writing bool
-	askAt   int64 // the tick from which it may be asked for, or again
+	asked   bool
+}
+
+// chunkPace is how long the chunks of an offer take. It outlasts a transfer that is given up.
+type chunkPace struct {
+	offer uint64
+	since int64 // the tick of the last chunk, or of the first request
+	ticks int64 // about the longest recent gap between two
 }
 
 func (in *incoming) left() int { return len(in.missing) + len(in.streams) }
 
 func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
+	if in := r.incoming; in != nil && offer.Id != in.offer.Id && offer.Term >= in.offer.Term {
+		r.chunks.ticks = 0 // No more may come of the last offer, so it gets no extra time.
+	}
 	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) || offer.Refusals != r.cfg.Refusals.count() {
 		return
 	}
@@ -108,6 +123,9 @@ func (r *Replica) startIncoming(offer *replicapb.Offer) {
 		return err
 	}, func() {
 		in.busy, in.missing, in.heardAt, in.allowance = false, missing, r.ticks, fetchBytesPerTick
+		if r.chunks.offer != offer.Id { // The chunks that were asked for before it was given up may yet come.
+			r.chunks = chunkPace{offer: offer.Id, since: r.ticks}
+		}
 		r.logger.Info("fetching a snapshot", "peer", nodeOf(offer.From), "index", offer.State.Applied.Index,
 			"bytes", totalSize(offer.Files), "files", len(offer.Files), "missing", len(missing))
 		r.fetch()
@@ -158,8 +176,8 @@ func (r *Replica) fetch() {
 		in.missing = in.missing[1:]
 	}
 	for _, s := range in.streams {
-		if !s.writing && r.ticks >= s.askAt && in.allowance > 0 {
-			s.askAt = r.ticks + refetchTicks
+		if !s.writing && !s.asked && in.allowance > 0 {
+			s.asked = true
 			in.allowance -= min(chunkBytes, in.offer.Files[s.file].Size-s.at)
 			fetch := &replicapb.Fetch{Offer: in.offer.Id, File: uint32(s.file), Offset: s.at}
 			r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: fetch})
@@ -169,8 +187,8 @@ func (r *Replica) fetch() {
 
 func (r *Replica) tickIncoming() {
 	in := r.incoming
-	if in != nil && in.busy && r.ticks%second == 0 {
-		// Checking the files that are here can take long. Asking for nothing, at the end of a file, keeps the offer open.
+	if in != nil && (in.busy || r.ticks-in.heardAt > second) && r.ticks%second == 0 {
+		// Checking the files that are here can take long, and so can a chunk. Asking for nothing, at the end of a file, keeps the offer open.
 		nothing := &replicapb.Fetch{Offer: in.offer.Id, Offset: in.offer.Files[0].Size}
 		r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: nothing})
 	}
@@ -182,7 +200,14 @@ func (r *Replica) tickIncoming() {
 	if !writing && r.ticks-in.heardAt > slowFetchTicks {
 		in.extra = min(in.extra+1, maxFetchStreams-fetchStreams)
 	}
-	if r.ticks-in.heardAt <= abandonTicks && r.wantsOffer(in.offer) {
+	quiet := r.ticks - in.heardAt
+	if quiet > max(refetchTicks, 2*r.chunks.ticks)<<in.retries {
+		in.retries++
+		for _, s := range in.streams {
+			s.asked = false
+		}
+	}
+	if quiet <= max(abandonTicks, 4*r.chunks.ticks) && r.wantsOffer(in.offer) {
 		r.fetch()
 	} else if !writing {
 		r.logger.Warn("gave up on a snapshot", "peer", nodeOf(in.offer.From))
@@ -209,6 +234,9 @@ func (r *Replica) tickPartial() {
 
 func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	in, fetch := r.incoming, chunk.Fetch
+	if len(chunk.Data) > 0 {
+		r.timeChunk()
+	}
 	if in == nil || fetch.GetOffer() != in.offer.Id {
 		return
 	}
@@ -222,6 +250,7 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	file, size := in.offer.Files[s.file], int64(len(chunk.Data))
 	if size > file.Size-s.at || crc32.Checksum(chunk.Data, castagnoli) != chunk.Crc32C {
 		r.logger.Warn("a chunk of a snapshot arrived damaged", "file", file.Name, "offset", s.at)
+		s.asked = false
 		return
 	}
 	s.writing = true
@@ -230,7 +259,7 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 		_, _ = s.sum.Write(chunk.Data) // never fails
 		return writeAt(r.cfg.FS, path, chunk.Data, fetch.GetOffset())
 	}, func() {
-		s.writing, s.askAt, in.heardAt = false, 0, r.ticks
+		s.writing, s.asked, in.heardAt, in.retries = false, false, r.ticks, 0
 		s.at += size
 		if s.at == file.Size && s.sum.Sum64() != file.Sum {
 			// The stream stays, so that nothing is installed, until a tick finds that the offer is not wanted.
@@ -241,6 +270,16 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 		}
 		r.fetch()
 	})
+}
+
+// timeChunk notes that the link is at work, and how fast. Even a copy or a late chunk shows that.
+func (r *Replica) timeChunk() {
+	in, pace := r.incoming, &r.chunks
+	pace.ticks = min(max(r.ticks-pace.since, pace.ticks*7/8), maxChunkTicks)
+	pace.since = r.ticks
+	if in != nil {
+		in.heardAt, in.retries = r.ticks, 0
+	}
 }
 
 // writeAt syncs each chunk, so that the log's syncs never queue behind a mass of dirty pages.

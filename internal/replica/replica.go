@@ -81,6 +81,7 @@ type Replica struct {
 	doubt    *doubt    // nil once the disk is proven
 	incoming *incoming // the snapshot being fetched
 	partial  partial
+	chunks   chunkPace
 	badOffer uint64   // the last whose files did not have their sums
 	heir     uint32   // the recovery in which it has yet to make the group anew, or 0
 	leftover []string // folders set aside, to delete once this replica is whole

@@ -277,6 +277,32 @@ func TestCrashAtEveryStepOfAnInstall(t *testing.T) {
 	}
 }
 
+// The link loses nothing, and carries one chunk after the other. Each file is one chunk here.
+// Until the first has come, each of at most 16 streams may ask a few times.
+func TestASlowLinkIsNotFloodedWithCopiesOfChunks(t *testing.T) {
+	for _, each := range []time.Duration{250 * time.Millisecond, time.Second, 6 * time.Second} {
+		g := newGroup(t, 1, 3, smallLog, repeatable)
+		g.leaveBehind(300)
+		files, chunks, busyUntil := 0, 0, time.Duration(0)
+		g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+			files = max(files, len(m.Offer.GetFiles()))
+			if len(m.Chunk.GetData()) == 0 {
+				return false
+			}
+			chunks++
+			busyUntil = max(busyUntil, g.Now()) + each
+			g.After(busyUntil-g.Now(), func() { g.deliver(from, 3, m) })
+			return true
+		})
+		g.start(3)
+		if !g.RunUntil(200*each, func() bool { return g.procs[3].loads > 1 }) || chunks > files+8*16 {
+			t.Fatalf("at %v for each, %d chunks were sent for %d files, and the node has loaded %d states", each, chunks, files, g.procs[3].loads)
+		}
+		t.Logf("at %v for each, %d chunks were sent for %d files", each, chunks, files)
+		g.kill(g.ids...)
+	}
+}
+
 func TestDamagedChunkIsFetchedAgain(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLog)
 	g.leaveBehind(300)
