@@ -12,6 +12,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/replica"
 )
 
 var overrides = flag.Uint64("overrides", 4, "how many seeds, from the first, each test of a silent node's return plays")
@@ -44,7 +45,7 @@ func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
 			c.audit()
 		})
 		if err != nil {
-			t.Errorf("seed %d: %v", seed, err)
+			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
 }
@@ -98,8 +99,19 @@ func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) {
 			n.Run(n.upTo(time.Second))
 			delete(n.down, silent)
 			n.start(silent)
+			n.checkUncounted()
 		}
 	})
+}
+
+// checkUncounted keeps watching that no leader of partition 1 takes the overridden member for one that has its entries.
+func (c *cluster) checkUncounted() {
+	c.After(replica.TickInterval, c.checkUncounted)
+	if leader := c.leader(1); leader != nil {
+		for _, m := range leader.partition.Status().Members {
+			c.require(m.ID != c.groups[1].overridden || m.Match == 0, durability, "node %d counts node %d as having entry %d", leader.s.id, m.Node, m.Match)
+		}
+	}
 }
 
 // The leader applies an entry that ends the other two nodes, and is frozen while an operator has that refused.
