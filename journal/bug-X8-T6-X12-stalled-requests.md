@@ -25,6 +25,9 @@ Progress was kept for a connection, so the end of any other request on it counte
 
 While memory is short, an idle watch or long poll on a crowded HTTP/2 connection can be ended, and must be made again. Speed was not measured.
 
+Seven kinds of `flood` were run for 10 s each, with the node and the flood on the same three cores of a busy machine. A put and a get of 1 MB got through under all, within 0.8 s together.
+The node grew by 487 to 787 MiB, except under `trickle-grpc`. That gave 820 to 1,036 MiB in four runs, and 1,005 to 1,036 MiB in three runs of `83aab9c`.
+
 ## Relatives
 
 - A token could do what the stranger did, and `Keys/Watch` what `Streams/Follow` did. The rule for each request covers both.
