@@ -136,3 +136,105 @@ In about the order of the work.
 | [Chaos](chaos.md) | Real processes under random faults, judged by what clients sent and got back. |
 | [The check from outside](verify.md) | A third checker, written from the documents alone. |
 | [Field tests](field-tests.md) | Separate machines with real power cuts, 150 GB through one partition, and floods of bad clients. |
+
+## Bugs
+
+Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. An id is only a name, and a *lead* was first found by reading.
+Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../README.md#known-issues).
+
+| bug | what went wrong |
+|---|---|
+| [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
+| [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
+| [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
+| [G1, N3](bug-G1-N3-a-deploy-charges-twice-in-a-parallel.md) | A deploy made a call in a parallel step twice. |
+| [G2](bug-G2-awaiting-callers-starved-their-worker.md) | Callers who awaited runs kept their client's worker from claiming them. |
+| [G3](bug-G3-no-bytes-differed-at-a-replay.md) | A call's empty result differed at a replay. |
+| [G4](bug-G4-errors-as-panicked-on-a-wrapped-cause.md) | `errors.As` panicked on a recorded error with an `Err error` field. |
+| [G6](bug-G6-a-stale-read-missed-a-seen-end.md) | A stale read lacked the steps of a run that was seen to end. |
+| [G8](bug-G8-a-watch-lost-a-change-to-its-codec.md) | A watch lost a change when the payload codec failed. |
+| [G9](bug-G9-now-depended-on-the-time-zone.md) | `Run.Now` depended on the worker's time zone. |
+| [G10](bug-G10-a-crash-when-c-had-called.md) | A request crashed the process if C was among its callers. |
+| [G11](bug-G11-idempotency-keys-by-route.md) | Idempotency keys were kept by slot. |
+| [G12, N4](bug-G12-N4-an-outbox-undid-anothers-write.md) | A step's outbox undid another's write. |
+| [G13, T7](bug-G13-T7-a-missing-key-decided-a-run.md) | A codec that failed decided a run's path. |
+| [G14, N5](bug-G14-N5-a-call-that-was-made-is-refused.md) | A call that had been made was reported as refused. |
+| [G15](bug-G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
+| [H2](bug-H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
+| [H3, H7, lead 12](bug-H3-H7-lead12-ignored-parts-of-requests.md) | Parts of HTTP and gRPC requests were ignored. |
+| [H4](bug-H4-bare-500.md) | A small request got a bare 500 while memory was short. |
+| [H6](bug-H6-keelsontest-forgets-runs.md) | `keelsontest` never forgot a run. |
+| [H8](bug-H8-vouch-ignores-without.md) | `vouch --without` without `--all` vouched for the local node. |
+| [H9](bug-H9-watch-cursor.md) | `keelson kv watch` printed a cursor beyond a change that it had failed to print. |
+| [H12](bug-H12-dev-after-a-removal.md) | `keelson dev` never started again after `cluster remove`. |
+| [H13](bug-H13-forks-keep-children.md) | A fork lost a child's result. |
+| [K1](bug-K1-folder-left-behind.md) | A folder that was left behind voted. |
+| [K2](bug-K2-a-suspended-worker-runs-a-recorded-step.md) | A worker whose machine was suspended ran a recorded step again. |
+| [K4, lead 6, lead 7](bug-K4-lead6-lead7-forks.md) | A fork repeated a compensation that was under way. |
+| [K5](bug-K5-slow-crash-beside-progress.md) | A call that killed its workers was never caught while another branch went on. |
+| [K6](bug-K6-a-group-skips-records-after-a-recovery.md) | After a recovery, a consumer group skipped new records. |
+| [K7](bug-K7-stepped-clocks-end-a-lease.md) | Wall clocks that were set forward during a restart gave a job a second holder. |
+| [K8](bug-K8-room-for-compensations.md) | A long run ended with compensations undone. |
+| [K9, G7](bug-K9-G7-values-that-were-stored-as-something-else.md) | The Go SDK stored something else than was written. |
+| [K10](bug-K10-empty-condition.md) | A condition that named only a key always held. |
+| [K11](bug-K11-undelivered-messages-are-kept.md) | Undelivered messages were deleted to make room. |
+| [K12, G16](bug-K12-G16-a-call-outlives-its-run.md) | A call began, or went on, long after its run was stopped. |
+| [K15](bug-K15-a-recovery-renumbers-splits.md) | A recovery just after a split lost half of a partition. |
+| [K16](bug-K16-a-deposed-heir-applies-a-step-twice.md) | A recovery from a deposed leader applied a step twice. |
+| [K18](bug-K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
+| [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
+| [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
+| [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
+| [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
+| [O3](bug-O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |
+| [O5](bug-O5-one-hung-replica-hides-the-rest.md) | One hung replica made a node's other replicas look stopped. |
+| [O7](bug-O7-a-scrub-stops-a-group-of-two.md) | A scrub cost a group of two its majority. |
+| [O8, H5](bug-O8-H5-exit-codes.md) | The command line said "not applied" of writes that had applied, and of runs that went on. |
+| [O9](bug-O9-backup-time-in-the-future.md) | One backup through a fast clock silenced the alert for old backups. |
+| [P1](bug-P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
+| [P2](bug-P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
+| [P3, N1](bug-P3-N1-a-step-that-fails-in-a-visit-goes-round.md) | A step that failed during a visit went round for ever. |
+| [Q1](bug-Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
+| [Q2, Q6](bug-Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
+| [Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |
+| [Q4](bug-Q4-live-watch-truncated.md) | A watch that had missed nothing failed as truncated. |
+| [Q5](bug-Q5-redrive-all.md) | RedriveAll left dead letters out, and revived others twice. |
+| [Q7](bug-Q7-fair-turns-after-removals.md) | After pops by route, one tenant's job waited behind another's whole backlog. |
+| [Q8](bug-Q8-expired-key-after-an-outage.md) | After an outage, linearizable reads returned keys that had expired during it. |
+| [Q9](bug-Q9-stopping-member-shares-its-stream.md) | A member that was stopping lost its stream while its handler ran. |
+| [Q10](bug-Q10-dead-member-shown-as-owner.md) | On an idle partition, a dead member was shown as a stream's owner for minutes. |
+| [R1](bug-R1-bad-sector.md) | A replica that met an unreadable sector stayed down for good. |
+| [R2, R3, O6](bug-R2-R3-O6-no-way-out-of-a-standstill.md) | A group without a leader had no named way out. |
+| [R4](bug-R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
+| [R5, S1](bug-R5-S1-silent-nodes-are-fenced.md) | A node that was silent at a vouch or a refusal came back as if nothing had happened. |
+| [S2](bug-S2-a-repeated-restore-trusts-the-cache.md) | A repeated restore trusted files whose sync had failed. |
+| [S3](bug-S3-a-stall-passes-for-damage.md) | A stall made the scrub condemn a sound replica. |
+| [S4](bug-S4-second-refusal.md) | A second refusal in one entry dropped another item. |
+| [T1, K3](bug-T1-K3-pops-with-dead-leases.md) | `popFrom` in TypeScript, and a pop in a transaction, handed out jobs that others held. |
+| [T2](bug-T2-a-run-spun-on-a-failure-too-large.md) | A TypeScript run whose error could not be stored was replayed for ever. |
+| [T3](bug-T3-a-commit-with-a-codec-gave-a-placeholder.md) | A TypeScript commit with a codec gave a placeholder. |
+| [T4](bug-T4-a-typo-in-a-step-failed-the-run.md) | In TypeScript, a bug in a step failed the run for good. |
+| [T5](bug-T5-new-group-skips-lost-records.md) | A group at position 0 skipped lost records without an error. |
+| [T8](bug-T8-snapshot-floods-a-slow-link.md) | A snapshot flooded a slow link, and never arrived. |
+| [V1](bug-V1-a-step-that-replaces-a-child.md) | A run waited for ever for a child that its own step had replaced. |
+| [V2](bug-V2-one-origin-for-each-start.md) | Two runs had the same uid and the same idempotency keys. |
+| [V3](bug-V3-followers-that-are-gone.md) | Parents that had ended filled the list of a shared child. |
+| [V4](bug-V4-blocked-forks-keep-permits.md) | Forks that an older worker had met passed their limit. |
+| [V5, V6](bug-V5-V6-successors.md) | A run that waited for its id was not treated as a run. |
+| [V7](bug-V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
+| [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
+| [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
+| [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |
+| [X6](bug-X6-repeated-cancel.md) | A repeated cancel undid a pause. |
+| [X7](bug-X7-a-revoked-token-recovers.md) | A revoked admin's token could stop the cluster from a node that was cut off. |
+| [X8, T6, X12](bug-X8-T6-X12-stalled-requests.md) | Requests that made no progress kept the memory that others waited for. |
+| [X10, H11](bug-X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
+| [X11](bug-X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
+| [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
+| [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
+| [lead 9](bug-lead9-abandoned-pop-across-a-split.md) | A pop that was abandoned across a split cost its job an attempt. |
+| [lead 11](bug-lead11-four-wrong-answers-in-typescript.md) | Four wrong answers in the TypeScript SDK. |
+| [lead 13](bug-lead13-schedules.md) | Two schedules could share their run ids, and an interval could be negative. |
+| [lead 13](bug-lead13-flags-in-base-ten.md) | The command line read the flag `010` as 8. |
+| [lead 16](bug-lead16-a-dropped-split-is-reported-as-done.md) | `cluster split` reported a split that a recovery had dropped. |
+| [lead 30](bug-lead30-a-refused-write-can-come-back.md) | The report of a recovery did not say that a refused write can come back. |
