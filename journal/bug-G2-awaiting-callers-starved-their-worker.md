@@ -14,13 +14,13 @@ A lane has a room for each purpose: requests that do not wait, a worker's claims
 
 ## Test
 
-`TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose`.
+`TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose` and `waiting-room.test.ts`.
 
 ## Cost
 
-A partition's outstanding requests are bounded by six times 16 MiB, where it was twice.
+A partition's outstanding requests are bounded by six times 16 MiB in Go and four times in TypeScript, where it was twice.
 
 ## Relatives
 
 - `Queue.Consume`, consumer groups and renewals have their own rooms, also in a node's own client for HTTP.
-- The TypeScript SDK exempts a worker's commands already. Its pops and followers of streams still share their room with other waits.
+- The TypeScript SDK exempts a worker's commands already. Its pops, and its followers of streams, now have rooms of their own too.

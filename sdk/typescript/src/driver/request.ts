@@ -42,7 +42,7 @@ export class Request implements Sendable {
     private readonly driver: Driver,
     lane: Lane,
     readonly kind: Call["kind"],
-    { slot, waitMs }: { slot: number; waitMs: number },
+    { slot, waitMs, kind: asked }: { slot: number; waitMs: number; kind?: { case?: string } },
     readonly body: Uint8Array,
     byWorker: boolean,
     private readonly signal?: Abort,
@@ -50,7 +50,8 @@ export class Request implements Sendable {
     this.partition = lane.partition;
     this.slot = slot;
     this.waitMs = waitMs;
-    this.#room = byWorker ? undefined : waitMs ? lane.waitingRoom : lane.room;
+    const awaited = isCommand(kind) || asked?.case === "describeQueue" ? "jobs" : asked?.case === "read" ? "records" : "news";
+    this.#room = byWorker ? undefined : waitMs ? lane.waitingRooms[awaited] : lane.room;
     if (!byWorker && !waitMs) this.#endWait = enclosing.getStore()?.beginWait?.();
   }
 
