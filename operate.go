@@ -191,6 +191,7 @@ func (c *Client) control(ctx context.Context, control *api.Control, options []Ru
 
 // ForkRun starts a run with the input of a paused or ended one, and its history before a step of
 // the main line, counted from 0. newID must have the route of id. The fork's Calls get new keys.
+// If the source may have begun a Call that its history does not show, the fork is paused before its first.
 //
 // The fork takes over the effects of the steps that it copies, and their compensations. If there
 // are any, a paused source is terminated, which undoes nothing, and no other fork of it may copy one.

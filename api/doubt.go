@@ -7,6 +7,8 @@ const (
 	KeyInDoubt = "an idempotency key is in doubt"
 	// KeyInDoubtCode is the code of that reason's cause.
 	KeyInDoubtCode = "keelson.key_in_doubt"
+	// CallInDoubt begins the reason of a fork that is paused because its source may have made a call that is not recorded.
+	CallInDoubt = "a call is in doubt"
 )
 
 // HasKeyInDoubt tells whether the run is paused for that reason.

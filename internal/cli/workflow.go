@@ -203,8 +203,9 @@ func (g *globals) workflowFork() *cobra.Command {
 	cmd.Long = `Start a new run with a stopped run's history up to a step.
 
 The fork has new idempotency keys, so it makes its calls from that step on for real, even those that the source has
-made, or was making when it stopped. Its code sees the new id throughout, so a name that the code makes from the run's id is
-not the name that the copied steps used. If it copies a call, a child or a write, a paused source is terminated.`
+made. If the source may have begun a call that its history does not show, the fork is paused before its first call.
+Its code sees the new id throughout, so a name that the code makes from the run's id is not the name that the copied
+steps used. If it copies a call, a child or a write, a paused source is terminated.`
 	cmd.Flags().Uint32Var(&fork.FromStep, "from-step", 0, "the first step to run again, as history numbers it")
 	_ = cmd.MarkFlagRequired("from-step") // fails only for an unknown flag
 	return cmd

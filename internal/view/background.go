@@ -42,13 +42,18 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 		}
 		return nil
 	})
-	if err != nil && message.View == viewpb.RelayMessage_VIEW_WORKFLOW {
-		tx.Enter(message.Namespace)
-		_ = guarded(tx, func() *api.Error {
-			workflow.DeadLetter(tx, message.Body, err)
-			return nil
-		})
+	if err == nil {
+		return
 	}
+	tx.Enter(message.Namespace)
+	_ = guarded(tx, func() *api.Error {
+		if message.View == viewpb.RelayMessage_VIEW_WORKFLOW {
+			workflow.DeadLetter(tx, message.Body, err)
+		} else if message.View == viewpb.RelayMessage_VIEW_LIMIT {
+			limit.Drop(tx, message.Body)
+		}
+		return nil
+	})
 }
 
 func offer(tx *state.Tx, grant *limit.Grant) bool {

@@ -62,10 +62,15 @@ func noRunIsBlocked(h *history, f *finding) {
 }
 
 // The audit resumes what it finds paused, so that all work can end. That must hide nothing: a client
-// must have asked for that pause, and have had no resume acknowledged that surely came after it.
+// must have asked for that pause, and have had no resume acknowledged that surely came after it. Or the run
+// is a fork that a client has asked for, and is held before a call that its source may have made.
 func noRunNeedsAnOperator(h *history, f *finding) {
 	controls := groupBy(where(possible(h.ops[record.Control]), func(op *record.Op) bool { return op.Client != record.Auditor }), name)
+	forks := groupBy(possible(h.ops[record.Fork]), name)
 	unexplained := func(found *record.Op, resumesCount bool) bool {
+		if strings.Contains(found.Value, record.CallInDoubt) {
+			return len(forks[found.Name]) == 0
+		}
 		return !strings.Contains(found.Value, record.Meddling) || !slices.ContainsFunc(controls[found.Name], func(pause *record.Op) bool {
 			return pause.Value == "pause" && (!resumesCount || pause.Outcome == record.Unknown || !slices.ContainsFunc(acked(controls[found.Name]),
 				func(resume *record.Op) bool { return resume.Value == "resume" && resume.Start > pause.End }))

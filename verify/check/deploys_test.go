@@ -53,6 +53,10 @@ var deployForgeries = []forgery{
 		s.control("pause", record.Unknown)
 		s.then(record.Op{Kind: record.Paused, Name: "r", Value: either(s, record.Meddling, "the history does not match")})
 	}},
+	{"a run that is no fork is held before a call", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fork, Name: either(s, "r", "other"), Key: "source"})
+		s.then(record.Op{Kind: record.Paused, Name: "r", Value: record.CallInDoubt})
+	}},
 	{"an acknowledged resume is lost", noRunNeedsAnOperator, func(s *story) {
 		s.control("pause", record.OK)
 		s.control("resume", either(s, record.Unknown, record.OK))

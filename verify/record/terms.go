@@ -147,3 +147,6 @@ func StepOf(result string) string {
 
 // KeyInDoubt is in the reason of a run that a restore has paused before a call.
 const KeyInDoubt = "an idempotency key is in doubt"
+
+// CallInDoubt is in the reason of a fork that is paused because its source may have made a call without a record.
+const CallInDoubt = "a call is in doubt"

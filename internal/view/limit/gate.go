@@ -89,23 +89,30 @@ func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
 	g.save()
 }
 
-func (g *gate) used(p *viewpb.Permit) {
+func (g *gate) used(p *viewpb.Permit) *gate {
 	g.OwedNs += g.interval
 	if p.Recovered == g.Recovered {
 		g.Unused--
 	}
-	g.save()
+	return g
 }
 
-func (g *gate) returned(p *viewpb.Permit) {
+func (g *gate) returned(p *viewpb.Permit) *gate {
 	if p.Recovered != g.Recovered {
-		return
+		return g
 	}
 	g.Out--
 	if p.Unused {
 		g.Unused--
 	}
-	g.save()
+	return g
+}
+
+// saveCounts leaves the rest of save to the agenda.
+func (g *gate) saveCounts() {
+	g.tx.Reschedule(state.Deadlines, g.key, g.DueMs, g.tx.Now)
+	g.DueMs = g.tx.Now
+	g.tx.Save(g.key, &g.Gate)
 }
 
 // freePlaces is how many more permits the concurrency allows.

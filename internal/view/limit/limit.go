@@ -62,9 +62,27 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
 			giveBack(tx, kind.Grant.Permit)
 		}
 	case *viewpb.LimitMessage_Used:
-		loadGate(tx, kind.Used.Scope).used(kind.Used)
+		loadGate(tx, kind.Used.Scope).used(kind.Used).save()
 	case *viewpb.LimitMessage_Returned:
-		loadGate(tx, kind.Returned.Scope).returned(kind.Returned)
+		loadGate(tx, kind.Returned.Scope).returned(kind.Returned).save()
+	}
+}
+
+// Drop is for a message that could not be handled. It keeps the gate's counts true, so that the limit loses no room.
+// It loads no work and grants nothing, since that may be where the bug is.
+func Drop(tx *state.Tx, body []byte) {
+	var message viewpb.LimitMessage
+	if message.UnmarshalVTUnsafe(body) != nil {
+		return
+	}
+	switch kind := message.Kind.(type) {
+	case *viewpb.LimitMessage_Grant_:
+		tx.Delete(askKey(tx, kind.Grant.Asker))
+		giveBack(tx, kind.Grant.Permit)
+	case *viewpb.LimitMessage_Used:
+		loadGate(tx, kind.Used.Scope).used(kind.Used).saveCounts()
+	case *viewpb.LimitMessage_Returned:
+		loadGate(tx, kind.Returned.Scope).returned(kind.Returned).saveCounts()
 	}
 }
 

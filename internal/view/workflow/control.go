@@ -39,9 +39,7 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 // terminate ends a run from outside. If a fork takes it over, copied counts the events that the fork has.
 func (r *run) terminate(why string, copied int) {
 	r.setAsideUnusedSignals(copied)
-	if r.Lease != 0 {
-		r.unsettle()
-	}
+	r.Unsettled = r.mayHaveUnrecordedCall() // The end forgets the holder and the open steps.
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
 	if r.hasRemoteStep() {
 		r.ProbeAtMs = r.tx.After(probeAfterMs)

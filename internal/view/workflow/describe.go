@@ -49,7 +49,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
 		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
-		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Revoked, LostLeases: r.Losses.GetLeases(),
+		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Paused && r.mayHaveUnrecordedCall(), LostLeases: r.Losses.GetLeases(),
 		Uid: r.uid(), PreviousUid: r.PreviousUid, UndeliveredSignals: r.UndeliveredSignals, RepeatedStarts: r.RepeatedStarts,
 	}
 	if info.Failure == nil && r.Losses.GetCrashes() > 0 {

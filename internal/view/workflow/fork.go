@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -30,6 +31,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		r.extendHistory(event)
 	}
 	r.inheritVersion(source, events)
+	r.CallInDoubt = source.CallInDoubt || source.mayHaveUnrecordedCall()
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
 	takesOver := slices.ContainsFunc(events, couldBeUndone)
 	if takesOver {
@@ -83,6 +85,34 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 			"which a fork must neither copy nor repeat: fork it from before its first step with effects", r.id)
 	}
 	return events, nil
+}
+
+// mayHaveUnrecordedCall tells whether a call may have begun that has no event. An attempt that has failed may have had its effect.
+func (r *run) mayHaveUnrecordedCall() bool {
+	for _, o := range r.Open {
+		if o.Step.Kind == api.StepKind_STEP_KIND_CALL && (!pending(o) || o.Step.Attempts > 0) {
+			return true
+		}
+		if o.Step.Place.Branch == "" && !o.Step.Remote && pending(o) {
+			return false // The main line waits alone, and no holder has got past it.
+		}
+	}
+	return r.Unsettled || r.Lease != 0 && r.Blocks == 0
+}
+
+// pauseIfCallInDoubt holds a fork before its first call, once, if its source may have made one that no history shows. The fork
+// would make it again under a new key. It cannot take the source's key instead, since it may be there to make another call.
+// The caller answers as after pauseIfPastLostStep.
+func (r *run) pauseIfCallInDoubt(step *api.Step) (paused bool) {
+	if !r.CallInDoubt || step.Kind != api.StepKind_STEP_KIND_CALL || !onlyOpens(step) || step.Compensating || r.Cancel != nil {
+		return false
+	}
+	r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
+		"does not show, and step %q and those after it have new keys: ask the outside service, and then resume this run or terminate it",
+		api.CallInDoubt, step.Name)))
+	r.CallInDoubt = false // Whoever resumes the run has decided.
+	r.save()
+	return true
 }
 
 func couldBeUndone(e *api.Event) bool {

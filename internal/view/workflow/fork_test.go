@@ -149,3 +149,53 @@ func TestAForkThatWaitsForNewerCodeKeepsToItsLimit(t *testing.T) {
 		newer.take().finish("")
 	}
 }
+
+func TestAForkIsHeldBeforeItsFirstCallOnlyIfItsSourceMayHaveAnUnrecordedOne(t *testing.T) {
+	stories := map[string]struct {
+		tell func(*worker, *held)
+		held bool
+	}{
+		"a worker holds it":          {func(*worker, *held) {}, true},
+		"its worker is gone":         {func(w *worker, _ *held) { w.giveUp() }, true},
+		"it was handed back":         {func(_ *worker, h *held) { h.handBack() }, true},
+		"it was handed back, clear":  {func(_ *worker, h *held) { h.handBackSettled() }, false},
+		"its holder sleeps":          {func(_ *worker, h *held) { h.step("1", sleep(minute)) }, false},
+		"it sleeps, with no worker":  {func(w *worker, h *held) { h.step("1", sleep(minute)); w.giveUp() }, false},
+		"one of its branches sleeps": {func(_ *worker, h *held) { h.step("1.0/0", sleep(minute)) }, true},
+		"its call is to be repeated": {func(_ *worker, h *held) { h.step("1", yielding(retry("charge", minute))) }, true},
+		"it is blocked":              {func(_ *worker, h *held) { h.block() }, false},
+		"it was blocked, and has opened a call": {func(w *worker, h *held) {
+			h.block()
+			h.c.control(h.id(), resume)
+			w.take().step("1", opening("charge"))
+		}, true},
+	}
+	for name, test := range stories {
+		for _, action := range []api.Control_Action{pause, terminate} {
+			for forks := 1; forks <= 2; forks++ {
+				t.Run(fmt.Sprint(name, ", ", action, ", forks: ", forks), func(t *testing.T) {
+					c, w, h := story(t)
+					h.step("0", call("reserve", ""))
+					test.tell(w, h)
+					id := h.id()
+					for range forks {
+						c.control(id, action)
+						c.do(&api.Fork{RunId: id, NewRunId: id + "f", FromStep: 1})
+						id += "f"
+					}
+					w = c.worker(home, longLease)
+					fork := w.take()
+					want(t, "calls are opened first", fork.OpenCallsFirst, test.held)
+					fork.step("1", commit("other steps go on"))
+					want(t, "the call may begin", fork.step("2", opening("charge")).RetryNow, !test.held)
+					if test.held {
+						c.wantStatus(id, paused)
+						c.ok(fork.handBack())
+						c.control(id, resume)
+						want(t, "it may after a resume", w.take().step("2", opening("charge")).RetryNow, true)
+					}
+				})
+			}
+		}
+	}
+}

@@ -91,7 +91,7 @@ func (r *run) end(ending *pb.Ending) {
 	r.Paused, r.WakeAtMs = false, 0
 	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
-	if r.endDecided() {
+	if r.endDecided() && r.Successor == nil { // Otherwise the mailbox is the successor's.
 		r.closeMailbox(&r.Signals)
 	}
 }

@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -79,4 +80,71 @@ func TestAWaitForAChildFailsIfAMessageBetweenThemIsRefused(t *testing.T) {
 			c.wantHistory(parent.id(), "0:child 1:await!refused")
 		})
 	}
+}
+
+// limited sets a limit for the workflow, and starts some runs at the site.
+func limited(t *testing.T, limit *api.Limit, names ...string) *cluster {
+	c := newCluster(t)
+	limit.Scope = &api.LimitScope{Workflow: flow}
+	c.do(limit)
+	c.settle()
+	for _, name := range names {
+		c.do(&api.Start{RunId: in(site, name), Workflow: flow})
+	}
+	return c
+}
+
+// nthRefuser refuses the nth message that its partition gets from now on.
+type nthRefuser struct{ left int }
+
+func (r *nthRefuser) Enter(item view.Item) (refused bool) {
+	if item.Kind == api.EntryItem_KIND_MESSAGE {
+		r.left--
+		return r.left == 0
+	}
+	return false
+}
+
+func TestALimitLosesNoRoomToARefusedMessage(t *testing.T) {
+	limits := map[string]func() *api.Limit{
+		"concurrency": func() *api.Limit { return &api.Limit{Concurrency: 1} },
+		"rate":        func() *api.Limit { return &api.Limit{Rate: 1, Burst: 1} },
+	}
+	for name, limit := range limits {
+		for victim := range partitionCount {
+			for n := 1; n <= 4; n++ { // An ask, a grant, word of its use, and a return.
+				t.Run(fmt.Sprint(name, ", partition ", victim, ", message ", n), func(t *testing.T) {
+					c := limited(t, limit(), "first")
+					c.partitions[victim].machine.Supervisor = &nthRefuser{left: n}
+					c.settle()
+					w := c.worker(site, longLease)
+					for _, h := range w.claim(1) {
+						h.finish("")
+					}
+					c.settle()
+					c.partitions[victim].machine.Supervisor = nil
+					c.do(&api.Start{RunId: in(site, "second"), Workflow: flow})
+					c.do(&api.Start{RunId: in(site, "third"), Workflow: flow})
+					for range 2 {
+						c.pass(2 * second)
+						c.settle()
+						w.take().finish("")
+						c.settle()
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestASuccessorKeepsItsSignalsIfTheLastStepBeforeItIsLost(t *testing.T) {
+	c, w, old := story(t)
+	old.step("0", commit("remote", add(in(site, "n"))))
+	old.finish("")
+	c.do(&api.Start{RunId: old.id(), Workflow: flow, IfEnded: replace})
+	want(t, "a signal", c.send(keyed(old.id(), "a")), "accepted")
+	c.refuseNext(home, api.EntryItem_KIND_MESSAGE)
+	c.settle()
+	c.wantUndelivered("")
+	want(t, "the signal", w.take().read("0"), "a")
 }

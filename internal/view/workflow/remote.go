@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/state"
@@ -267,6 +268,7 @@ func DeadLetter(tx *state.Tx, body []byte, why *api.Error) {
 		notice := kind.Notice
 		if start := notice.GetStart(); start != nil {
 			undeliveredEffect(tx, &api.Effect{Kind: &api.Effect_Start{Start: start}}, why)
+			limit.Return(tx, notice.Permits)
 			vacate(tx, notice.OrderPlace)
 		}
 		if notice.Follower != nil && (notice.GetStart() != nil || notice.GetFollow() || notice.GetEnded() != nil) {

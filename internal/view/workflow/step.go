@@ -38,7 +38,7 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if open := r.openAt(step.Place); open != nil && repeats(step, open.Step) {
 		return r.leaveOpen(step), nil
 	}
-	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) || r.pauseIfKeyInDoubt(cmd) {
+	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) || r.pauseIfKeyInDoubt(cmd) || r.pauseIfCallInDoubt(step) {
 		return tooEarly, nil
 	}
 	if readsTime(step) && tx.Uncertain() {

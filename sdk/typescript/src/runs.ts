@@ -226,6 +226,7 @@ export class Runs {
    * Starts a run with the input of a paused or ended one, and its history before a step of the main line, counted from 0. The new
    * id must have the route of the old. The fork's calls get new keys. It takes over the effects of the steps that it copies, and
    * their compensations: if there are any, a paused source is terminated, and no other fork of it may copy one.
+   * If the source may have begun a call that its history does not show, the fork is paused before its first.
    */
   async fork(runId: string, newRunId: string, fromStep: number, options?: RequestOptions): Promise<void> {
     await this.#client.write(() => ({ case: "fork", value: { runId, newRunId, fromStep } }), options);
