@@ -50,6 +50,9 @@ func newJob(tx *state.Tx, push *api.Push) *job {
 		RunId: push.RunId, FairnessKey: push.FairnessKey, Priority: push.Priority, OrderKey: push.OrderKey,
 		ByRoute: push.Route != "" || push.RunId == "", MaxAttempts: push.MaxAttempts, Trace: tx.Trace, InputDigest: push.InputDigest,
 	}}
+	if push.RunId != "" { // Any other job's run is named by the job's number, which is new.
+		j.Repetition = tx.Repetition
+	}
 	j.delay(tx, push.DelayMs)
 	if j.PayloadBytes <= inlineBytes {
 		j.Payload = push.Payload
@@ -113,13 +116,16 @@ type Taken struct {
 	Permits []*viewpb.Permit
 	// Place is set if the job has an order key. The next job with that key waits until the taker calls Vacate.
 	Place *viewpb.OrderPlace
+	// Repetition tells whether a lost history may have had the job.
+	Repetition viewpb.Repetition
 }
 
 // Take pops and acks ready jobs in one go: up to n, and as many as fit in tx.Room.
 func Take(tx *state.Tx, queue string, n int) []Taken {
 	jobs := make([]Taken, 0, n)
 	for j := range takeReady(tx, queue, "", n, new(obstacles)) {
-		taken := Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits, nil}
+		taken := Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits, nil, j.Repetition}
+		taken.Repetition = max(taken.Repetition, state.RepeatedIf(j.number <= tx.LastLoss()))
 		if j.OrderKey == "" {
 			j.finish(tx)
 		} else {

@@ -67,6 +67,7 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		return reply
 	}
 	tx.Origin = binary.BigEndian.AppendUint64(append(tx.Scratch(len(id.Session)+8), id.Session...), id.Number)
+	tx.Repetition = tx.RepetitionAt(id.FirstSentMs)
 	reply := oncePerKey(tx, cmd, run)
 	if reply == nil {
 		return nil

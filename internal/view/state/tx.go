@@ -23,6 +23,8 @@ type Tx struct {
 	// Origin names the request being applied, and is the same in a cluster restored from a backup.
 	// It is valid until the next Enter.
 	Origin []byte
+	// Repetition goes with Origin, and is valid as long.
+	Repetition viewpb.Repetition
 	// Trace is the span that the request was sent for, or nil. It is valid as long.
 	Trace *api.Trace
 	// Room is what is left of the present command's reply, for all of its pops together. See also Page.
@@ -92,6 +94,7 @@ func (tx *Tx) End() []Topic {
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
 	tx.Room, tx.Lone = NewPage(api.MaxPage), false
+	tx.Repetition = viewpb.Repetition_REPETITION_NONE
 	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()
@@ -154,12 +157,25 @@ func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
 	}
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
-	tx.head.LastLoss = tx.head.Counter
+	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, max(nowMs, tx.head.NowMs)
 }
 
 // LastLoss rises with each restore, and each recovery of this partition. It is 0 if there has been none.
 // Numbers that Next gave before the loss are not above it, and all later ones are.
 func (tx *Tx) LastLoss() uint64 { return tx.head.LastLoss }
+
+// RepetitionAt is for a request that has existed since a time. If that is before the last loss, the lost history may have had it.
+func (tx *Tx) RepetitionAt(ms int64) viewpb.Repetition {
+	return RepeatedIf(tx.head.LastLoss != 0 && ms <= tx.head.LastLossMs)
+}
+
+// RepeatedIf is for a request whose content is fixed.
+func RepeatedIf(maybe bool) viewpb.Repetition {
+	if maybe {
+		return viewpb.Repetition_REPETITION_SAME
+	}
+	return viewpb.Repetition_REPETITION_NONE
+}
 
 // Lost tells whether a number is one that a Leap has passed over.
 func (tx *Tx) Lost(number uint64) bool {

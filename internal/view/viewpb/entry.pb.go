@@ -399,6 +399,8 @@ type Head struct {
 	LostEntriesIn uint64 `protobuf:"varint,23,opt,name=lost_entries_in,json=lostEntriesIn,proto3" json:"lost_entries_in,omitempty"`
 	// The counter just after the last restore or recovery in which this partition may have lost entries, or 0.
 	LastLoss uint64 `protobuf:"varint,24,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
+	// When that was.
+	LastLossMs int64 `protobuf:"varint,124,opt,name=last_loss_ms,json=lastLossMs,proto3" json:"last_loss_ms,omitempty"`
 	// The outbox was not empty at some recovery, and may have had messages of a deposed leader.
 	InheritedMessages bool `protobuf:"varint,25,opt,name=inherited_messages,json=inheritedMessages,proto3" json:"inherited_messages,omitempty"`
 	// At each recovery, the counter leapt from the one to the other.
@@ -559,6 +561,13 @@ func (x *Head) GetLostEntriesIn() uint64 {
 func (x *Head) GetLastLoss() uint64 {
 	if x != nil {
 		return x.LastLoss
+	}
+	return 0
+}
+
+func (x *Head) GetLastLossMs() int64 {
+	if x != nil {
+		return x.LastLossMs
 	}
 	return 0
 }
@@ -1073,7 +1082,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\x94\x06\n" +
+	"restoredMs\"\xb6\x06\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1096,7 +1105,9 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"backlogged\x12&\n" +
 	"\x0flast_void_lease\x18\x16 \x01(\x04R\rlastVoidLease\x12&\n" +
 	"\x0flost_entries_in\x18\x17 \x01(\x04R\rlostEntriesIn\x12\x1b\n" +
-	"\tlast_loss\x18\x18 \x01(\x04R\blastLoss\x12-\n" +
+	"\tlast_loss\x18\x18 \x01(\x04R\blastLoss\x12 \n" +
+	"\flast_loss_ms\x18| \x01(\x03R\n" +
+	"lastLossMs\x12-\n" +
 	"\x12inherited_messages\x18\x19 \x01(\bR\x11inheritedMessages\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +

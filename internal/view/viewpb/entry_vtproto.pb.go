@@ -336,6 +336,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastLossMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastLossMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.EarlyRemovalsUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlyRemovalsUntilMs))
 		i--
@@ -1076,6 +1083,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.EarlyRemovalsUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlyRemovalsUntilMs))
+	}
+	if m.LastLossMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLossMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2628,6 +2638,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlyRemovalsUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLossMs", wireType)
+			}
+			m.LastLossMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLossMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4895,6 +4924,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlyRemovalsUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLossMs", wireType)
+			}
+			m.LastLossMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastLossMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

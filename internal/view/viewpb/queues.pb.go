@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Repetition says whether a history that a restore or a recovery has lost may have had the same request.
+// A run that the request starts then has the idempotency keys of one that is lost.
+type Repetition int32
+
+const (
+	Repetition_REPETITION_NONE Repetition = 0
+	// It may have had this very request.
+	Repetition_REPETITION_SAME Repetition = 1
+	// It may have had one with the same origin and another content.
+	Repetition_REPETITION_MAY_DIFFER Repetition = 2
+)
+
+// Enum value maps for Repetition.
+var (
+	Repetition_name = map[int32]string{
+		0: "REPETITION_NONE",
+		1: "REPETITION_SAME",
+		2: "REPETITION_MAY_DIFFER",
+	}
+	Repetition_value = map[string]int32{
+		"REPETITION_NONE":       0,
+		"REPETITION_SAME":       1,
+		"REPETITION_MAY_DIFFER": 2,
+	}
+)
+
+func (x Repetition) Enum() *Repetition {
+	p := new(Repetition)
+	*p = x
+	return p
+}
+
+func (x Repetition) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Repetition) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_view_viewpb_queues_proto_enumTypes[0].Descriptor()
+}
+
+func (Repetition) Type() protoreflect.EnumType {
+	return &file_internal_view_viewpb_queues_proto_enumTypes[0]
+}
+
+func (x Repetition) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Repetition.Descriptor instead.
+func (Repetition) EnumDescriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{0}
+}
+
 type JobRow_State int32
 
 const (
@@ -74,11 +127,11 @@ func (x JobRow_State) String() string {
 }
 
 func (JobRow_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_view_viewpb_queues_proto_enumTypes[0].Descriptor()
+	return file_internal_view_viewpb_queues_proto_enumTypes[1].Descriptor()
 }
 
 func (JobRow_State) Type() protoreflect.EnumType {
-	return &file_internal_view_viewpb_queues_proto_enumTypes[0]
+	return &file_internal_view_viewpb_queues_proto_enumTypes[1]
 }
 
 func (x JobRow_State) Number() protoreflect.EnumNumber {
@@ -100,10 +153,11 @@ type JobRow struct {
 	PayloadBytes uint32 `protobuf:"varint,5,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	PushedAtMs   int64  `protobuf:"varint,6,opt,name=pushed_at_ms,json=pushedAtMs,proto3" json:"pushed_at_ms,omitempty"`
 	// The request that pushed it.
-	Origin      []byte `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
-	RunId       string `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	FairnessKey string `protobuf:"bytes,9,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
-	Priority    uint32 `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
+	Origin      []byte     `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Repetition  Repetition `protobuf:"varint,124,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
+	RunId       string     `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	FairnessKey string     `protobuf:"bytes,9,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
+	Priority    uint32     `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
 	// A pop that names its route may take it.
 	ByRoute bool `protobuf:"varint,11,opt,name=by_route,json=byRoute,proto3" json:"by_route,omitempty"`
 	// While ready: its places in the queue's line and in its route's.
@@ -216,6 +270,13 @@ func (x *JobRow) GetOrigin() []byte {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *JobRow) GetRepetition() Repetition {
+	if x != nil {
+		return x.Repetition
+	}
+	return Repetition_REPETITION_NONE
 }
 
 func (x *JobRow) GetRunId() string {
@@ -507,7 +568,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xb1\b\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xeb\b\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -516,7 +577,10 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\rpayload_bytes\x18\x05 \x01(\rR\fpayloadBytes\x12 \n" +
 	"\fpushed_at_ms\x18\x06 \x01(\x03R\n" +
 	"pushedAtMs\x12\x16\n" +
-	"\x06origin\x18\a \x01(\fR\x06origin\x12\x15\n" +
+	"\x06origin\x18\a \x01(\fR\x06origin\x128\n" +
+	"\n" +
+	"repetition\x18| \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x12\x15\n" +
 	"\x06run_id\x18\b \x01(\tR\x05runId\x12!\n" +
 	"\ffairness_key\x18\t \x01(\tR\vfairnessKey\x12\x1a\n" +
 	"\bpriority\x18\n" +
@@ -564,7 +628,12 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
 	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x03R\x04heldB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\x04held\x18\x05 \x01(\x03R\x04held*Q\n" +
+	"\n" +
+	"Repetition\x12\x13\n" +
+	"\x0fREPETITION_NONE\x10\x00\x12\x13\n" +
+	"\x0fREPETITION_SAME\x10\x01\x12\x19\n" +
+	"\x15REPETITION_MAY_DIFFER\x10\x02B*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_queues_proto_rawDescOnce sync.Once
@@ -578,29 +647,31 @@ func file_internal_view_viewpb_queues_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_queues_proto_rawDescData
 }
 
-var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_view_viewpb_queues_proto_goTypes = []any{
-	(JobRow_State)(0),       // 0: keelson.view.JobRow.State
-	(*JobRow)(nil),          // 1: keelson.view.JobRow
-	(*OrderPlace)(nil),      // 2: keelson.view.OrderPlace
-	(*QueueCounts)(nil),     // 3: keelson.view.QueueCounts
-	(*Doubt)(nil),           // 4: keelson.view.Doubt
-	(*Permit)(nil),          // 5: keelson.view.Permit
-	(*api.Trace)(nil),       // 6: keelson.v1.Trace
-	(*api.Undelivered)(nil), // 7: keelson.v1.Undelivered
+	(Repetition)(0),         // 0: keelson.view.Repetition
+	(JobRow_State)(0),       // 1: keelson.view.JobRow.State
+	(*JobRow)(nil),          // 2: keelson.view.JobRow
+	(*OrderPlace)(nil),      // 3: keelson.view.OrderPlace
+	(*QueueCounts)(nil),     // 4: keelson.view.QueueCounts
+	(*Doubt)(nil),           // 5: keelson.view.Doubt
+	(*Permit)(nil),          // 6: keelson.view.Permit
+	(*api.Trace)(nil),       // 7: keelson.v1.Trace
+	(*api.Undelivered)(nil), // 8: keelson.v1.Undelivered
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
-	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
-	4, // 1: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
-	5, // 2: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
-	6, // 3: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
-	7, // 4: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
+	0, // 1: keelson.view.JobRow.repetition:type_name -> keelson.view.Repetition
+	5, // 2: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
+	6, // 3: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
+	7, // 4: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
+	8, // 5: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_queues_proto_init() }
@@ -615,7 +686,7 @@ func file_internal_view_viewpb_queues_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_queues_proto_rawDesc), len(file_internal_view_viewpb_queues_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -52,6 +52,13 @@ func (m *JobRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Repetition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repetition))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.InputDigest) > 0 {
 		i -= len(m.InputDigest)
 		copy(dAtA[i:], m.InputDigest)
@@ -529,6 +536,9 @@ func (m *JobRow) SizeVT() (n int) {
 	l = len(m.InputDigest)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Repetition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repetition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1383,6 +1393,25 @@ func (m *JobRow) UnmarshalVT(dAtA []byte) error {
 				m.InputDigest = []byte{}
 			}
 			iNdEx = postIndex
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
+			}
+			m.Repetition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repetition |= Repetition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2457,6 +2486,25 @@ func (m *JobRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InputDigest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
+			}
+			m.Repetition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repetition |= Repetition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,7 +30,7 @@ func sendNotice(tx *state.Tx, messages ...*pb.Message) {
 			to = notice.Follower.RunId
 		}
 		if notice.GetStart() != nil {
-			message.Trace = tx.Trace
+			message.Trace, message.SentMs = tx.Trace, tx.Now
 		}
 		if slot := api.NameSlot(tx.Namespace, to); relay.Direct(tx, slot) {
 			messages = append(messages, takeNotice(tx, notice, message.Origin)...)

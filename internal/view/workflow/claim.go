@@ -209,9 +209,8 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	if start.RunId == "" {
 		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
 	}
-	again := job.Number <= c.tx.LastLoss()
 	notice := func() *pb.Notice {
-		return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place, StartedAgain: again}
+		return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place, Repetition: job.Repetition}
 	}
 	if c.spent() || job.RunID == "" && !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
 		sendStart(c.tx, start, job.Origin, notice())
@@ -225,7 +224,8 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 		return
 	}
 	r.start(start, job.Origin)
-	r.Permits, r.OrderPlace, r.StartedAgain = job.Permits, job.Place, again
+	r.Permits, r.OrderPlace = job.Permits, job.Place
+	r.inheritDoubt(job.Repetition)
 	c.give(r, source)
 }
 

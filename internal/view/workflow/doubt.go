@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -12,6 +14,9 @@ import (
 // payment from being made twice. That is right as long as the run has learned nothing since: its code is deterministic, so
 // it makes the same call. But any step may end otherwise the second time, and the next call may then be another one under the
 // same key. No rule can tell which it is, since only the lost history knows. So the run is paused before that call, once.
+//
+// A run that is started after the loss is in the same doubt if the lost history may have had its start, since its keys come from the
+// start's origin. So a viewpb.Repetition goes wherever an origin does.
 //
 // Workers need no rule of their own. They are asked to open each call before its code starts, and the opening is what pauses the run.
 
@@ -42,6 +47,7 @@ func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 	why.Causes = []*api.Cause{{Code: api.KeyInDoubtCode}}
 	r.pause(why)
 	r.endDoubt() // Whoever resumes the run has decided.
+	r.Released = true
 	r.save()
 	return true
 }
@@ -63,5 +69,19 @@ func usesKeys(cmd *api.Command) bool {
 
 // childStart is the notice that starts a child. The lost history may have started it too.
 func (r *run) childStart(start *api.Start) *pb.Notice {
-	return &pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, StartedAgain: r.repeatsLostSteps()}
+	return &pb.Notice{RunId: start.RunId, Kind: &pb.Notice_Start{Start: start}, Repetition: r.tx.Repetition}
+}
+
+// repetition is that of a step of this run. A commit may have read other data than before, and so may start a run with another input.
+func (r *run) repetition(kind api.StepKind, place *api.Place) viewpb.Repetition {
+	if r.openAt(place).GetWasLost() || r.repeatsLostSteps() && kind != api.StepKind_STEP_KIND_CHILD {
+		return viewpb.Repetition_REPETITION_MAY_DIFFER
+	}
+	return state.RepeatedIf(r.repeatsLostSteps() || r.Released)
+}
+
+// inheritDoubt is for a run that has just started.
+func (r *run) inheritDoubt(start viewpb.Repetition) {
+	r.StartedAgain = start != viewpb.Repetition_REPETITION_NONE
+	r.MayHaveDiverged = start == viewpb.Repetition_REPETITION_MAY_DIFFER
 }

@@ -31,6 +31,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 		panic(err)
 	}
 	tx.Origin, tx.Trace = message.Origin, message.Trace
+	tx.Repetition = max(message.Repetition, tx.RepetitionAt(message.SentMs))
 	switch kind := message.Kind.(type) {
 	case *pb.Message_Request:
 		serveRequest(tx, kind.Request, execute)
@@ -39,6 +40,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	case *pb.Message_Sent:
 		applySent(tx, kind.Sent, execute)
 	case *pb.Message_Notice:
+		kind.Notice.Repetition = max(kind.Notice.Repetition, tx.Repetition)
 		sendNotice(tx, takeNotice(tx, kind.Notice, message.Origin)...)
 	case *pb.Message_Probe:
 		passProbe(tx, kind.Probe, execute)
@@ -84,7 +86,7 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin = r.origin(step.Place)
-	message.Trace = r.Trace
+	message.Trace, message.Repetition, message.SentMs = r.Trace, r.repetition(step.Kind, step.Place), r.tx.Now
 	message.Kind = &pb.Message_Request{Request: request}
 	send(r.tx, site, message)
 	outcome := r.leaveOpen(step)
@@ -223,7 +225,7 @@ func (r *run) remoteStepOf(step *api.Step) *pb.Open {
 // sendEffect takes an effect from a step's outbox to its route.
 func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executor) {
 	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !relay.Direct(tx, slot) {
-		post(tx, slot, &pb.Message{Origin: origin, Trace: tx.Trace, Kind: &pb.Message_Sent{Sent: effect}})
+		post(tx, slot, &pb.Message{Origin: origin, Trace: tx.Trace, Repetition: tx.Repetition, SentMs: tx.Now, Kind: &pb.Message_Sent{Sent: effect}})
 		return
 	}
 	tx.Origin = origin
@@ -241,7 +243,7 @@ func applySent(tx *state.Tx, effect *api.Effect, execute Executor) {
 			undeliveredSignal(tx, kind.Signal, api.Undelivered_REASON_ID_TAKEN, err.Message)
 		}
 	case *api.Effect_Start:
-		takeNotice(tx, &pb.Notice{RunId: kind.Start.RunId, Kind: &pb.Notice_Start{Start: kind.Start}}, tx.Origin)
+		takeNotice(tx, &pb.Notice{RunId: kind.Start.RunId, Kind: &pb.Notice_Start{Start: kind.Start}, Repetition: tx.Repetition}, tx.Origin)
 	default:
 		if _, err := execute(tx, api.EntryItem_KIND_SENT_WRITE, nil, []*api.Effect{effect}); err != nil {
 			undeliveredEffect(tx, effect, err)

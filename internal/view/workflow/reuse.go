@@ -158,7 +158,7 @@ func (r *run) rememberBeginning() {
 
 // pendingStart is a start of the request that is being applied.
 func (r *run) pendingStart(s *api.Start) *pb.PendingStart {
-	return &pb.PendingStart{Start: s, Origin: r.tx.Origin, Trace: r.tx.Trace}
+	return &pb.PendingStart{Start: s, Origin: r.tx.Origin, Trace: r.tx.Trace, Repetition: r.tx.Repetition, LossSeen: r.tx.LastLoss()}
 }
 
 // takeID carries out a start that judgeStart has allowed. A live run is terminated first, and save
@@ -198,7 +198,7 @@ func (r *run) begin(next *pb.PendingStart) {
 		r.retire()
 	}
 	r.start(next.Start, origin)
-	r.StartedAgain = next.StartedAgain
+	r.inheritDoubt(max(next.Repetition, state.RepeatedIf(next.LossSeen < r.tx.LastLoss())))
 	r.catchUp(next)
 }
 
@@ -271,7 +271,9 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 	}
 	created, err := latest.judgeStart(start, parent != nil)
 	if created {
-		r.takeID(&pb.PendingStart{Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent, StartedAgain: notice.StartedAgain})
+		r.takeID(&pb.PendingStart{
+			Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent, Repetition: notice.Repetition, LossSeen: r.tx.LastLoss(),
+		})
 		if len(notice.Permits) > 0 || notice.OrderPlace != nil { // A job has no policies, so it has found the id free.
 			r.Permits, r.OrderPlace = notice.Permits, notice.OrderPlace
 		}

@@ -108,7 +108,7 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 		carrier = "{" + name + "}"
 	}
 	id := usableID(carrier+"@"+time.UnixMilli(at).UTC().Format(time.RFC3339), api.Route(name))
-	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, new(pb.Notice))
+	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, &pb.Notice{Repetition: tx.RepetitionAt(at)})
 }
 
 // uncertainPauseMs is how often a schedule looks whether the clocks agree again.

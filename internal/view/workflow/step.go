@@ -231,7 +231,7 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if reachesItself { // This copy must be saved before the effects, and loaded again after them.
 		r.save()
 	}
-	tx.Origin, tx.Trace = r.origin(step.Place), r.Trace
+	tx.Origin, tx.Trace, tx.Repetition = r.origin(step.Place), r.Trace, r.repetition(step.Kind, step.Place)
 	event, _, err := applyAtSite(tx, request, execute)
 	if err != nil {
 		return nil, err
@@ -296,7 +296,7 @@ func (r *run) recordSuccess(event *api.Event, sent []*api.Effect, execute Execut
 	}
 	// Saving may end this incarnation.
 	origin := r.origin(event.Place)
-	r.tx.Trace = r.Trace
+	r.tx.Trace, r.tx.Repetition = r.Trace, r.repetition(event.Kind, event.Place)
 	if event.Kind == api.StepKind_STEP_KIND_CHILD {
 		r.startChild(sent[0].GetStart(), origin)
 		r.save()

@@ -3,6 +3,7 @@ package workflow
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
@@ -25,7 +26,7 @@ func visitKey(tx *state.Tx, step *api.Step, slot uint32) state.Key {
 func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	step, key := request.Step, visitKey(tx, request.Step, slot)
 	visit := &pb.Visit{
-		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin,
+		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin, Repetition: tx.Repetition,
 		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(), Request: request.Number,
 	}
 	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
@@ -53,6 +54,9 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
 	}
 	step.Place, tx.Origin = barePlace(tx, step.Place), visit.Origin
+	if tx.Repetition = visit.Repetition; visit.Began < tx.LastLoss() {
+		tx.Repetition = viewpb.Repetition_REPETITION_MAY_DIFFER
+	}
 	if step.CloseAt != "" {
 		cutVisitShort(tx, key, execute)
 		return new(api.StepOutcome), nil

@@ -38,7 +38,10 @@ type Message struct {
 	//	*Message_Vacated
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// Goes with the origin.
-	Trace         *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	Trace *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	// So do these. A message that was sent before its receiver's last loss may have been taken in the lost history too.
+	Repetition    viewpb.Repetition `protobuf:"varint,124,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
+	SentMs        int64             `protobuf:"varint,125,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +149,20 @@ func (x *Message) GetTrace() *api.Trace {
 		return x.Trace
 	}
 	return nil
+}
+
+func (x *Message) GetRepetition() viewpb.Repetition {
+	if x != nil {
+		return x.Repetition
+	}
+	return viewpb.Repetition(0)
+}
+
+func (x *Message) GetSentMs() int64 {
+	if x != nil {
+		return x.SentMs
+	}
+	return 0
 }
 
 type isMessage_Kind interface {
@@ -406,7 +423,8 @@ type Visit struct {
 	// The partition's counter when the visit began.
 	Began uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
 	// The number of the request that began it.
-	Request       uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
+	Request       uint64            `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
+	Repetition    viewpb.Repetition `protobuf:"varint,124,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +501,13 @@ func (x *Visit) GetRequest() uint64 {
 	return 0
 }
 
+func (x *Visit) GetRepetition() viewpb.Repetition {
+	if x != nil {
+		return x.Repetition
+	}
+	return viewpb.Repetition(0)
+}
+
 // Notice passes between a run and one that follows it, such as its parent.
 type Notice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -509,8 +534,8 @@ type Notice struct {
 	OrderPlace *viewpb.OrderPlace `protobuf:"bytes,130,opt,name=order_place,json=orderPlace,proto3" json:"order_place,omitempty"`
 	// With a cancel: the follower's predecessors, whose children it may cancel too.
 	Predecessors [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	// With a start: as in Run.
-	StartedAgain  bool `protobuf:"varint,70,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
+	// With a start.
+	Repetition    viewpb.Repetition `protobuf:"varint,70,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -655,11 +680,11 @@ func (x *Notice) GetPredecessors() [][]byte {
 	return nil
 }
 
-func (x *Notice) GetStartedAgain() bool {
+func (x *Notice) GetRepetition() viewpb.Repetition {
 	if x != nil {
-		return x.StartedAgain
+		return x.Repetition
 	}
-	return false
+	return viewpb.Repetition(0)
 }
 
 type isNotice_Kind interface {
@@ -914,7 +939,7 @@ var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescr
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\x99\x03\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xec\x03\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
@@ -924,7 +949,11 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05probe\x18\n" +
 	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x124\n" +
 	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12'\n" +
-	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05traceB\x06\n" +
+	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x128\n" +
+	"\n" +
+	"repetition\x18| \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x12\x17\n" +
+	"\asent_ms\x18} \x01(\x03R\x06sentMsB\x06\n" +
 	"\x04kind\"\x9a\x02\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
@@ -946,14 +975,17 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\x12\x18\n" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
 	"\x06origin\x18\a \x01(\fR\x06origin\x12\x18\n" +
-	"\arequest\x18\x1e \x01(\x04R\arequest\"\xa4\x01\n" +
+	"\arequest\x18\x1e \x01(\x04R\arequest\"\xde\x01\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
 	"\x04room\x18\x03 \x01(\rR\x04room\x12\x19\n" +
 	"\buntil_ms\x18\x04 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\x12\x18\n" +
-	"\arequest\x18\x1e \x01(\x04R\arequest\"\xc9\x04\n" +
+	"\arequest\x18\x1e \x01(\x04R\arequest\x128\n" +
+	"\n" +
+	"repetition\x18| \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\"\xde\x04\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -969,8 +1001,10 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05queue\x182 \x01(\tR\x05queue\x12:\n" +
 	"\vorder_place\x18\x82\x01 \x01(\v2\x18.keelson.view.OrderPlaceR\n" +
 	"orderPlace\x12\"\n" +
-	"\fpredecessors\x18< \x03(\fR\fpredecessors\x12#\n" +
-	"\rstarted_again\x18F \x01(\bR\fstartedAgainB\x06\n" +
+	"\fpredecessors\x18< \x03(\fR\fpredecessors\x128\n" +
+	"\n" +
+	"repetition\x18F \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetitionB\x06\n" +
 	"\x04kind\"\xa9\x01\n" +
 	"\vCycleSearch\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
@@ -1014,15 +1048,16 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Effect)(nil),        // 8: keelson.v1.Effect
 	(*viewpb.OrderPlace)(nil), // 9: keelson.view.OrderPlace
 	(*api.Trace)(nil),         // 10: keelson.v1.Trace
-	(*api.Step)(nil),          // 11: keelson.v1.Step
-	(*api.Condition)(nil),     // 12: keelson.v1.Condition
-	(*api.Event)(nil),         // 13: keelson.v1.Event
-	(*api.Error)(nil),         // 14: keelson.v1.Error
-	(*Follower)(nil),          // 15: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 16: keelson.v1.Start
-	(*api.Failure)(nil),       // 17: keelson.v1.Failure
-	(*Arrival)(nil),           // 18: keelson.view.workflow.Arrival
-	(*viewpb.Permit)(nil),     // 19: keelson.view.Permit
+	(viewpb.Repetition)(0),    // 11: keelson.view.Repetition
+	(*api.Step)(nil),          // 12: keelson.v1.Step
+	(*api.Condition)(nil),     // 13: keelson.v1.Condition
+	(*api.Event)(nil),         // 14: keelson.v1.Event
+	(*api.Error)(nil),         // 15: keelson.v1.Error
+	(*Follower)(nil),          // 16: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 17: keelson.v1.Start
+	(*api.Failure)(nil),       // 18: keelson.v1.Failure
+	(*Arrival)(nil),           // 19: keelson.view.workflow.Arrival
+	(*viewpb.Permit)(nil),     // 20: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1032,30 +1067,33 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	7,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
 	9,  // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
 	10, // 6: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	11, // 7: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	12, // 8: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	8,  // 9: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	11, // 10: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	13, // 11: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	14, // 12: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	11, // 13: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	15, // 14: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	16, // 15: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	17, // 16: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	18, // 17: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	5,  // 18: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	19, // 19: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	9,  // 20: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	6,  // 21: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	6,  // 22: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	15, // 23: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	11, // 24: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 25: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 7: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
+	12, // 8: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	13, // 9: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	8,  // 10: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	12, // 11: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	14, // 12: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	15, // 13: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	12, // 14: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	11, // 15: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	16, // 16: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	17, // 17: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	18, // 18: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	19, // 19: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	5,  // 20: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	20, // 21: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	9,  // 22: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	11, // 23: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	6,  // 24: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	6,  // 25: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	16, // 26: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	12, // 27: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 28: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }

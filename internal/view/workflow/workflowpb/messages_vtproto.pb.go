@@ -61,6 +61,20 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.SentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SentMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Repetition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repetition))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Trace != nil {
 		if vtmsg, ok := interface{}(m.Trace).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -521,6 +535,13 @@ func (m *Visit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Repetition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repetition))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Request != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Request))
 		i--
@@ -638,13 +659,8 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.StartedAgain {
-		i--
-		if m.StartedAgain {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Repetition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Repetition))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -1076,6 +1092,12 @@ func (m *Message) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Repetition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repetition))
+	}
+	if m.SentMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SentMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1308,6 +1330,9 @@ func (m *Visit) SizeVT() (n int) {
 	if m.Request != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Request))
 	}
+	if m.Repetition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repetition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1355,8 +1380,8 @@ func (m *Notice) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.StartedAgain {
-		n += 3
+	if m.Repetition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Repetition))
 	}
 	if m.OrderPlace != nil {
 		if size, ok := interface{}(m.OrderPlace).(interface {
@@ -1910,6 +1935,44 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Message_Vacated{Vacated: v}
 			}
 			iNdEx = postIndex
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
+			}
+			m.Repetition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repetition |= viewpb.Repetition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMs", wireType)
+			}
+			m.SentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2665,6 +2728,25 @@ func (m *Visit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
+			}
+			m.Repetition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repetition |= viewpb.Repetition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3162,9 +3244,9 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartedAgain", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
 			}
-			var v int
+			m.Repetition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3174,12 +3256,11 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Repetition |= viewpb.Repetition(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.StartedAgain = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OrderPlace", wireType)
@@ -4097,6 +4178,44 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Message_Vacated{Vacated: v}
 			}
 			iNdEx = postIndex
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
+			}
+			m.Repetition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repetition |= viewpb.Repetition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 125:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMs", wireType)
+			}
+			m.SentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SentMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4846,6 +4965,25 @@ func (m *Visit) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 124:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
+			}
+			m.Repetition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Repetition |= viewpb.Repetition(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5354,9 +5492,9 @@ func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartedAgain", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Repetition", wireType)
 			}
-			var v int
+			m.Repetition = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5366,12 +5504,11 @@ func (m *Notice) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Repetition |= viewpb.Repetition(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.StartedAgain = bool(v != 0)
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OrderPlace", wireType)

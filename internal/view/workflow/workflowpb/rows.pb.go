@@ -138,6 +138,8 @@ type Run struct {
 	MayHaveDiverged bool `protobuf:"varint,112,opt,name=may_have_diverged,json=mayHaveDiverged,proto3" json:"may_have_diverged,omitempty"`
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
+	// It has been paused for that reason since it last continued as new. The runs that it starts are still in doubt.
+	Released bool `protobuf:"varint,124,opt,name=released,proto3" json:"released,omitempty"`
 	// The places at which a site has refused a request, and which are not yet written.
 	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
 	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
@@ -631,6 +633,13 @@ func (x *Run) GetCallInDoubt() bool {
 	return false
 }
 
+func (x *Run) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
 func (x *Run) GetRefusedPlaces() []*RefusedPlace {
 	if x != nil {
 		return x.RefusedPlaces
@@ -1043,9 +1052,10 @@ type PendingStart struct {
 	Trace  *api.Trace             `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
 	Parent *Follower              `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The name of the signal that it came with.
-	Signal string `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	// As in Run.
-	StartedAgain bool `protobuf:"varint,30,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
+	Signal     string            `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	Repetition viewpb.Repetition `protobuf:"varint,30,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
+	// Head.last_loss when the start was accepted.
+	LossSeen uint64 `protobuf:"varint,124,opt,name=loss_seen,json=lossSeen,proto3" json:"loss_seen,omitempty"`
 	// Of a successor: the fields of its row that others have set while it waits. See successor.go.
 	Meanwhile *Run `protobuf:"bytes,6,opt,name=meanwhile,proto3" json:"meanwhile,omitempty"`
 	// Of a successor that has taken the place of another: that one's uid.
@@ -1119,11 +1129,18 @@ func (x *PendingStart) GetSignal() string {
 	return ""
 }
 
-func (x *PendingStart) GetStartedAgain() bool {
+func (x *PendingStart) GetRepetition() viewpb.Repetition {
 	if x != nil {
-		return x.StartedAgain
+		return x.Repetition
 	}
-	return false
+	return viewpb.Repetition(0)
+}
+
+func (x *PendingStart) GetLossSeen() uint64 {
+	if x != nil {
+		return x.LossSeen
+	}
+	return 0
 }
 
 func (x *PendingStart) GetMeanwhile() *Run {
@@ -1296,6 +1313,8 @@ type Open struct {
 	LostUnder uint64 `protobuf:"varint,12,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
 	// Of a remote step: its Request.recovered.
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// A recovery has closed an attempt at it, which may have started runs.
+	WasLost bool `protobuf:"varint,124,opt,name=was_lost,json=wasLost,proto3" json:"was_lost,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	// Of a call: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
@@ -1423,6 +1442,13 @@ func (x *Open) GetRecovered() uint64 {
 		return x.Recovered
 	}
 	return 0
+}
+
+func (x *Open) GetWasLost() bool {
+	if x != nil {
+		return x.WasLost
+	}
+	return false
 }
 
 func (x *Open) GetRelative() bool {
@@ -2032,7 +2058,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xc8\x14\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xe4\x14\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2106,7 +2132,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tloss_seen\x18n \x01(\x04R\blossSeen\x12#\n" +
 	"\rstarted_again\x18o \x01(\bR\fstartedAgain\x12*\n" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12#\n" +
-	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12J\n" +
+	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12\x1a\n" +
+	"\breleased\x18| \x01(\bR\breleased\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
 	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\"U\n" +
 	"\fRefusedPlace\x12'\n" +
@@ -2134,14 +2161,17 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xcb\x02\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xfd\x02\n" +
 	"\fPendingStart\x12'\n" +
 	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
 	"\x05trace\x18\x03 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x127\n" +
 	"\x06parent\x18\x04 \x01(\v2\x1f.keelson.view.workflow.FollowerR\x06parent\x12\x16\n" +
-	"\x06signal\x18\x05 \x01(\tR\x06signal\x12#\n" +
-	"\rstarted_again\x18\x1e \x01(\bR\fstartedAgain\x128\n" +
+	"\x06signal\x18\x05 \x01(\tR\x06signal\x128\n" +
+	"\n" +
+	"repetition\x18\x1e \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x12\x1b\n" +
+	"\tloss_seen\x18| \x01(\x04R\blossSeen\x128\n" +
 	"\tmeanwhile\x18\x06 \x01(\v2\x1a.keelson.view.workflow.RunR\tmeanwhile\x12!\n" +
 	"\fprevious_uid\x18\a \x01(\tR\vpreviousUid\"{\n" +
 	"\x04Tape\x12\x12\n" +
@@ -2153,7 +2183,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xec\x03\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\x87\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2169,7 +2199,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\arequest\x18\v \x01(\x04R\arequest\x12\x1d\n" +
 	"\n" +
 	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1c\n" +
-	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x1a\n" +
+	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x19\n" +
+	"\bwas_lost\x18| \x01(\bR\awasLost\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\x12 \n" +
 	"\vinterrupted\x18< \x01(\bR\vinterrupted\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
@@ -2260,9 +2291,10 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*api.Place)(nil),         // 24: keelson.v1.Place
 	(api.RunStatus)(0),        // 25: keelson.v1.RunStatus
 	(*api.Start)(nil),         // 26: keelson.v1.Start
-	(*api.OpenStep)(nil),      // 27: keelson.v1.OpenStep
-	(*api.Error)(nil),         // 28: keelson.v1.Error
-	(*api.Schedule)(nil),      // 29: keelson.v1.Schedule
+	(viewpb.Repetition)(0),    // 27: keelson.view.Repetition
+	(*api.OpenStep)(nil),      // 28: keelson.v1.OpenStep
+	(*api.Error)(nil),         // 29: keelson.v1.Error
+	(*api.Schedule)(nil),      // 30: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -2291,22 +2323,23 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	26, // 23: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
 	23, // 24: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
 	14, // 25: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	0,  // 26: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	27, // 27: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	28, // 28: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	19, // 29: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	25, // 30: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	20, // 31: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	20, // 32: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	23, // 33: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	8,  // 34: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 35: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	29, // 36: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	27, // 26: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 27: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	28, // 28: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	29, // 29: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	19, // 30: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	25, // 31: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	20, // 32: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	20, // 33: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	23, // 34: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	8,  // 35: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 36: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	30, // 37: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
