@@ -16,3 +16,7 @@ Skipping only until the old messages are acknowledged would not do: the next att
 
 **Relatives.** A plain write that was answered as not applied can come back in the same way. Nothing can prevent that, and the report of `cluster recover` now says so (lead 30).
 A next attempt that goes to another site than the refused one is not skipped. Both then have effects, and the run is paused.
+
+**Review.** A second reader sent the next attempt to another site, in both orders. Both attempts have effects, and the run is paused (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
+If the second is applied before the recovery, we see no fix: the heir's log is the same as if its last entry had been acknowledged, so it must keep that entry, and the other site has committed.
+If the second is sent after the recovery, home could first wait for a probe of the former site. That was not built. `TestAStepThatIsTriedAgainAtAnotherSiteIsNotAppliedTwice` is an open test.

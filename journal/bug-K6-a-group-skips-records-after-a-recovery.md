@@ -13,3 +13,7 @@ send it back. A read from beyond the end of its epoch is refused as `TRUNCATED`,
 
 **Relatives.** `Follow` in both SDKs, `Streams/Follow` and the command line now fail with that error. A client of `Streams/Read` or `Streams/SyncGroup` is protected only if it sends the epoch back.
 An offset that a program keeps for itself, and gives to a new `Follow`, has no epoch, so the runbook still says to set it back. No command to set a group's position was added, since none is needed now.
+
+**Review.** A second reader ran the conformance test twice, and found that the story of a group and the example in `docs/http.md` had not been given the new field, so that their tests failed. That page also did not tell
+clients to send the epoch, and now does. A reader that sends none still skips records. Its request is the same as that of a reader which has seen the new ones, so only a required epoch would close this.
+`TestAReaderThatSendsNoEpochSkipsNoRecordAfterARecovery` is an open test.

@@ -23,5 +23,11 @@ the command may be needed more than once. Until then each of its calls costs one
 
 **Relatives.** A commit, a pop, a wait that times out, `Now`, `Rand`, a child's result and an earlier call's result all count as steps that may end otherwise.
 
-**What is left.** A run that is started *again* after the loss with its old incarnation, and is no child and comes from no older job, is taken for a new one. That is so for one that a repeated step pushes or starts, for a schedule's
-repeated start, and for a start request that is retried across a recovery. Its first call is the same call. But it is not held if it then reads another signal than it had in the lost time.
+**Review.** A second reader found that a run which is started *again* after the loss, with its old incarnation, was taken for a new one and was not held. That was so for a repeated step's start, push or signal
+with a start, for a step that its site had lost, a message that is delivered again, a request that is sent again, a schedule's repeated time, and the child of a released run. `started_again_test.go` failed for each.
+
+Now a `Repetition` goes wherever an origin does: in messages, visits, jobs and starts that wait. A request, a message or a schedule's time has one if it is not younger than its partition's last loss. A commit that is repeated
+may have read other data, so the run that it starts is held even before its first call. A released run passes the doubt on until it continues as new. Without that bound, a run that lives for ever would have all of its children held for ever.
+
+This costs a time in each message that can start a run, and more runs wait for a release, among them those whose start was first sent during the outage.
+A request's age comes from its client's clock. If that is ahead by more than the outage lasted, the request is taken for new, and if it is behind, new runs are held for that long after the loss.

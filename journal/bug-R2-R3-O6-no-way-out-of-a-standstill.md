@@ -13,3 +13,6 @@ A replica that has resumed, hears no leader and is below its floor names the nod
 **Cost.** One field in a replica's status. No rule of consensus has changed. A closed replica that a vouch goes on without is fenced and rebuilt, like a silent one.
 
 **Relatives.** A closed replica still answers no roll call, so a rebooted peer of it needs the operator. A replica that is only slow to open counts as closed for that time, but the operator must still name its node.
+
+**Review.** A second reader replaced the sleeps and the skip in `blackout_test.go` by waits for the leader to step down and for its report to arrive. The command line's part of R3 has a test now,
+`TestAVouchGoesOnWithoutAClosedReplicaButNotWithoutANodeThatIsOnlyCutOff`, which fails without it.

@@ -11,3 +11,6 @@
 **Cost.** On a secured cluster whose directory is down, these commands need the operator's certificate.
 
 **Relatives.** `Vouch` and `VouchAll` are covered. A node that has not heard still gives the token its `/debug/pprof` and the backup copies that it keeps, as it gives it stale reads.
+
+**Review.** A second reader read the other methods that override a group: `Refuse` and `Reopen` change the layout, and so need the directory. A node that is cut off does give the revoked token a profile,
+which the open test `TestANodeThatIsCutOffGivesARevokedTokenNoProfile` shows. Asking the directory first would take profiles from tokens just when the cluster is in trouble, and would cost a backup a read for each chunk.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -80,14 +81,50 @@ func (o *blackout) cutPower(nodes ...int) {
 	}
 }
 
-// writeInVain leaves the leader, which is alone, with an entry that no other has.
-func (o *blackout) writeInVain(c client) {
-	ctx, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
-	defer cancel()
-	put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "other"}}}
-	_, _ = c.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}})
-	if o.replica(o.leader, 1).GetHolding().GetUnconfirmed() == 0 {
-		o.t.Skip("the leader stepped down before the write came")
+// newBlackoutWithLoneEntry leaves the former leader alone, with an entry that no other has. If hang is set, its disk hangs.
+// A leader may step down before the write comes, and then the story begins again with another cluster.
+func newBlackoutWithLoneEntry(t *testing.T, hang bool) *blackout {
+	for range 10 {
+		o := newBlackout(t)
+		c := connect(t, o.Addrs[o.leader])
+		c.put("key", "acknowledged")
+		o.cutPower(o.others...)
+		if hang {
+			o.hung.Store(int32(o.leader + 1))
+		}
+		ctx, cancel := context.WithCancel(c.ctx)
+		var writing sync.WaitGroup
+		writing.Go(func() {
+			put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "other"}}}
+			_, _ = c.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}})
+		})
+		var former *api.ReplicaStatus
+		o.Await("the leader to step down", func() bool {
+			former = o.replica(o.leader, 1)
+			return former.Holding != nil && !former.Leads()
+		})
+		cancel()
+		writing.Wait()
+		if former.Holding.Unconfirmed > 0 {
+			return o
+		}
+		o.hung.Store(0)
+		o.Stop(o.leader)
+	}
+	t.Fatal("ten leaders have stepped down before a write came")
+	return nil
+}
+
+// restartAndHear returns when the nodes have had the former leader's report.
+func (o *blackout) restartAndHear(nodes ...int) {
+	for _, i := range nodes {
+		o.Restart(i)
+	}
+	for _, i := range nodes {
+		o.Await("the former leader's report", func() bool {
+			r := o.replica(i, 1)
+			return r.Holding != nil && (r.Role != "unproven" || !slices.Contains(r.Awaited, uint32(o.leader+1)))
+		})
 	}
 }
 
@@ -117,31 +154,16 @@ func TestAStandstillForANodeThatAnsweredOnceEndsWithAVouch(t *testing.T) {
 	t.Parallel()
 	t.Run("both have heard from it", func(t *testing.T) {
 		t.Parallel()
-		o := newBlackout(t)
-		c := connect(t, o.Addrs[o.leader])
-		c.put("key", "acknowledged")
-		o.cutPower(o.others...)
-		o.hung.Store(int32(o.leader + 1)) // This only keeps it from being elected before it dies.
-		o.writeInVain(c)
-		time.Sleep(4 * time.Second)
-		for _, i := range o.others {
-			o.Restart(i)
-		}
-		time.Sleep(5 * time.Second)
+		o := newBlackoutWithLoneEntry(t, true) // The hang only keeps it from being elected before it dies.
+		o.restartAndHear(o.others...)
 		time.AfterFunc(time.Second, func() { o.hung.Store(0) })
 		o.Stop(o.leader)
 		o.followRunbook()
 	})
 	t.Run("one has heard from it", func(t *testing.T) {
 		t.Parallel()
-		o := newBlackout(t)
-		c := connect(t, o.Addrs[o.leader])
-		c.put("key", "acknowledged")
-		o.cutPower(o.others...)
-		o.writeInVain(c)
-		time.Sleep(2 * time.Second)
-		o.Restart(o.others[0])
-		time.Sleep(3 * time.Second)
+		o := newBlackoutWithLoneEntry(t, false)
+		o.restartAndHear(o.others[0])
 		o.Stop(o.leader)
 		o.Restart(o.others[1])
 		o.followRunbook()

@@ -18,22 +18,24 @@ import (
 	"keelson.dev/keelson/internal/trust"
 )
 
-func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirmed(t *testing.T) {
-	t.Parallel()
-	const odd = 2
+// uninformed is the index of the node that misses a revocation.
+const uninformed = 2
+
+// missedRevocation revokes an admin's token while one node is cut off. put writes at another node.
+func missedRevocation(t *testing.T) (cluster *nodetest.Cluster, stolen trust.Client, put func(time.Duration) error, mend func()) {
 	var cutOff atomic.Pointer[string]
-	cluster := nodetest.Start(t, nodetest.Options{Nodes: 3, Secure: true, Configure: func(i int, cfg *node.Config) {
+	cluster = nodetest.Start(t, nodetest.Options{Nodes: 3, Secure: true, Configure: func(i int, cfg *node.Config) {
 		cfg.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			if cut := cutOff.Load(); cut != nil && (i == odd) != (addr == *cut) {
+			if cut := cutOff.Load(); cut != nil && (i == uninformed) != (addr == *cut) {
 				return nil, errors.New("the link is cut")
 			}
 			return new(net.Dialer).DialContext(ctx, network, addr)
 		}
 	}})
 	ctx := t.Context()
-	stolen := cluster.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces})
+	stolen = cluster.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: api.AllNamespaces})
 	writer := cluster.Token(&api.CreateToken{Name: "writer", Right: api.Right_RIGHT_WRITE, Namespace: api.DefaultNamespace})
-	put := func(patience time.Duration) (err error) {
+	put = func(patience time.Duration) (err error) {
 		for began := time.Now(); time.Since(began) < patience; {
 			if _, err = apiconnect.NewKeysClient(writer.At(cluster.Addrs[0])).Put(ctx, &api.Put{Key: "k"}); err == nil {
 				break
@@ -44,19 +46,26 @@ func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirm
 	if err := put(time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	cluster.Await("the tokens at every node", func() bool { return len(cluster.Node(odd).Layout().Tokens) == 2 })
-	cutOff.Store(&cluster.Addrs[odd])
-	cluster.Restart(odd) // which ends the links that it had
+	cluster.Await("the tokens at every node", func() bool { return len(cluster.Node(uninformed).Layout().Tokens) == 2 })
+	cutOff.Store(&cluster.Addrs[uninformed])
+	cluster.Restart(uninformed) // which ends the links that it had
 
 	operator, err := trust.NewClient("", "", filepath.Join(cluster.CertsDir, "operator"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	revocation, err := apiconnect.NewTokensClient(operator.At(cluster.Addrs[0])).Revoke(ctx, &api.RevokeToken{Name: "stolen"})
-	if err != nil || !slices.Equal(revocation.Unconfirmed, cluster.Addrs[odd:]) {
+	if err != nil || !slices.Equal(revocation.Unconfirmed, cluster.Addrs[uninformed:]) {
 		t.Fatal(revocation, err)
 	}
-	thief := apiconnect.NewClusterClient(stolen.At(cluster.Addrs[odd]))
+	return cluster, stolen, put, func() { cutOff.Store(nil) }
+}
+
+func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirmed(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	cluster, stolen, put, mend := missedRevocation(t)
+	thief := apiconnect.NewClusterClient(stolen.At(cluster.Addrs[uninformed]))
 	_, recovered := thief.Recover(ctx, &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
 	_, vouched := thief.Vouch(ctx, &api.Vouch{})
 	_, vouchedForAll := thief.VouchAll(ctx, &api.VouchAll{Without: []uint32{1, 2}})
@@ -65,9 +74,9 @@ func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirm
 			t.Fatalf("the revoked token got %v", err)
 		}
 	}
-	cutOff.Store(nil)
+	mend()
 	cluster.Await("the node to hear of the revocation", func() bool {
-		return cluster.Node(odd).Layout().Version >= cluster.Node(0).Layout().Version
+		return cluster.Node(uninformed).Layout().Version >= cluster.Node(0).Layout().Version
 	})
 	if err := put(time.Minute); err != nil {
 		t.Errorf("the two nodes that had confirmed the revocation take no more writes: %v", err)

@@ -63,3 +63,23 @@ func TestARunIsToldThatTheEffectsOfAStepWhichIsRecordedAsFailedAreBack(t *testin
 	c.settle()
 	c.wantPausedOver(h.id(), "go on past the step")
 }
+
+// Nothing can keep both attempts from having effects, so at least nobody must miss it.
+func TestARunIsPausedIfItsStepHasEffectsAtTwoSites(t *testing.T) {
+	for name, play := range map[string]func(c *cluster, again, recoverSite func()){
+		"the second is recorded first": func(c *cluster, again, recoverSite func()) { again(); c.settle(); recoverSite(); c.hearOfRecovery() },
+		"the first is recorded first": func(c *cluster, again, recoverSite func()) {
+			recoverSite()
+			c.hearOfRecovery()
+			again()
+			c.carry(site, home)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, h, _, _, recoverSite := refusedButInDeposedLog(t)
+			play(c, func() { h.try("0", commit("remote", add(in(third, "n")))) }, recoverSite)
+			c.settle()
+			c.wantPausedOver(h.id(), "go on past the step")
+		})
+	}
+}

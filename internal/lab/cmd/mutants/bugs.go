@@ -165,6 +165,12 @@ var bugs = []bug{
 	{"fork-copies-a-later-state", []edit{
 		{"internal/replica/flush.go", " || r.forks.due != nil", ""},
 	}},
+	{"fork-comes-before-its-layout", []edit{
+		{"internal/directory/placement/splits.go", "readyingMs) && g.unaware() == nil {", "readyingMs) {"},
+	}},
+	{"recovery-renumbers-a-split", []edit{
+		{"internal/directory/placement/recovery.go", "r.divide(g)", "g.SplitInto = 0; r.divide(g)"},
+	}},
 	{"move-turns-back", []edit{
 		{"internal/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
 	}},
@@ -190,6 +196,8 @@ var pointedTests = map[string]pointedTest{
 	"vouch-begins-no-era":            {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":      {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"refusal-fences-nobody":          {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
+	"fork-comes-before-its-layout":   {"./internal/directory/placement", "TestASplitWaitsUntilItsNodesHaveSavedIt"},
+	"recovery-renumbers-a-split":     {"./internal/directory/placement", "TestWhatIsRecoveredFromWhere"},
 	"move-turns-back":                {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
 	"restarted-leader-answers-early": {"./internal/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
 	"fork-ahead-of-the-log":          {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
