@@ -4,7 +4,9 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"maps"
 	"reflect"
+	"slices"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -73,4 +75,42 @@ func writeText(to *jsontext.Encoder, value textInTwoWays) error {
 		return err
 	}
 	return to.WriteToken(jsontext.String(string(text)))
+}
+
+// droppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.
+func droppedPart[T any](data []byte, decoded T) string {
+	var before, after any
+	again, err := encodeForRun(decoded)
+	if err != nil || json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
+		return ""
+	}
+	return missingPart("input", before, after)
+}
+
+func missingPart(path string, before, after any) string {
+	switch before := before.(type) {
+	case nil:
+	case map[string]any:
+		fields, _ := after.(map[string]any)
+		for _, name := range slices.Sorted(maps.Keys(before)) {
+			if part := missingPart(path+"."+name, before[name], fields[name]); part != "" {
+				return part
+			}
+		}
+	case []any:
+		if len(before) > 0 && after == nil {
+			return path
+		}
+		elements, _ := after.([]any)
+		for i := range min(len(before), len(elements)) {
+			if part := missingPart(path+"[]", before[i], elements[i]); part != "" {
+				return part
+			}
+		}
+	default:
+		if after == nil && !reflect.ValueOf(before).IsZero() {
+			return path
+		}
+	}
+	return ""
 }

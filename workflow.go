@@ -43,9 +43,15 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 	w.err = cmp.Or(w.err, err)
 	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, worker: w}
-		in, err := decodePlain[In](run.open(input))
+		data := run.open(input)
+		in, err := decodePlain[In](data)
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
+		}
+		if version := main.InputVersion(); version > opts.Version {
+			if part := droppedPart(data, in); part != "" {
+				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s", version, part))
+			}
 		}
 		result, err := encodeResult(fn(run, in))
 		return run.finish(wf.name, result, err)

@@ -590,6 +590,13 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.InputVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.NewestVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestVersion))
 		i--
@@ -2175,6 +2182,9 @@ func (m *Activation) SizeVT() (n int) {
 	}
 	if m.NewestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestVersion))
+	}
+	if m.InputVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputVersion))
 	}
 	if len(m.Prefetched) > 0 {
 		for _, e := range m.Prefetched {
@@ -4368,6 +4378,25 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NewestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
+			}
+			m.InputVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InputVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8791,6 +8820,25 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NewestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
+			}
+			m.InputVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InputVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

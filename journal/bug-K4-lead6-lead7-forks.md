@@ -23,5 +23,14 @@ One more commit for each compensating call. Speed was not measured.
 ## Relatives
 
 - After a terminate, or the death of the worker, the open step is known in the same way.
-- A forward call that was under way is made again by a fork, as is every call after its starting point. That is what a fork is for, but the operator could not see it. A run that a worker held at a pause or a terminate is now described as `unsettled` (`TestAStoppedRunSaysWhetherItMayHaveAnUnrecordedCall`). The fork is not refused: a terminated run, or one that kills its workers, could then never be forked without a new option.
+- A forward call that was under way is made again by a fork, as is every call after its starting point. That is what a fork is for, but the operator could not see it. A run that a worker held at a pause or a terminate is now described as `unsettled` (`TestAStoppedRunSaysWhetherItMayHaveAnUnrecordedCall`). The fork is not refused, since a terminated run could then never be forked, but it is paused before its first call: see below.
 - A fork that terminated its source left the signals that had come with a start, so a third run began beside the fork. They are now undelivered, as after any terminate. `TestASignalWithAStartReachesARunHoweverThatEnds` had demanded that third run, and now forbids it.
+
+## Review
+
+A second reader found that the description alone did not keep a fork from repeating the forward call under a new key. A fork of a run that may have begun a call without
+an event now opens its calls first, and is paused before the first, once. A resume lets it go on. That covers a holder at the pause or terminate, a lost holder, an open call,
+a call that waits for its next attempt, and a fork of such a fork. A run whose main line waits is not in doubt. The fork cannot take the source's key, since it may be there to make another call.
+
+`TestAForkIsHeldBeforeItsFirstCallOnlyIfItsSourceMayHaveAnUnrecordedOne` failed before this, and the story `stuck-calls` has the case for both SDKs.
+The cost is one more field in a run's row, and a resume for such a fork, even if its source had begun no call. The check of promise 4o accepts that pause, and only for a fork.

@@ -24,3 +24,9 @@ One more commit for each call of such a run, until its main line gets on. It tak
 
 - A run that lets go in order to wait has no call under way, so it is rightly cleared then.
 - The code of a `Commit` is not opened first. One that slowly kills its worker beside a branch that goes on is still not caught.
+
+## Review
+
+A second reader ran real workers that die a second into the code of a `Commit`. Alone, the run was paused after 6 deaths. Beside a branch that goes on it had killed 14, and looked healthy.
+That is a known issue (`TestACommitThatKillsItsWorkersIsPausedThoughAnotherBranchGoesOn`). A fix needs both SDKs to open such steps first. A bound on how often other branches
+may set the growth back would need neither, but could pause a sound run whose workers are often killed.

@@ -23,3 +23,8 @@ Format: a new kind of notice. It is sent for each child that outlives its parent
 ## Relatives
 
 The source of a fork leaves its children in the same way. After a recovery, an ended run sends its notices again. One that has continued as new cannot, so a notice that the recovery has lost costs the child one place.
+
+## Review
+
+A second reader had a recovery of the child's partition lose the notices of 64 parents that had continued as new. The next wait for that child was refused, with a clear error.
+That is a known issue (`TestAChildGetsBackThePlacesOfFollowersWhoseNoticesARecoveryHasLost`).

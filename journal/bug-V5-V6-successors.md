@@ -25,3 +25,8 @@ Format: two more fields in a waiting start. Speed was not measured.
 ## Relatives
 
 Cancel, terminate and pause of the new run, a signal with a start of its workflow, and a follow by a fork all work in that window, and are in the tests. A signal with a start that comes after a terminate still says `accepted` and not `started` while the step is out. It starts its run when that is back.
+
+## Review
+
+A second reader lost the old run's last step while a successor waited. The old run was then terminated, and closed a mailbox that was already the successor's, so the new run's
+signals became undelivered. That is mended (`TestASuccessorKeepsItsSignalsIfTheLastStepBeforeItIsLost`).

@@ -24,4 +24,12 @@ Format: one more field in a run's row.
 
 - The probe ends a visit whose due row was refused.
 - A refused start, follow or end of a child now fails the wait for it.
-- A refused grant or return of a permit is not mended: it still takes that room from its limit.
+- A refused grant, use or return of a permit no longer takes room from its limit: see below.
+
+## Review
+
+A second reader refused each message of a limit in turn, under a concurrency and under a rate. A refused grant or return kept the limit shut. The gate's counts are now kept true
+without loading the work or granting anything in that item (`TestALimitLosesNoRoomToARefusedMessage`). A job's start that is refused on its way now returns its permits too, which no test shows.
+
+Work whose own ask or grant is refused still never begins. To ask again would meet the same bug again, without end. That is a known issue (`TestARunWhoseGrantWasRefusedStillBegins`).
+By reading, a refused message that frees an order key leaves that key shut in the same way.

@@ -322,6 +322,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
+		a.InputVersion = r.InputVersion
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowCalls()
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace

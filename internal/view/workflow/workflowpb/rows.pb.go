@@ -136,10 +136,12 @@ type Run struct {
 	StartedAgain bool `protobuf:"varint,111,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	// Since the loss it has recorded a step that may have ended otherwise before.
 	MayHaveDiverged bool `protobuf:"varint,112,opt,name=may_have_diverged,json=mayHaveDiverged,proto3" json:"may_have_diverged,omitempty"`
-	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
-	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
 	// It has been paused for that reason since it last continued as new. The runs that it starts are still in doubt.
 	Released bool `protobuf:"varint,124,opt,name=released,proto3" json:"released,omitempty"`
+	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
+	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
+	// See Activation.input_version.
+	InputVersion uint32 `protobuf:"varint,141,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	// The places at which a site has refused a request, and which are not yet written.
 	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
 	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
@@ -626,6 +628,13 @@ func (x *Run) GetMayHaveDiverged() bool {
 	return false
 }
 
+func (x *Run) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
 func (x *Run) GetCallInDoubt() bool {
 	if x != nil {
 		return x.CallInDoubt
@@ -633,11 +642,11 @@ func (x *Run) GetCallInDoubt() bool {
 	return false
 }
 
-func (x *Run) GetReleased() bool {
+func (x *Run) GetInputVersion() uint32 {
 	if x != nil {
-		return x.Released
+		return x.InputVersion
 	}
-	return false
+	return 0
 }
 
 func (x *Run) GetRefusedPlaces() []*RefusedPlace {
@@ -2058,7 +2067,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xe4\x14\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x8a\x15\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2131,9 +2140,10 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06height\x18> \x01(\x04R\x06height\x12\x1b\n" +
 	"\tloss_seen\x18n \x01(\x04R\blossSeen\x12#\n" +
 	"\rstarted_again\x18o \x01(\bR\fstartedAgain\x12*\n" +
-	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12#\n" +
-	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12\x1a\n" +
-	"\breleased\x18| \x01(\bR\breleased\x12J\n" +
+	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
+	"\breleased\x18| \x01(\bR\breleased\x12#\n" +
+	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12$\n" +
+	"\rinput_version\x18\x8d\x01 \x01(\rR\finputVersion\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
 	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\"U\n" +
 	"\fRefusedPlace\x12'\n" +

@@ -53,6 +53,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InputVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputVersion))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.CallInDoubt {
 		i--
 		if m.CallInDoubt {
@@ -2432,6 +2439,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.CallInDoubt {
 		n += 3
+	}
+	if m.InputVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4905,6 +4915,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CallInDoubt = bool(v != 0)
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
+			}
+			m.InputVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InputVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10030,6 +10059,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CallInDoubt = bool(v != 0)
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
+			}
+			m.InputVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InputVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
