@@ -14,7 +14,7 @@ The flag was read only with `--all`. And the default address counted as one that
 
 ## Test
 
-`internal/cli/testdata/cluster.txtar`.
+`cluster.txtar` in `internal/cli`.
 
 ## Cost
 

@@ -269,3 +269,8 @@ disk before the first has been repaired, and its audit should give up on a parti
 A fault that destroys a disk now waits until the targets of earlier ones have caught up, and fails the run if they do not. It then lasts as long as it would have. **`TestEveryKindOfFault/restarts`** already waited for each node,
 but its ten seconds of load could end before the second node's turn. In both, a fault that comes too late is now still carried out, and the run is still audited. A run that passes so has not shown what it should,
 so the test plays it again with twice the length of load, up to 80 s. It passes only with a run in which every fault met the load, and any failed audit fails it. The audit still waits a quarter of an hour for a partition that does not answer.
+
+## A log line after the test's end
+
+With fifteen copies on three cores, `TestANodeThatMissesARevocationIsNoWayIntoTheOthers` showed [a real hole](bug-W1-a-closed-link-still-brought-calls.md) in 1 run of 120. With that mended, 2 of 480 passed and then panicked:
+net/http logged a broken handshake after the node had closed and the test had ended. Any test with TLS could meet that, so `nodetest` now drops what comes so late.

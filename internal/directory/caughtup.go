@@ -68,7 +68,12 @@ func leaderOf(replicas map[uint32]*api.ReplicaStatus) (leader *api.ReplicaStatus
 
 func checkCaughtUp(before, now *api.ClusterStatus) error {
 	earlier, later := replicasOf(before), replicasOf(now)
+	// Three replicas are the fewest that can spare one. A group has fewer after a recovery, until it is moved.
+	needed := min(3, int(now.Layout.Replicas), len(now.Layout.Nodes))
 	for _, p := range now.Layout.Partitions {
+		if len(p.Nodes) < needed {
+			return fmt.Errorf("partition %d has only %d of its %d replicas", p.Id, len(p.Nodes), now.Layout.Replicas)
+		}
 		for _, node := range p.Nodes {
 			switch r := later[p.Id][node]; {
 			case r == nil:

@@ -78,6 +78,8 @@ type Hosted struct {
 	stopped chan struct{}
 	// failures counts the times that the replica has stopped by itself.
 	failures atomic.Uint64
+	// closings counts the calls of CloseLinks. A link is good only until the next.
+	closings atomic.Uint64
 
 	mu sync.Mutex
 	// loop is nil while the replica is closed, and problem then says why.

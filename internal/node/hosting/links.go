@@ -40,19 +40,20 @@ func (h *Hosted) Link(ctx context.Context, to gateway.Target, accept func() (gat
 	if !h.await(ctx, fits) {
 		return errUnfit
 	}
+	granted := h.closings.Load() // before accept judges the caller
 	link, err := accept()
 	if err != nil {
 		return err
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !fits(h.loop) {
+	if !fits(h.loop) || h.closings.Load() != granted {
 		go link.Close()
 		return nil
 	}
 	l := h.loop
 	l.links[link] = to
-	l.working.Go(func() { l.serveLink(link) })
+	l.working.Go(func() { l.serveLink(link, granted) })
 	return nil
 }
 
@@ -75,9 +76,11 @@ func (l *loop) closeUnfitLinks() {
 }
 
 // CloseLinks has every gateway dial again. That keeps out the nodes that were removed or given up, or have missed a revocation.
+// The links close in the background, but no call that they bring from now on is taken.
 func (h *Hosted) CloseLinks() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.closings.Add(1)
 	if h.loop == nil {
 		return
 	}
@@ -110,12 +113,12 @@ func (l *loop) watchTurns() {
 	}
 }
 
-func (l *loop) serveLink(link gateway.ReplicaEnd) {
+func (l *loop) serveLink(link gateway.ReplicaEnd, granted uint64) {
 	defer link.Close()
 	defer context.AfterFunc(l.ctx, func() { link.Close() })()
 	for {
 		calls, err := link.Receive()
-		if err != nil {
+		if err != nil || l.closings.Load() != granted {
 			break
 		}
 		requests := make([]*partition.Request, 0, len(calls))

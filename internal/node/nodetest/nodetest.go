@@ -193,7 +193,7 @@ func (c *Cluster) Stop(i int) {
 func (c *Cluster) Restart(i int) {
 	c.t.Helper()
 	c.Stop(i)
-	logs := slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})
+	logs := slog.NewTextHandler(newOutput(c.t), &slog.HandlerOptions{Level: slog.LevelWarn})
 	cfg := node.Config{
 		Dir: c.Dir(i), Listener: c.ports[i].lend(), Join: c.joins[i], WitnessDir: c.WitnessDir,
 		Certs: c.certs[i], Logger: slog.New(logs).With("node", i+1),
