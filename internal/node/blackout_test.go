@@ -123,7 +123,9 @@ func (o *blackout) restartAndHear(nodes ...int) {
 	for _, i := range nodes {
 		o.Await("the former leader's report", func() bool {
 			r := o.replica(i, 1)
-			return r.Holding != nil && (r.Role != "unproven" || !slices.Contains(r.Awaited, uint32(o.leader+1)))
+			resumed := r.Role != "unproven" || strings.Contains(r.Problem, "waiting to catch up")
+			// A replica can resume only once it has heard from both of its peers.
+			return r.Holding != nil && (resumed || len(nodes) == 1 && !slices.Contains(r.Awaited, uint32(o.leader+1)))
 		})
 	}
 }
