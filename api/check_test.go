@@ -31,7 +31,7 @@ const commit = `step {hold {run_id:"run"} place {} name:"s" kind:STEP_KIND_COMMI
 var commands = map[Code][]string{
 	Code_CODE_UNSPECIFIED: {
 		`effects {put {key:` + quoted(MaxNameBytes) + ` value:` + quoted(MaxValueBytes) + `}}`,
-		`conditions {key {key:"ü {r}"}} effects {push {queue:"q" priority:255}} effects {pop {queue:"q"}} idempotency_key:"k"`,
+		`conditions {key {key:"ü {r}" version:0}} effects {push {queue:"q" priority:255}} effects {pop {queue:"q"}} idempotency_key:"k"`,
 		`namespace:"{one}" effects {put {key:"a"}} effects {put {key:"b"}} effects {pop {queue:"q"}}`,
 		`effects {pop {queue:"q"}} wait_ms:5 slot:9`,
 		`effects {ack {lease:"1:2@{a"}} effects {put {key:"{{a}"}}`,
@@ -42,6 +42,7 @@ var commands = map[Code][]string{
 		``,
 		`effects {}`,
 		`conditions {}`,
+		`conditions {key {key:"a"}} effects {put {key:"a"}}`,
 		`id {session:"short" number:1} effects {put {key:"a"}}`,
 		`id {session:` + quoted(SessionBytes) + ` number:0} effects {put {key:"a"}}`,
 		`id {session:` + quoted(SessionBytes) + ` number:1 done_below:2} effects {put {key:"a"}}`,

@@ -26,10 +26,14 @@ import (
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/witness"
 )
 
 // giveUp ends a test that is stuck.
 const giveUp = 3 * time.Minute
+
+// witnessVariable gives the nodes their folder for witnesses.
+const witnessVariable = "KEELSON_TEST_WITNESS_DIR"
 
 // Run starts its nodes from its own program, which here is this test.
 func TestMain(m *testing.M) {
@@ -38,6 +42,12 @@ func TestMain(m *testing.M) {
 			log.Fatal(err)
 		}
 		return
+	}
+	// Without a witness, a restarted replica must hear from all its peers. It has to be in memory.
+	dir, err := os.MkdirTemp(witness.Dir, "keelson-test-")
+	if err == nil {
+		defer os.RemoveAll(dir)
+		_ = os.Setenv(witnessVariable, dir) // It fails only for a bad name.
 	}
 	m.Run()
 }
@@ -66,7 +76,7 @@ func runNode(args []string) error {
 		})
 	}
 	n, err := node.Start(node.Config{
-		Dir: *dir, WitnessDir: *dir + ".witness", Listener: listener, Join: strings.Split(*join, ","), Logger: slog.Default(), Wrap: dieAtMethod,
+		Dir: *dir, WitnessDir: os.Getenv(witnessVariable), Listener: listener, Join: strings.Split(*join, ","), Logger: slog.Default(), Wrap: dieAtMethod,
 	})
 	if err != nil {
 		return err
@@ -140,6 +150,9 @@ func TestANodeThatIsKilledBeforeTheFoundingEndsTheStart(t *testing.T) {
 // A node that was removed from its cluster exits at each start, as one does whose folder cannot be read.
 func TestAClusterStartsAgainWithoutANodeThatCannot(t *testing.T) {
 	t.Parallel()
+	if os.Getenv(witnessVariable) == "" {
+		t.Skip("this system has no folder in memory for witnesses, so no cluster starts again without one of its nodes")
+	}
 	opts := doomed(t, "never")
 	firstLine := func() string {
 		ctx, stop := context.WithTimeout(t.Context(), giveUp)

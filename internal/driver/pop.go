@@ -184,14 +184,16 @@ func (d *Driver) popNow(ctx context.Context, namespace string, all span, pop *ap
 	}
 	looking, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
-	counts, _ := eachPart(looking, d, all, func(ctx context.Context, s span) (count, error) {
+	counts, failure := eachPart(looking, d, all, func(ctx context.Context, s span) (count, error) {
 		info, err := d.countJobs(ctx, namespace, pop.Queue, s, 0)
 		if isMoved(err) {
 			return count{span: s}, err // to be asked again in parts
 		}
 		return count{s, info, err}, nil
 	})
-	var failure error
+	if isMoved(failure) { // There was no time left to ask its parts.
+		failure = giveUp(cmp.Or(looking.Err(), failure), nil, false)
+	}
 	for _, i := range rand.Perm(len(counts)) {
 		failure = cmp.Or(failure, counts[i].err)
 		if counts[i].info.GetReady() > 0 {

@@ -196,18 +196,28 @@ type jobPage interface {
 func jobLister(
 	namespace, after string, limit uint32, ask func(ctx context.Context, s span, after string, limit uint32) (jobPage, error),
 ) lister[*api.Job] {
-	number := func(job *api.Job) uint64 {
-		n, _, _ := api.ParseJobID(job.Id)
-		return n
-	}
 	return lister[*api.Job]{
 		span: spanOf(namespace, ""), limit: api.PageLimit(limit),
-		compare: func(a, b *api.Job) int { return cmp.Compare(number(a), number(b)) },
+		compare: func(a, b *api.Job) int { return compareJobIDs(a.Id, b.Id) },
 		fetch: func(ctx context.Context, s span, last *api.Job, limit uint32) (page[*api.Job], error) {
-			return firstItems(cmp.Or(last.GetId(), after), func(after string) ([]*api.Job, pageEnd[string], error) {
+			start := cmp.Or(last.GetId(), after)
+			// A partition goes on after a number, and may have a later job with the same number as start.
+			from := start
+			if number, route, ok := api.ParseJobID(start); ok && number > 0 {
+				from = api.JobID(number-1, route)
+			}
+			return firstItems(from, func(after string) ([]*api.Job, pageEnd[string], error) {
 				part, err := ask(ctx, s, after, limit)
-				return part.GetJobs(), part, err
+				return slices.DeleteFunc(part.GetJobs(), func(job *api.Job) bool { return compareJobIDs(job.Id, start) <= 0 }), part, err
 			})
 		},
 	}
+}
+
+// compareJobIDs goes by the numbers, and then by the routes. Every partition may have a job of one number, and
+// all of those would be too much for a page.
+func compareJobIDs(a, b string) int {
+	numberA, routeA, _ := api.ParseJobID(a)
+	numberB, routeB, _ := api.ParseJobID(b)
+	return cmp.Or(cmp.Compare(numberA, numberB), cmp.Compare(routeA, routeB))
 }
