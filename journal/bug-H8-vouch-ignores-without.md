@@ -23,3 +23,7 @@ A script that relied on the default address must name it.
 ## Relatives
 
 None. The API has separate calls for the two kinds of vouch.
+
+## Review
+
+A second reader saw the script fail without the check of `--without`, and tried nothing else against it.

@@ -49,3 +49,7 @@ The simulator has the fault `relocate`, and the mutant is `left-behind-folder-vo
 - A node that runs with another `--witness-dir`, or with none, is in doubt there, and so claims an incarnation like one that has moved.
 - A copy from the second machine that is restored on the first is caught by 3.
 - A virtual machine that is rolled back with its memory stays within one incarnation, and is not covered. Nor is a group of one, which has no peer to remember.
+
+## Review
+
+A second reader found one way to wait for ever for a claim, after a vouch. It is [mended](bug-R5-S1-silent-nodes-are-fenced.md#review). `TestAFolderThatWasLeftBehindDoesNotVote` fails if incarnations are ignored.

@@ -26,3 +26,7 @@ The rebuild begins at the second failure, a second or more after the first. Each
 - An identity file that cannot be read counts as damaged, so the node learns who it is from its peers. `TestAnIdentityThatCannotBeReadIsDamaged`.
 - A quarantine's file that cannot be read twice is removed, like one that cannot be parsed.
 - The simulator and `fault.Disk` still fail no reads.
+
+## Review
+
+A second reader saw `TestAFailedReadIsDamageOnlyIfItOutlastsAReopening` fail when no read counts as damage, and tried nothing else against it.

@@ -24,3 +24,7 @@ The receiver hashes what it fetches, off its loop, and the sender reads the stor
 ## Relatives
 
 The check reads through the page cache. That can no longer spread anything: the receiver takes only the bytes that were summed, wherever they were read from. Damage under a good cached page is for the scrub to find.
+
+## Review
+
+A second reader saw the test fail without the comparison of sums, and tried nothing else against it.

@@ -24,3 +24,7 @@ If the later item still kills, the operator refuses it a second time. The API ha
 
 A write from the outbox of a recorded step passed for a step, and so could be refused without `--force`, though it then becomes a dead letter. It is now an item of its own kind, is described as what it is,
 and needs `--force`. `TestAWriteFromAnOutboxIsNotTakenForAStep`, `TestAnItemIsRefusedOnlyIfNobodyCanHaveHeardOfIt`.
+
+## Review
+
+A second reader saw `TestASecondRefusalInOneEntryCostsNoOtherItem` fail when later refusals are kept, and tried nothing else against it.

@@ -27,3 +27,7 @@ A chunk that really is lost is asked for again only once the other files have fa
 - The relay does send a channel's queue again after 3 s without an arrival. An answer to any earlier copy counts, so it does not lose its progress as the snapshot did. It can still waste a link
   on which one batch takes that long. That was read and not run, and is not changed.
 - A file that was partly fetched is still begun again after a transfer is given up.
+
+## Review
+
+A second reader read the change and ran its test, and tried nothing else against it.

@@ -19,6 +19,9 @@ const (
 	Newest = 2
 )
 
+// EraBits is how many of a Raft term's low bits count elections. The others are its era, and each vouch begins a new one.
+const EraBits = 21
+
 // Neither of these is damage: what it is about must be left as it is.
 var (
 	ErrNewer = errors.New("upgrade this program")

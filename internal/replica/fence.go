@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
@@ -15,16 +16,13 @@ import (
 // Whoever was silent at that time is fenced, and comes back only by being rebuilt.
 // journal/bug-R5-S1-silent-nodes-are-fenced.md has the argument.
 
-// eraBits is how many of a term's low bits count elections. The others are its era, and each vouch begins a new one.
-// Raft's promises hold within an era. From one to the next, only log matching does.
-const eraBits = 21
-
-func eraOf(term uint64) uint64 { return term >> eraBits }
+// eraOf rises with each vouch. Raft's promises hold within an era. From one to the next, only log matching does.
+func eraOf(term uint64) uint64 { return term >> format.EraBits }
 
 // nextEra gives the first term of an era after that of term. A silent member may have seen a later
 // vouch than any that is known here, so the era is also no lower than the time in seconds.
 func (r *Replica) nextEra(term uint64) uint64 {
-	return max(eraOf(term)+1, uint64(max(r.host.Wall().Unix(), 0))) << eraBits
+	return max(eraOf(term)+1, uint64(max(r.host.Wall().Unix(), 0))) << format.EraBits
 }
 
 var errGivenUp = fmt.Errorf("%w: it has committed entries that its group gave up at a vouch", errDamaged)

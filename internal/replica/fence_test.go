@@ -178,3 +178,41 @@ func TestAnHeirIsNotFencedByARefusalFromBeforeItsRecovery(t *testing.T) {
 		t.Fatal("the heir was replaced")
 	}
 }
+
+// Node 1 applies an entry as it stood, and then a fork. So its member of the child has the refused item's effects too.
+func TestAChildThatWasForkedWithoutARefusalIsRebuilt(t *testing.T) {
+	f := newFamily(t, 3)
+	refusals := []replica.Refusal{{Index: f.status(1).Applied + 1, Serial: 1}}
+	// Node 1 is told of another entry, so that it goes on speaking to its peers.
+	f.refuse(refusals[0], 2, 3)
+	f.refuse(replica.Refusal{Index: 1 << 40, Serial: 1}, 1)
+	f.write(5)
+	f.proposeFork()
+	f.Run(time.Second)
+	for _, id := range f.ids {
+		f.refusals[id] = replica.Refusals{Parents: refusals}
+	}
+	f.becomeChild(1, 2)
+	f.noProgress()
+	f.requireNotServing(1)
+	f.start(3)
+	f.write(5)
+	f.settle()
+	if f.requireFounder(2, 3); f.isFounder(1) {
+		t.Fatal("node 1 was not rebuilt")
+	}
+}
+
+// By the table that was given up, node 3 is no member. Node 1 must save its claim all the same, or the group would wait for ever.
+func TestAGroupGoesOnAfterAPowerCutWithASilentNodeWhoseTableWasGivenUp(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.vouchWithoutNode1(func() {
+		g.place(1, 2, 4)
+		g.awaitVoters(1, 1, 2, 4)
+		g.write(2)
+	})
+	g.powerCut(g.ids...)
+	g.start(g.ids...)
+	g.write(5)
+	g.settle()
+}

@@ -57,9 +57,10 @@ func (r *Replica) raiseStanding(news *replicapb.Standing) {
 	})
 }
 
-// hasLeft is isRemoved by the applied table, which no vouch can make void.
+// hasLeft is isRemoved by the applied table. Without a leader it is never true: a vouch may have given up even that table,
+// and no leader may be there to say so until this replica has saved the claim of a member that the table lacks.
 func (r *Replica) hasLeft(member uint64) bool {
-	return member != r.home.member && addedBy(member) <= r.members.GetVersion() && findMember(r.members, member) == nil
+	return r.Leader() != 0 && member != r.home.member && addedBy(member) <= r.members.GetVersion() && findMember(r.members, member) == nil
 }
 
 // hearStandings takes what a peer knows.

@@ -60,3 +60,17 @@ func TestARefusedCopyOfAPopGivesNoJobBack(t *testing.T) {
 		t.Errorf("the queue has %v", jobs)
 	}
 }
+
+// A node that was silent at a forced refusal may have applied the item, and a watcher may have its version as a position.
+func TestNoVersionIsGivenTwiceAfterARefusal(t *testing.T) {
+	p := newPartition(t)
+	p.flush()
+	givenUp := p.do(effect(&api.Put{Key: "a"})).GetPut().Version
+	p.crash()
+	p.Supervisor = refuser(1)
+	p.send(&api.Command{Effects: []*api.Effect{effect(&api.Put{Key: "a"})}})
+	p.Supervisor = nil
+	if version := p.do(effect(&api.Put{Key: "b"})).GetPut().Version; version <= givenUp {
+		t.Errorf("the next write has version %d, and the refused one had %d", version, givenUp)
+	}
+}

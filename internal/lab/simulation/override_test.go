@@ -147,3 +147,38 @@ func TestANodeThatWasSilentAtARefusalBreaksNoPromise(t *testing.T) {
 		}
 	})
 }
+
+// All lose power under load, and the others go on without one node. Their disks are current, so the leaps must cost nothing but time.
+func TestAVouchThatLosesNothingBreaksNoPromise(t *testing.T) {
+	for seed := *first; seed < *first+*overrides; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		s := shape{nodes: 3, partitions: 2, replicas: 3, sizes: []int{3}, flushBytes: 128 << 10, wander: 0.2}
+		c := newCluster(newWorld(seed), s, io.Discard)
+		err := c.play(func() {
+			c.runWhile(c.unwell)
+			c.startLoad()
+			n := newNemesis(c)
+			for range 2 {
+				n.Run(n.upTo(3 * time.Second))
+				silent := n.someServer()
+				others := without(n.serverIDs(), silent)
+				for _, id := range n.serverIDs() {
+					n.Node(id).PowerCut()
+				}
+				n.start(others...)
+				n.Run(time.Second)
+				for _, id := range others {
+					n.onReplicas(id, (*partition.Partition).Vouch)
+				}
+				n.Run(n.upTo(6 * time.Second))
+				n.start(silent)
+				c.runWhile(c.unwell)
+			}
+			c.windDown()
+			c.audit()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -89,7 +89,7 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 			"pass on one that a watch of these keys gave", *q.After, tx.Last())
 	}
 	if tx.Lost(*q.After) {
-		err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes before position %d were lost, in part, when the partition was recovered: "+
+		err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes before position %d were lost, in part, when the partition was recovered or vouched for: "+
 			"read the keys again, and watch from there", *q.After)
 		err.Offset = tx.Last()
 		return nil, 0, err

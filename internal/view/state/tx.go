@@ -12,6 +12,7 @@ import (
 	"iter"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -73,6 +74,12 @@ func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.applying = true
 	tx.meter.beginEntry()
+	if term>>format.EraBits > tx.head.Term>>format.EraBits {
+		// A vouch may have given up entries since the last one here. They gave out less than a number for each microsecond,
+		// even if they include the leap of an earlier vouch.
+		now := at.Now + at.Lag
+		tx.passOver(uint64(max(now-tx.head.NowMs, 1))*1000, 0, now)
+	}
 	tx.age(at)
 	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs, tx.head.Format = at.Now, at.Steady, at.Format
@@ -130,8 +137,15 @@ func (tx *Tx) NoteBacklog() { tx.head.Backlogged = true }
 // Refused counts the calls of NoteRefused.
 func (tx *Tx) Refused() uint32 { return tx.head.Refused }
 
+// refusalLeap is more numbers than a replica can give out after an entry on which all of its peers die.
+const refusalLeap = 10_000_000
+
 // NoteRefused says that an item of the entry is not applied, on an operator's order.
-func (tx *Tx) NoteRefused() { tx.head.Refused++ }
+// A silent replica may have applied it all the same, so the numbers that it can have given out are passed over.
+func (tx *Tx) NoteRefused() {
+	tx.head.Refused++
+	tx.head.Counter += refusalLeap
+}
 
 // Next is a number above all earlier ones: a version, a job's number, a token or an epoch.
 func (tx *Tx) Next() uint64 {
@@ -150,6 +164,12 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 //
 // If the cluster was restored, the lost entries may include the one that raised the counter to restoredMs.
 func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
+	tx.passOver(by, restoredMs, nowMs)
+	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, max(nowMs, tx.head.NowMs)
+}
+
+// passOver is the part of a Leap that costs nothing if no entry was lost.
+func (tx *Tx) passOver(by uint64, restoredMs, nowMs int64) {
 	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	tx.head.Counter = max(tx.head.Counter, uint64(restoredMs)*1000)
 	if now := uint64(nowMs) * 1000; nowMs > tx.head.NowMs && now > tx.head.Counter {
@@ -157,7 +177,6 @@ func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
 	}
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
-	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, max(nowMs, tx.head.NowMs)
 }
 
 // LastLoss rises with each restore, and each recovery of this partition. It is 0 if there has been none.
