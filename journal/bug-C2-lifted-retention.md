@@ -11,8 +11,9 @@ And a leader that came back with an old layout made its first entry under the ol
 
 ## Fix
 
-The old retention drops only what it had dropped by the entry before, which is all that any reader can have seen. A new leader whose last entry is over 5 s old
-reads the layout from the directory before its first entry, and waits up to a second for that.
+The old retention drops only what it had dropped by the entry before, which is all that any reader can have seen. A leader whose partition has stood still for 5 s, for lack of
+a leader or because it was paused, reads the layout from the directory, and waits up to a second for that. Until the directory has answered, its entries
+hold the clock by which the cluster's retentions and all chores count. The hold is in the state, so the next leader takes it over.
 
 ## Test
 
@@ -22,8 +23,16 @@ The story `default-retention` and the model of `TestMachineAgainstModel` expecte
 ## Cost
 
 After an outage, and at an election in an idle partition, the first entry waits for one read of the directory, or for a second if that does not answer. This was not measured. The meaning of an entry with a config changes.
+Each entry carries one more time. If the directory stays away after an outage, the partition serves but removes nothing by retention, so its disk may fill.
 
 ## Relatives
 
 - C1 is the same for runs and idempotency keys, and has a fix of its own.
-- A leader that cannot reach the directory in that second, or that was only paused and has kept its term, goes by the layout that gossip has brought it.
+- The hold also covers runs, idempotency keys and the window of watches.
+- **Not mended:** a partition that goes on serving, but reaches no node that knows of the change, still goes by the old retention.
+  To mend that, all retention would have to wait for the directory. `TestAPartitionThatIsCutOffKeepsWhatARaisedRetentionIsMeantToKeep` is expected to fail.
+
+## Review
+
+A second reader found that the records were still deleted if the leader had only been paused, or if the directory took over a second. The hold was added for that, with
+`TestAfterAnOutageRetentionWaitsForTheDirectory` and `TestAnAnswerOfTheDirectoryFromBeforeAnOutageDoesNotCountForIt`, which fail without it. They look only at streams.

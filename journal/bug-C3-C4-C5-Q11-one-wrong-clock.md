@@ -41,4 +41,12 @@ waits too, and a read from a time may begin too early. Records, runs and schedul
 
 - Jobs' delays, back-offs, retries and time-outs all go through `Delay`, and `@every` through the same schedule. A visit no longer lasts for the outage either, and may end early at a jump, which only repeats its step.
 - These may need no outage, since an idle partition's last entry can be an hour old. The fixes look only at the stamp, whatever made it trail.
-- **Not mended:** the times that records, runs and jobs *show*, and by which lists of runs filter, are still log time. And a `WaitUntil` ends by log time, so while that trails a signal can win after the true deadline.
+- **Not mended:** the times that records, runs and jobs *show*, and by which lists of runs filter, are still log time.
+
+## Review
+
+A second reader showed that a signal won a `WaitUntil` after the true deadline, whether it came before the wait or during it. Such a signal now keeps the ceiling and the aging clock,
+as a record does. If the deadline lies between the two clocks, the wait is decided only once they agree, and it looks every 5 s. That holds up the wait if the later clock was the wrong one,
+but no rule can know that sooner. `TestASignalWinsOnlyIfItCameBeforeTheTrueDeadline` fails without this. A time-out that counts from the start of its wait may still end late, and let a signal win meanwhile.
+
+Nothing showed why a run stood still at `Run.Now`. The leader now logs a warning: `TestALeaderSaysThatItsClocksDisagree`. The run's own description still does not say.

@@ -26,3 +26,7 @@ If a route is too long for a run id to carry, its runs live elsewhere, and a rec
 ## Relatives
 
 - A job's `Priority` orders the queue, and has done so by the time that the job becomes a run. That is unchanged.
+
+## Review
+
+A second reader reproduced the key that a recovery strands, with a route of 512 bytes. It is not mended: `TestAnOrderKeyGoesOnAfterARecoveryHasLostItsRun` is expected to fail.

@@ -26,3 +26,8 @@ While a deadline is due, which is often so on a partition with many timers, a li
 - Scans and reads of streams take the same path.
 - Q10 is the same clock on an idle partition, where nothing is on an agenda.
 - A transaction was safe, since the log judges its reads.
+
+## Review
+
+A second reader let 20,000 keys expire at once. A read of the last was answered rightly within two entries, long before the backlog was gone: `TestALinearizableReadWaitsForNoBacklogOfDeadlines`.
+A full disk was not tried. It stops the replica, for reads as for writes.

@@ -29,6 +29,7 @@ const ID = 0
 
 const (
 	layoutKey = "layout"
+	clockKey  = "clock"
 	// troubleDelay is how long Follow leaves a directory that it cannot use alone.
 	troubleDelay = 5 * time.Second
 )
@@ -74,6 +75,21 @@ func look(ctx context.Context, d *driver.Driver, position *uint64, found func(*a
 func Read(ctx context.Context, d *driver.Driver) (*api.Layout, error) {
 	layout, _, err := read(ctx, d)
 	return layout, err
+}
+
+// Time gives the directory's log time, which a majority of its clocks have reached. It costs a write.
+func Time(ctx context.Context, d *driver.Driver) (time.Time, error) {
+	// A key's expiry is the time of its write, plus its TTL.
+	const ttl = time.Hour
+	put := &api.Put{Key: clockKey, TtlMs: ttl.Milliseconds()}
+	if _, err := d.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}}); err != nil {
+		return time.Time{}, err
+	}
+	reply, err := d.Ask(ctx, &api.Query{Namespace: api.DirectoryNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: clockKey}}})
+	if err == nil && reply.GetKey().GetVersion() == 0 {
+		err = api.Errorf(api.Code_CODE_UNAVAILABLE, "the directory's time has just jumped: try again")
+	}
+	return time.UnixMilli(reply.GetKey().GetExpiresAtMs()).Add(-ttl), err
 }
 
 var errDiverged = api.Errorf(api.Code_CODE_CONFLICT,

@@ -59,10 +59,11 @@ func (l *leader) gather() (*batch, time.Duration) {
 
 // nextEntryAt is the earliest time for the next entry.
 func (l *leader) nextEntryAt() time.Duration {
+	paused := max(l.pausedUntil, l.outages.pausedUntil)
 	if l.queue.fillsEntry() {
-		return l.pausedUntil
+		return paused
 	}
-	return max(l.pacer.nextAt(len(l.inFlight)), l.pausedUntil)
+	return max(l.pacer.nextAt(len(l.inFlight)), paused)
 }
 
 // hasRoomInFlight keeps the requests of an overloaded partition in the queue, where it is decided who goes first.
@@ -115,6 +116,9 @@ func (l *leader) newConfig() *viewpb.Config {
 
 // untilDue is how long the partition can do without an entry, if no request comes.
 func (l *leader) untilDue() time.Duration {
+	if l.views.RetentionHeld() && l.knowsSettings() {
+		return 0
+	}
 	wait := l.untilAgendaDue()
 	if len(l.courier.delivered) > 0 {
 		wait = min(wait, l.pacer.lastAt+housekeepingDelay-l.host.Mono())

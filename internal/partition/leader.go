@@ -32,9 +32,9 @@ type leader struct {
 	// termBegun is set once that has been applied.
 	termBegun bool
 	pacer     pacer
+	outages   outages
 
 	// For a backup: no entry is made before pausedUntil, except that of cut, which goes ahead of all others.
-	// AwaitLayout pauses too, before any backup can.
 	pausedUntil time.Duration
 	cut         *Request
 
@@ -73,6 +73,7 @@ type leader struct {
 func newLeader(p *Partition) *leader {
 	return &leader{
 		Partition:   p,
+		outages:     outagesBefore(p.views),
 		queue:       queue{lines: map[lineName]*line{}},
 		polls:       newSharedLot(),
 		unseen:      map[state.Topic]int{},
@@ -113,6 +114,7 @@ func (l *leader) enqueue(r *Request) {
 
 // propose makes the entries whose time has come, and says how long the next can wait.
 func (l *leader) propose() time.Duration {
+	l.watchForOutage()
 	l.admitPolls()
 	for l.hasRoomInFlight() {
 		if l.next == nil {
@@ -121,6 +123,7 @@ func (l *leader) propose() time.Duration {
 			if l.next == nil {
 				return wait
 			}
+			l.next.entry.SettingsKnownUntilMs = l.settingsKnownUntil(l.next.entry)
 		}
 		b := l.next
 		index, err := l.proposeBatch(b)

@@ -93,8 +93,10 @@ const (
 	// they get one of their own.
 	housekeepingDelay = 250 * time.Millisecond
 
-	// A new leader asks for the layout before its first entry if the last one is at least longOutage old.
-	longOutage = 5 * time.Second
+	// A leader asks the directory for the layout if its partition has stood still for longOutage. It makes no entry until
+	// that has come, or for layoutPatience, which is also the least time between two questions.
+	longOutage     = 5 * time.Second
+	layoutPatience = time.Second
 
 	// MaxPause bounds how long a leader makes no entry for the sake of a backup's cut.
 	MaxPause = 800 * time.Millisecond

@@ -33,6 +33,8 @@ type Partition struct {
 	zone string
 
 	supervisor supervisor
+	// fetchLayout may be nil.
+	fetchLayout func(done func(error))
 
 	reads  reads
 	leader *leader // nil on a follower
@@ -80,25 +82,6 @@ func (p *Partition) SetLayout(layout *api.Layout) {
 	}
 	if p.leader != nil && p.leader.courier.isOutdated() {
 		p.leader.courier = newCourier(p)
-	}
-}
-
-// AwaitLayout is for a replica that has just begun to lead. After an outage its layout may be out of date, and its first entry
-// would delete for good what a retention that has since been raised is meant to keep. If that may be so, it reports true, and
-// makes no entry until LayoutFetched is called or its patience is used up.
-func (p *Partition) AwaitLayout(patience time.Duration) bool {
-	last := p.views.Now()
-	if last == 0 || time.UnixMicro(p.Now().Time).Sub(time.UnixMilli(last)) < longOutage {
-		return false
-	}
-	p.leader.pausedUntil = p.host.Mono() + patience
-	return true
-}
-
-// LayoutFetched ends the wait that AwaitLayout began.
-func (p *Partition) LayoutFetched() {
-	if l := p.leader; l != nil && l.lastIndex == 0 {
-		l.pausedUntil = 0
 	}
 }
 

@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -76,4 +77,29 @@ func TestALinearizableReadFindsNoKeyWhoseTimeCameAfterTheLastEntry(t *testing.T)
 	want(t, "entries that this read has cost", d.p.Applied()-applied, 0)
 	d.now += time.Hour
 	want(t, "its version an hour later", get(), 0)
+}
+
+func TestALinearizableReadWaitsForNoBacklogOfDeadlines(t *testing.T) {
+	const keys = 20_000
+	d := newDesk(t)
+	for first := 0; first < keys; first += 100 {
+		cmd := new(api.Command)
+		for i := range 100 {
+			cmd.Effects = append(cmd.Effects, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint("{r}", first+i), TtlMs: 60_000}}})
+		}
+		tag := d.send(cmd)
+		d.commit()
+		want(t, "the puts are refused", d.refusal(tag) != nil, false)
+	}
+	d.now += time.Hour
+	applied := d.p.Applied()
+	tag := d.ask(&api.Query{Namespace: "test", Kind: &api.Query_Get{Get: &api.Get{Key: fmt.Sprint("{r}", keys-1)}}})
+	for d.answers[tag] == nil && d.p.Applied() <= applied+2 {
+		d.runWork()
+		d.now += min(d.advance(), time.Millisecond)
+	}
+	want(t, "it is answered within two entries", d.answers[tag] != nil, true)
+	want(t, "the version of the last key to expire", d.reply(tag).GetKey().Version, 0)
+	d.commit()
+	want(t, "the backlog has taken many more", d.p.Applied() > applied+4, true)
 }

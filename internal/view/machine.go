@@ -99,6 +99,9 @@ func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 // Now is the log time of the last entry.
 func (m *Machine) Now() int64 { return m.tx.Now }
 
+// RetentionHeld tells whether the last entry was made under settings that may have been out of date.
+func (m *Machine) RetentionHeld() bool { return m.tx.RetentionHeld() }
+
 // NextDue gives the times before which no deadline and no chore needs an entry.
 func (m *Machine) NextDue() (deadline, chore int64) {
 	if m.tx.Sweeping() {
@@ -131,6 +134,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 
 	tx.Begin(at, term)
+	tx.HoldRetention(entry.SettingsKnownUntilMs != 0 && at.Now > entry.SettingsKnownUntilMs)
 	tx.Claiming = entry.Claiming
 	out.Split = entry.Split != nil
 	if out.Split {

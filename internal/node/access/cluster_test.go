@@ -573,3 +573,18 @@ func TestASecretIsInNoLogNoErrorAndNoFile(t *testing.T) {
 	}
 	c.want("the secret is in:\n"+said.String(), strings.Contains(said.String(), random), false)
 }
+
+// The clock by which tokens are judged is the machine's, which is here five minutes ahead of those that make log time.
+func TestATokenThatIsMadeByAClockThatIsAheadLivesNoLonger(t *testing.T) {
+	trueTime := func() time.Time { return time.Now().Add(-5 * time.Minute) }
+	c := start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) { cfg.Now = trueTime }})
+	before := trueTime()
+	created, err := apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Create(c.ctx, &api.CreateToken{
+		Name: "short", Right: api.Right_RIGHT_READ, Namespace: api.DefaultNamespace, TtlMs: time.Hour.Milliseconds(),
+	})
+	c.must(err)
+	began := time.UnixMilli(created.Token.ExpiresAtMs).Add(-time.Hour)
+	if began.Before(before.Add(-2*time.Second)) || began.After(trueTime().Add(2*time.Second)) {
+		t.Fatalf("it was asked for at %v, and its hour began at %v", before, began)
+	}
+}

@@ -81,6 +81,11 @@ var refuseIdempotencyKey connect.UnaryInterceptorFunc = func(next connect.UnaryF
 
 // change is Member.ChangeLayout with a time-out, and an error that an operator can act on.
 func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
+	return n.withDirectory(ctx, func(ctx context.Context, m *member.Member) (*api.Layout, error) { return m.ChangeLayout(ctx, edit) })
+}
+
+// withDirectory is change for work that needs more of the directory than one edit.
+func (n *Node) withDirectory(ctx context.Context, work func(context.Context, *member.Member) (*api.Layout, error)) (*api.Layout, error) {
 	m, err := n.Member()
 	if err != nil {
 		return nil, err
@@ -91,7 +96,7 @@ func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	layout, err := m.ChangeLayout(ctx, edit)
+	layout, err := work(ctx, m)
 	if refusal := driver.Refusal(err); refusal.GetCode() == api.Code_CODE_UNAVAILABLE {
 		explained := api.Errorf(refusal.Code, "this needs a majority of the directory's replicas, on nodes %v, "+
 			"and node %d cannot reach one: see `keelson cluster status`", m.Layout().Partition(directory.ID).Nodes, m.ID)

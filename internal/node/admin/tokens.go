@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/gossip"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -44,9 +45,19 @@ func (tokenService) WhoAmI(ctx context.Context, _ *api.Empty) (*api.Rights, erro
 }
 
 func (s tokenService) Create(ctx context.Context, wish *api.CreateToken) (created *api.NewToken, err error) {
-	_, err = s.change(ctx, func(layout *api.Layout) (refusal *api.Error) {
-		created, refusal = access.Create(layout, wish, time.Now())
-		return refusal
+	_, err = s.withDirectory(ctx, func(ctx context.Context, m *member.Member) (*api.Layout, error) {
+		// If this node's clock is ahead, the token would live longer by that much on all nodes, or take the place of one that is still good.
+		now, err := m.DirectoryTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if own := time.Now(); own.Before(now) {
+			now = own
+		}
+		return m.ChangeLayout(ctx, func(layout *api.Layout) (refusal *api.Error) {
+			created, refusal = access.Create(layout, wish, now)
+			return refusal
+		})
 	})
 	return created, err
 }

@@ -34,8 +34,8 @@ const turnPatience = 50 * time.Millisecond
 // handOverTime is how long a leader tries to pass the lead on.
 const handOverTime = 2 * time.Second
 
-// layoutPatience is how long a new leader waits for the directory after an outage. It must be able to serve without that.
-const layoutPatience = time.Second
+// layoutTime bounds one read of the directory after an outage.
+const layoutTime = 10 * time.Second
 
 var errStarting = errors.New("starting")
 

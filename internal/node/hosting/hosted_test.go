@@ -85,7 +85,7 @@ func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
 				return layout, nil
 			}}, layout)
 			applied := func() (index uint64) {
-				time.Sleep(layoutPatience / 4)
+				time.Sleep(250 * time.Millisecond)
 				_ = h.call(t.Context(), func(l *loop) { index = l.partition.Applied() })
 				return index
 			}

@@ -51,6 +51,8 @@ type loop struct {
 	stopwatch stopwatch
 	scrubs    scrubs
 	sampleAt  time.Duration
+	// timeUncertain is as of the last sample.
+	timeUncertain bool
 
 	// heldSyncs counts the commands that wait in holdForPositions.
 	heldSyncs atomic.Int32
@@ -85,6 +87,9 @@ func (l *loop) run() (err error) {
 	l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse)
 	if err == nil {
 		l.partition.Track(l.cfg.Progress)
+		if l.cfg.FetchLayout != nil {
+			l.partition.FetchLayoutWith(l.fetchLayout)
+		}
 		l.turning.Unlock()
 		l.change(func() { l.loop = l })
 		l.working.Go(l.watchTurns)
@@ -185,7 +190,20 @@ func (l *loop) sampleFitness(now time.Duration) {
 		l.sampleAt = now + fitness.SampleEvery
 		syncs, commits := l.partition.Syncs(), l.partition.Work().Commits
 		l.Fitness.Sample(&syncs, &commits)
+		l.reportClocks()
 	}
+}
+
+// reportClocks says why runs wait for the time, which nothing else would show.
+func (l *loop) reportClocks() {
+	at := partition.ViewTime(l.partition.Now(), 0)
+	uncertain := l.leading && at.Uncertain()
+	if uncertain && !l.timeUncertain && l.cfg.Replica.Logger != nil {
+		l.cfg.Replica.Logger.Warn("the partition's clocks disagree, and too few answer to outvote the wrong one: "+
+			"Run.Now, new schedules and signals near a deadline wait until the clock is set or the missing node is back",
+			"partition", l.cfg.Replica.Group, "apart", time.Duration(at.UncertainUpTo()-at.Now)*time.Millisecond)
+	}
+	l.timeUncertain = uncertain
 }
 
 // setAlarm asks for a turn after wait, or sooner if a tick is due and the partition does not rest.
@@ -268,13 +286,15 @@ func (l *loop) Leading(leading bool) {
 		l.leading = leading
 		l.closeUnfitLinks()
 	})
-	if leading && l.cfg.FetchLayout != nil && l.partition.AwaitLayout(layoutPatience) {
-		l.Go(func() {
-			ctx, cancel := context.WithTimeout(l.ctx, layoutPatience)
-			defer cancel()
-			_, _ = l.cfg.FetchLayout(ctx) // Without it, the layout that gossip has brought must do.
-		}, l.partition.LayoutFetched)
-	}
+}
+
+func (l *loop) fetchLayout(done func(error)) {
+	var err error
+	l.Go(func() {
+		ctx, cancel := context.WithTimeout(l.ctx, layoutTime)
+		defer cancel()
+		_, err = l.cfg.FetchLayout(ctx)
+	}, func() { done(err) })
 }
 
 func (l *loop) Relay(slot uint32, batch []byte, done func(*api.Error)) {

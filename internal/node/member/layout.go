@@ -59,6 +59,11 @@ func (m *Member) FetchLayout(ctx context.Context) (*api.Layout, error) {
 	return layout, err
 }
 
+// DirectoryTime is a time that most of the directory's clocks have reached.
+func (m *Member) DirectoryTime(ctx context.Context) (time.Time, error) {
+	return directory.Time(ctx, m.trusted)
+}
+
 // ChangeLayout edits the layout in the directory, and takes up the result.
 func (m *Member) ChangeLayout(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
 	layout, err := m.writer.Change(ctx, edit)

@@ -51,7 +51,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 	take := func(change state.Key, value []byte) (more bool) {
 		var write viewpb.KeyWrite
 		state.Decode(value, &write)
-		if leaves := write.AgingMs + keptMs(tx) + 1; leaves > tx.Aging() {
+		if leaves := write.AgingMs + keptMs(tx) + 1; leaves > tx.RetentionClock() {
 			log.ScheduledMs = leaves + trimEveryMs
 			return false
 		}

@@ -62,7 +62,7 @@ func (tx *Tx) agendaStart(agenda Table) *int64 {
 // agendaNow reads an agenda's clock.
 func (tx *Tx) agendaNow(agenda Table) int64 {
 	if agenda == Chores {
-		return tx.Aging()
+		return tx.RetentionClock()
 	}
 	return tx.Now
 }

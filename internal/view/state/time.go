@@ -82,8 +82,31 @@ func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady 
 // was written while it trailed would grow older by the jump. This one gains only what has surely passed.
 func (tx *Tx) Aging() int64 { return tx.head.AgingMs }
 
-// AgingBefore is the aging clock as of the entry before the present one. No reader has seen a later time.
-func (tx *Tx) AgingBefore() int64 { return tx.Aging() - tx.agedMs }
+// RetentionClock is the aging clock for the retentions that are settings of the cluster, and for chores. It is held
+// while the settings may be out of date, since nothing would bring back what a raised retention was meant to keep.
+func (tx *Tx) RetentionClock() int64 {
+	if tx.RetentionHeld() {
+		return *tx.head.RetentionHeldAtMs
+	}
+	return tx.Aging()
+}
+
+// RetentionHeld tells whether the RetentionClock stands still.
+func (tx *Tx) RetentionHeld() bool { return tx.head.RetentionHeldAtMs != nil }
+
+// RetentionClockBefore is as of the entry before the present one. No reader has seen a later time.
+func (tx *Tx) RetentionClockBefore() int64 { return tx.retentionClockBefore }
+
+// HoldRetention comes right after Begin. It keeps the RetentionClock where the last entry has left it, or lets it catch up.
+func (tx *Tx) HoldRetention(held bool) {
+	tx.head.RetentionHeldAtMs = nil
+	if held {
+		tx.head.RetentionHeldAtMs = new(tx.retentionClockBefore)
+	}
+}
+
+// heldPauseMs is how long a removal is put off at least while the RetentionClock is held.
+const heldPauseMs = 10_000
 
 // Aged is the first time on the aging clock at which what is written now is surely of some age.
 func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
@@ -91,10 +114,14 @@ func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
 // KeptUntil is the time on the aging clock at which a retention that began at since is over, or 0 if that time has come.
 // A chore asks before it removes anything, since the retention may have been raised after the chore was scheduled.
 func (tx *Tx) KeptUntil(since, retentionMs int64) int64 {
-	if until := since + retentionMs + 1; until > tx.Aging() {
-		return until
+	until := since + retentionMs + 1
+	switch {
+	case until <= tx.RetentionClock():
+		return 0
+	case tx.RetentionHeld():
+		return max(until, tx.Aged(heldPauseMs))
 	}
-	return 0
+	return until
 }
 
 // NoteRunRetention follows a change of the settings.
@@ -110,7 +137,7 @@ func (tx *Tx) MayBeEarlyRemoval(at int64) bool { return at <= tx.head.EarlyRemov
 // age advances the aging clock to an entry. It takes the same two proofs as a doubt does: what the
 // steady clock has counted, or how far log time has passed the last entry's ceiling.
 func (tx *Tx) age(at Time) {
-	tx.agedMs = max(at.Steady-tx.head.SteadyMs, at.Now-tx.head.CeilingMs, 0)
-	tx.head.AgingMs += tx.agedMs
+	tx.retentionClockBefore = tx.RetentionClock()
+	tx.head.AgingMs += max(at.Steady-tx.head.SteadyMs, at.Now-tx.head.CeilingMs, 0)
 	tx.head.CeilingMs = at.latest() + 1
 }

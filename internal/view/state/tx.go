@@ -48,10 +48,11 @@ type Tx struct {
 	census   census
 	meter    meter
 	gapMs    int64 // since the last entry
-	agedMs   int64 // the same on the aging clock
 	arena    []byte
 	lenders  []lender
 	owed     []lender // those that have lent since the last Enter
+
+	retentionClockBefore int64
 }
 
 var (

@@ -34,8 +34,10 @@ func (s *stream) maxAge(tx *state.Tx) int64 {
 
 // retention is the bound that a record must reach to be kept.
 func (s *stream) retention(tx *state.Tx) (bound mark) {
-	if age := s.maxAge(tx); age > 0 {
+	if age := s.maxAge(tx); age > 0 && s.OwnRetention {
 		bound.agingMs = tx.Aging() - age
+	} else if age > 0 {
+		bound.agingMs = tx.RetentionClock() - age
 	}
 	if s.MaxBytes > 0 && s.TotalBytes > s.MaxBytes {
 		bound.bytesBefore = s.TotalBytes - s.MaxBytes
@@ -110,7 +112,7 @@ func DefaultChanged(tx *state.Tx, earlierMs int64) {
 	var defaults viewpb.StreamDefaults
 	tx.Load(defaultsKey, &defaults)
 	if earlierMs > 0 {
-		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.AgingBefore()-earlierMs)
+		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.RetentionClockBefore()-earlierMs)
 	}
 	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Aging())
 	defaults.SweepFrom = state.Key{byte(Heads)}

@@ -94,9 +94,11 @@ type Entry struct {
 	// The leases that have a claim waiting at the leader, in order, if one of the commands counts a crew.
 	Claiming []uint64 `protobuf:"varint,9,rep,packed,name=claiming,proto3" json:"claiming,omitempty"`
 	// The leader's Head.refused. A replica with fewer has applied something that its group did not.
-	Refused       uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refused uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
+	// If the entry's log time is later than this, the leader may have missed a change of the settings. 0 stands for never.
+	SettingsKnownUntilMs int64 `protobuf:"varint,10,opt,name=settings_known_until_ms,json=settingsKnownUntilMs,proto3" json:"settings_known_until_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -188,6 +190,13 @@ func (x *Entry) GetClaiming() []uint64 {
 func (x *Entry) GetRefused() uint32 {
 	if x != nil {
 		return x.Refused
+	}
+	return 0
+}
+
+func (x *Entry) GetSettingsKnownUntilMs() int64 {
+	if x != nil {
+		return x.SettingsKnownUntilMs
 	}
 	return 0
 }
@@ -385,6 +394,8 @@ type Head struct {
 	// The aging clock, and a time that was surely after the last entry.
 	AgingMs   int64 `protobuf:"varint,12,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
 	CeilingMs int64 `protobuf:"varint,13,opt,name=ceiling_ms,json=ceilingMs,proto3" json:"ceiling_ms,omitempty"`
+	// Set while the settings may be out of date: the time on the aging clock up to which the retentions in them count.
+	RetentionHeldAtMs *int64 `protobuf:"varint,71,opt,name=retention_held_at_ms,json=retentionHeldAtMs,proto3,oneof" json:"retention_held_at_ms,omitempty"`
 	// A run's removal that is scheduled up to this time on the aging clock may be from before a raise of the retention.
 	EarlyRemovalsUntilMs int64 `protobuf:"varint,70,opt,name=early_removals_until_ms,json=earlyRemovalsUntilMs,proto3" json:"early_removals_until_ms,omitempty"`
 	// After a split: the key from which the other half's rows have yet to be deleted.
@@ -512,6 +523,13 @@ func (x *Head) GetAgingMs() int64 {
 func (x *Head) GetCeilingMs() int64 {
 	if x != nil {
 		return x.CeilingMs
+	}
+	return 0
+}
+
+func (x *Head) GetRetentionHeldAtMs() int64 {
+	if x != nil && x.RetentionHeldAtMs != nil {
+		return *x.RetentionHeldAtMs
 	}
 	return 0
 }
@@ -1055,7 +1073,7 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xa5\x02\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xdc\x02\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1065,7 +1083,9 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\rdeadline_rows\x18\a \x01(\rR\fdeadlineRows\x12)\n" +
 	"\x05split\x18\b \x01(\v2\x13.keelson.view.SplitR\x05split\x12\x1a\n" +
 	"\bclaiming\x18\t \x03(\x04R\bclaiming\x12\x18\n" +
-	"\arefused\x18( \x01(\rR\arefused\"T\n" +
+	"\arefused\x18( \x01(\rR\arefused\x125\n" +
+	"\x17settings_known_until_ms\x18\n" +
+	" \x01(\x03R\x14settingsKnownUntilMs\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1082,7 +1102,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xb6\x06\n" +
+	"restoredMs\"\x85\a\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1094,7 +1114,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x19\n" +
 	"\baging_ms\x18\f \x01(\x03R\aagingMs\x12\x1d\n" +
 	"\n" +
-	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x125\n" +
+	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x124\n" +
+	"\x14retention_held_at_ms\x18G \x01(\x03H\x00R\x11retentionHeldAtMs\x88\x01\x01\x125\n" +
 	"\x17early_removals_until_ms\x18F \x01(\x03R\x14earlyRemovalsUntilMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
@@ -1115,7 +1136,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x06format\x18\t \x01(\rR\x06format\x12\x18\n" +
 	"\arefused\x18( \x01(\rR\arefused\x125\n" +
 	"\n" +
-	"late_flows\x18) \x03(\v2\x16.keelson.view.LateFlowR\tlateFlows\"]\n" +
+	"late_flows\x18) \x03(\v2\x16.keelson.view.LateFlowR\tlateFlowsB\x17\n" +
+	"\x15_retention_held_at_ms\"]\n" +
 	"\bLateFlow\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x06R\x04flow\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12$\n" +
@@ -1209,6 +1231,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 	if File_internal_view_viewpb_entry_proto != nil {
 		return
 	}
+	file_internal_view_viewpb_entry_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -59,6 +59,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.SettingsKnownUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsKnownUntilMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Claiming) > 0 {
 		var pksize2 int
 		for _, num := range m.Claiming {
@@ -342,6 +347,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.RetentionHeldAtMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RetentionHeldAtMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.EarlyRemovalsUntilMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlyRemovalsUntilMs))
@@ -925,6 +937,9 @@ func (m *Entry) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.SettingsKnownUntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsKnownUntilMs))
+	}
 	if m.Refused != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refused))
 	}
@@ -1083,6 +1098,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.EarlyRemovalsUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlyRemovalsUntilMs))
+	}
+	if m.RetentionHeldAtMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RetentionHeldAtMs))
 	}
 	if m.LastLossMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastLossMs))
@@ -1602,6 +1620,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Claiming", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsKnownUntilMs", wireType)
+			}
+			m.SettingsKnownUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsKnownUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 40:
 			if wireType != 0 {
@@ -2642,6 +2679,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionHeldAtMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionHeldAtMs = &v
 		case 124:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastLossMs", wireType)
@@ -3888,6 +3945,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Claiming", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsKnownUntilMs", wireType)
+			}
+			m.SettingsKnownUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsKnownUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
@@ -4928,6 +5004,26 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionHeldAtMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionHeldAtMs = &v
 		case 124:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastLossMs", wireType)

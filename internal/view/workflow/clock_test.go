@@ -1,6 +1,8 @@
 package workflow_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -101,4 +103,56 @@ func TestSchedulesThatWouldShareRunIDsOrHaveNoIntervalAreRefused(t *testing.T) {
 		c.ok(set(names[0], ""))
 		c.ok(set(names[1], "@hourly"))
 	}
+}
+
+func signalUntil(deadline int64) *api.Command {
+	wait := signalOr("s", 0)
+	wait.Step.Wait.ForMs, wait.Step.Wait.UntilMs = nil, &deadline
+	return wait
+}
+
+// Two clocks are a day apart when the signal comes, and the deadline lies between them.
+func TestASignalWinsOnlyIfItCameBeforeTheTrueDeadline(t *testing.T) {
+	for name, jump := range map[string]int64{"the later clock was fast": 0, "the earlier clock was slow": day} {
+		for _, order := range []string{"wait, signal, agree", "signal, wait, agree", "signal, agree, wait"} {
+			for _, disagreeFor := range []int64{minute, 20 * minute} {
+				t.Run(fmt.Sprint(name, ": ", order, " after ", disagreeFor), func(t *testing.T) {
+					c, _, h := story(t)
+					wait, waits := signalUntil(c.at.Now+10*minute), false
+					c.at.Ceiling = c.at.Now + day
+					for what := range strings.SplitSeq(order, ", ") {
+						switch what {
+						case "wait":
+							h.step("0", wait)
+							waits = true
+						case "signal":
+							c.send(keyed(h.id(), "first"))
+							c.send(keyed(h.id(), "second"))
+						case "agree":
+							c.at.Ceiling += disagreeFor
+							c.pass(disagreeFor)
+							want(t, "it has guessed", waits && h.await("0").GetStep().Event != nil, false)
+							c.at.Now, c.at.Ceiling = c.at.Now+jump, 0
+							c.pass(5000)
+						}
+					}
+					event := h.await("0").GetStep().GetEvent()
+					if timedOut := event.GetFailure().GetKind() == api.Failure_KIND_TIMEOUT; timedOut != (jump > 0) || !timedOut && event.GetSignalKey() != "first" {
+						t.Fatalf("the wait has ended with %v", event)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestASignalThatIsInTimeByEveryClockWinsAtOnce(t *testing.T) {
+	c, _, h := story(t)
+	deadline := c.at.Now + 2*day
+	c.at.Ceiling = c.at.Now + day
+	c.send(keyed(h.id(), "first"))
+	want(t, "the signal that was waiting", h.step("0", signalUntil(deadline)).GetEvent().GetSignalKey(), "first")
+	h.step("1", signalUntil(deadline))
+	c.send(keyed(h.id(), "second"))
+	want(t, "the signal that was awaited", h.await("1").GetStep().GetEvent().GetSignalKey(), "second")
 }

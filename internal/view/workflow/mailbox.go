@@ -65,7 +65,11 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 		*field = &pb.Mailbox{Number: number, Keys: new(pb.Tape)}
 	}
 	m := *field
-	tx.Create(signalKey(tx, m.Number, s.Name, number, r.slot), &pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key})
+	arrival := &pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key}
+	if tx.Uncertain() {
+		arrival.UncertainUpToMs, arrival.AgingMs = tx.UncertainUpTo(), tx.Aging()
+	}
+	tx.Create(signalKey(tx, m.Number, s.Name, number, r.slot), arrival)
 	if s.Start != nil {
 		start := r.pendingStart(s.Start)
 		start.Signal = s.Name

@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -241,7 +242,7 @@ func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
 func (r *run) nextDue() int64 {
 	due := max(r.ExpiresAtMs, r.WakeAtMs, r.ProbeAtMs)
 	for _, o := range r.Open {
-		if at := o.Step.WakeAtMs; at != 0 && (due == 0 || at < due) {
+		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && (due == 0 || at < due) {
 			due = at
 		}
 	}

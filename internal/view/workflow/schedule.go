@@ -111,7 +111,7 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, &pb.Notice{Repetition: tx.RepetitionAt(at)})
 }
 
-// uncertainPauseMs is how often a schedule looks whether the clocks agree again.
+// uncertainPauseMs is how often a schedule or a wait looks whether the clocks agree again.
 const uncertainPauseMs = 5000
 
 // settleFirstTime is for a schedule that was set while log time may have been far behind. What was then its next time may lie

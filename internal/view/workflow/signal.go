@@ -92,9 +92,15 @@ func (r *run) nextReader() string {
 }
 
 // endWait gives a signal to the first wait that is open for it, and tells whether one has read it.
+// It passes over a wait whose deadline may really be over, which decideWait will look at.
 func (r *run) endWait(s *api.Signal) (read bool) {
+	for _, o := range r.Open {
+		if o.Step.Signal == s.Name && hasFixedDeadline(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
+			o.UndecidedUntilMs = r.tx.Now + uncertainPauseMs
+		}
+	}
 	for !read {
-		i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name })
+		i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name && o.UndecidedUntilMs == 0 })
 		if i < 0 {
 			return false
 		}

@@ -33,6 +33,11 @@ func (r *run) wait(step *api.Step) *api.Event {
 	signal := r.oldestSignal(wait.Signal)
 	end := r.childsEnd(wait.ChildRunId, wait.ChildUid)
 	switch {
+	case hasFixedDeadline(o) && signal.GetUncertainUpToMs() != 0:
+		if event := r.decideWait(o); event != nil || o.UndecidedUntilMs != 0 {
+			return event
+		}
+		return r.recordWinner(o, timedOut)
 	case inTime(signal.Arrival) && (end == nil || signal.TimeMs <= end.TimeMs):
 		event, read := r.recordSignal(o, signal.Arrival)
 		if read {
@@ -43,6 +48,33 @@ func (r *run) wait(step *api.Step) *api.Event {
 		return r.recordWinner(o, end)
 	case deadline != 0 && deadline <= r.tx.Now:
 		return r.recordWinner(o, timedOut)
+	}
+	return nil
+}
+
+// hasFixedDeadline tells whether an open step waits for a signal until a time of day, after which the signal must lose.
+func hasFixedDeadline(o *pb.Open) bool {
+	return o.Step.Signal != "" && o.Step.ChildRunId == "" && o.Step.WakeAtMs != 0 && !o.Relative && o.Doubt == nil
+}
+
+// decideWait is for a wait with a fixed deadline whose signal may have come while log time was far behind. The signal wins if it was
+// surely in time. Otherwise the wait is undecided until the clocks agree, since a fast clock looks just like a slow one until then.
+// It gives the event if the signal has won. A wait that is not left undecided has no signal, or its deadline has come.
+func (r *run) decideWait(o *pb.Open) *api.Event {
+	tx, signal, deadline := r.tx, r.oldestSignal(o.Step.Signal), o.Step.WakeAtMs
+	o.UndecidedUntilMs = 0
+	switch {
+	case signal.Arrival == nil:
+	case max(signal.TimeMs, tx.NoLaterThan(signal.UncertainUpToMs, signal.AgingMs)) < deadline:
+		event, read := r.recordSignal(o, signal.Arrival)
+		if read {
+			r.removeSignal(signal)
+		}
+		return event
+	case tx.Uncertain() && signal.TimeMs < deadline:
+		o.UndecidedUntilMs = tx.Now + uncertainPauseMs
+	case deadline > tx.Now:
+		o.UndecidedUntilMs = deadline // No later signal may overtake this one meanwhile.
 	}
 	return nil
 }
@@ -135,7 +167,11 @@ func (r *run) fireTimers() {
 		}
 	}
 	for _, o := range slices.Clone(r.Open) {
-		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now {
+		if o.UndecidedUntilMs != 0 && r.decideWait(o) != nil {
+			r.addNews()
+			continue
+		}
+		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now || o.UndecidedUntilMs != 0 {
 			continue
 		}
 		if proven := r.tx.Proven(o.Doubt); proven > r.tx.Now {

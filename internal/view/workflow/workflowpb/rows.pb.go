@@ -1327,9 +1327,11 @@ type Open struct {
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	// Of a call: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
-	Interrupted   bool `protobuf:"varint,60,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interrupted bool `protobuf:"varint,60,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// Of a wait: a signal has come while the time was uncertain, perhaps after the deadline. This is when to look again.
+	UndecidedUntilMs int64 `protobuf:"varint,70,opt,name=undecided_until_ms,json=undecidedUntilMs,proto3" json:"undecided_until_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -1474,6 +1476,13 @@ func (x *Open) GetInterrupted() bool {
 	return false
 }
 
+func (x *Open) GetUndecidedUntilMs() int64 {
+	if x != nil {
+		return x.UndecidedUntilMs
+	}
+	return 0
+}
+
 type Ending struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// UNSPECIFIED to continue as new, with the result as input.
@@ -1552,9 +1561,12 @@ type Arrival struct {
 	Failure *api.Failure           `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	Trace   *api.Trace             `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	// A signal's key.
-	Key           string `protobuf:"bytes,50,opt,name=key,proto3" json:"key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Key string `protobuf:"bytes,50,opt,name=key,proto3" json:"key,omitempty"`
+	// If log time may have been far behind then: the latest that the true time can have been, and the aging clock.
+	UncertainUpToMs int64 `protobuf:"varint,60,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
+	AgingMs         int64 `protobuf:"varint,61,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Arrival) Reset() {
@@ -1620,6 +1632,20 @@ func (x *Arrival) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *Arrival) GetUncertainUpToMs() int64 {
+	if x != nil {
+		return x.UncertainUpToMs
+	}
+	return 0
+}
+
+func (x *Arrival) GetAgingMs() int64 {
+	if x != nil {
+		return x.AgingMs
+	}
+	return 0
 }
 
 // Child is what a run knows of another whose end it may wait for.
@@ -2193,7 +2219,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\x87\x04\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xb5\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2212,18 +2238,21 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x19\n" +
 	"\bwas_lost\x18| \x01(\bR\awasLost\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\x12 \n" +
-	"\vinterrupted\x18< \x01(\bR\vinterrupted\"\xab\x01\n" +
+	"\vinterrupted\x18< \x01(\bR\vinterrupted\x12,\n" +
+	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12+\n" +
-	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xa4\x01\n" +
+	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xec\x01\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12'\n" +
 	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x10\n" +
-	"\x03key\x182 \x01(\tR\x03key\"`\n" +
+	"\x03key\x182 \x01(\tR\x03key\x12+\n" +
+	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
+	"\baging_ms\x18= \x01(\x03R\aagingMs\"`\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +

@@ -1426,6 +1426,13 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.UndecidedUntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndecidedUntilMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Interrupted {
 		i--
 		if m.Interrupted {
@@ -1687,6 +1694,20 @@ func (m *Arrival) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgingMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.UncertainUpToMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainUpToMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Key) > 0 {
 		i -= len(m.Key)
@@ -2756,6 +2777,9 @@ func (m *Open) SizeVT() (n int) {
 	if m.Interrupted {
 		n += 3
 	}
+	if m.UndecidedUntilMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndecidedUntilMs))
+	}
 	if m.WasLost {
 		n += 3
 	}
@@ -2829,6 +2853,12 @@ func (m *Arrival) SizeVT() (n int) {
 	l = len(m.Key)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncertainUpToMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncertainUpToMs))
+	}
+	if m.AgingMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgingMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6754,6 +6784,25 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Interrupted = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndecidedUntilMs", wireType)
+			}
+			m.UndecidedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndecidedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 124:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WasLost", wireType)
@@ -7166,6 +7215,44 @@ func (m *Arrival) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Key = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainUpToMs", wireType)
+			}
+			m.UncertainUpToMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainUpToMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgingMs", wireType)
+			}
+			m.AgingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11916,6 +12003,25 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Interrupted = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndecidedUntilMs", wireType)
+			}
+			m.UndecidedUntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndecidedUntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 124:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WasLost", wireType)
@@ -12326,6 +12432,44 @@ func (m *Arrival) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Key = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainUpToMs", wireType)
+			}
+			m.UncertainUpToMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainUpToMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgingMs", wireType)
+			}
+			m.AgingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
