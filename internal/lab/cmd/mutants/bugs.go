@@ -135,7 +135,7 @@ var bugs = []bug{
 		{"internal/view/limit/gate.go", "g.burst - g.Unused - (", "g.burst - ("},
 	}},
 	{"permit-never-returns", []edit{
-		{"internal/view/limit/limit.go", "giveBack(tx, kind.Grant.Permit)", ""},
+		{"internal/view/limit/limit.go", "kind.Grant) {\n\t\t\tgiveBack(tx, kind.Grant.Permit)", "kind.Grant) {"},
 	}},
 
 	{"move-ends-early", []edit{
