@@ -9,8 +9,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/access"
-	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/gossip"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/peers"
 )
 
