@@ -24,3 +24,7 @@ Format: one more number in an ended run's row, in the partition's head and in an
 
 - `TransactOnce`, in both SDKs: the partition knows its keys by their prefix, and keeps them by the same rule. Such a key ends when the agenda reaches it, which may be a moment after its TTL.
 - Replaced runs, signals that came before their run, and the keys of signals go with a run's row, and are kept with it.
+
+## Review
+
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.

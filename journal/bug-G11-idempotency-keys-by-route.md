@@ -23,3 +23,7 @@ Format: the record's key is longer by the route. Speed was not measured.
 ## Relatives
 
 The rule is the partition's, so this mends both SDKs, HTTP and the command line, and tenants that count their keys alike.
+
+## Review
+
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.

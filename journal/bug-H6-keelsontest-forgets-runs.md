@@ -23,3 +23,7 @@ A test that looks at a run more than a day after its end must set the option.
 ## Relatives
 
 Early signals and the keys of signals last by the same setting.
+
+## Review
+
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.

@@ -23,3 +23,7 @@ Letters that nobody discards take disk without a limit. Protocol: a queue's coun
 ## Relatives
 
 Jobs, starts and writes from an outbox are in the same queue, and are kept too.
+
+## Review
+
+A second reader reran the case that first showed the bug, and found the changed test as strict as the one before. No further variant was written.

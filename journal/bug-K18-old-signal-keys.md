@@ -23,3 +23,7 @@ Format: a new table. Beyond 16,384 keys, each keyed signal costs a row, a chore 
 ## Relatives
 
 A mailbox's tape forgot the key of a signal that was still unread in the same way, and has the same fix.
+
+## Review
+
+A second reader reran the case that first showed the bug, and found the changed test as strict as the one before. No further variant was written.

@@ -25,3 +25,7 @@ Format: a history can have 32,000 steps, and a claim 15.5 MiB. Speed was not mea
 ## Relatives
 
 The TypeScript worker gets the same answers from the partition. A compensating `Commit` whose large result does not fit is still recorded as failed, and the run's error says so. A `Call` whose outcome does not fit blocks its run, which does not end either.
+
+## Review
+
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.

@@ -23,3 +23,7 @@ One more write and read of the run's row in a step that has a start with a polic
 ## Relatives
 
 No other effect that a step may have can end a run.
+
+## Review
+
+A second reader sent random commands through the views for over six minutes, on two replicas with splits and restarts, and with the commands that used to show this bug. Nothing failed.

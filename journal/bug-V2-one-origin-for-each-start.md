@@ -23,3 +23,7 @@ Format: a run that an outbox starts has another uid than it would have had. Spee
 ## Relatives
 
 Jobs with one run id had the same fault, and are in the test. A start beside a signal with a start is numbered in the same way.
+
+## Review
+
+A second reader sent random commands through the views for over six minutes, on two replicas with splits and restarts, and with the commands that used to show this bug. Nothing failed.

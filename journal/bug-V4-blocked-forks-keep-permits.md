@@ -23,3 +23,7 @@ A fork that waits for newer code takes room under the limit meanwhile, as other 
 ## Relatives
 
 A rate limit uses the same permits.
+
+## Review
+
+A second reader sent random commands through the views for over six minutes, on two replicas with splits and restarts, and with the commands that used to show this bug. Nothing failed.

@@ -30,3 +30,5 @@ Cancel, terminate and pause of the new run, a signal with a start of its workflo
 
 A second reader lost the old run's last step while a successor waited. The old run was then terminated, and closed a mailbox that was already the successor's, so the new run's
 signals became undelivered. That is mended (`TestASuccessorKeepsItsSignalsIfTheLastStepBeforeItIsLost`).
+
+About 2,000 sequences of four starts, controls and signals were each run with and without a step out. Their answers and ends were the same, but for `started` and `accepted` as said above.

@@ -33,3 +33,5 @@ without loading the work or granting anything in that item (`TestALimitLosesNoRo
 
 Work whose own ask or grant is refused still never begins. To ask again would meet the same bug again, without end. That is a known issue (`TestARunWhoseGrantWasRefusedStillBegins`).
 By reading, a refused message that frees an order key leaves that key shut in the same way.
+
+Each of the first six messages into each partition was also refused in turn, while a run with a child, a remote step and a visit was terminated, replaced twice or forked. The run always ended, and its successor began.

@@ -23,3 +23,7 @@ None.
 ## Relatives
 
 A parent's cancel goes through the same function.
+
+## Review
+
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.

@@ -23,3 +23,7 @@ One more request for each step that is out at a split.
 ## Relatives
 
 None.
+
+## Review
+
+A second reader ran the test nine times on crowded cores. Nothing failed. No further variant was written.

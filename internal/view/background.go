@@ -47,10 +47,12 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 	}
 	tx.Enter(message.Namespace)
 	_ = guarded(tx, func() *api.Error {
-		if message.View == viewpb.RelayMessage_VIEW_WORKFLOW {
+		switch message.View {
+		case viewpb.RelayMessage_VIEW_WORKFLOW:
 			workflow.DeadLetter(tx, message.Body, err)
-		} else if message.View == viewpb.RelayMessage_VIEW_LIMIT {
+		case viewpb.RelayMessage_VIEW_LIMIT:
 			limit.Drop(tx, message.Body)
+		default:
 		}
 		return nil
 	})

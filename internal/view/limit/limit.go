@@ -77,8 +77,7 @@ func Drop(tx *state.Tx, body []byte) {
 	}
 	switch kind := message.Kind.(type) {
 	case *viewpb.LimitMessage_Grant_:
-		tx.Delete(askKey(tx, kind.Grant.Asker))
-		giveBack(tx, kind.Grant.Permit)
+		Deliver(tx, body, func(*state.Tx, *Grant) bool { return false }) // as if the work had turned it down
 	case *viewpb.LimitMessage_Used:
 		loadGate(tx, kind.Used.Scope).used(kind.Used).saveCounts()
 	case *viewpb.LimitMessage_Returned:
