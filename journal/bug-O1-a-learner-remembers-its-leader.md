@@ -11,3 +11,5 @@
 **Cost.** None. Only the status has changed.
 
 **Relatives.** `cluster refuse`, the health check and the wait for a quarantine read the same field. The rule also covers a replica in doubt, which may not campaign either.
+
+**Review.** A second reader also lost the leader itself, after the group had been idle for eight seconds. The recovery succeeded twice of twice.

@@ -13,3 +13,5 @@ waited there, and never reached the runtime.
 
 **Relatives.** `Gossip.Run` and `directory.Control` had the same deferred wait, and now cancel first too. The other deferred waits in a node, in the driver and in a backup cancelled first already.
 No turn is taken on the goroutine of an HTTP handler, where the server would swallow a panic.
+
+**Review.** A second reader ran the test in `internal/node` four times on crowded cores, and it passed. No other variant was tried.

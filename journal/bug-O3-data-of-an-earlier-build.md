@@ -20,3 +20,7 @@ a backup, a log's manifest, a state, an entry and an offered snapshot. Neither r
 ## Cost
 
 No data of format 1 can be used, and there is no rolling upgrade from it. We wrote no conversion, since the number does not say which rows such a folder has.
+
+## Review
+
+A second reader found the changed tests of `format`, `inspect` and `replica` as strict as before: only their numbers of formats have moved.

@@ -11,3 +11,5 @@
 **Cost.** A goroutine for each replica while a status is taken.
 
 **Relatives.** The metrics already asked side by side.
+
+**Review.** A second reader ran the test in `internal/node` four times on crowded cores, and it passed. No other variant was tried.

@@ -12,3 +12,5 @@
 
 **Relatives.** The only voter of a group that was growing counted its learners as peers, and set its folder aside when its work met damage. It now keeps the folder and opens it again, as any group of one does
 (`TestTheOnlyVoterKeepsADamagedDiskWhileItsGroupGrows`). A voter of two that meets damage in its work cannot go on, so it is still set aside, and the other has every write for a recovery.
+
+**Review.** A second reader ran the test in `internal/node` four times on crowded cores, and it passed. Its wait of five seconds stays, since nothing shows that a replica has looked at its group. That wait can hide the bug but cannot fail the test, and the test in `placement` needs none.

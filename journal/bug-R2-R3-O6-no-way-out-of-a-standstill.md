@@ -16,3 +16,4 @@ A replica that has resumed, hears no leader and is below its floor names the nod
 
 **Review.** A second reader replaced the sleeps and the skip in `blackout_test.go` by waits for the leader to step down and for its report to arrive. The command line's part of R3 has a test now,
 `TestAVouchGoesOnWithoutAClosedReplicaButNotWithoutANodeThatIsOnlyCutOff`, which fails without it.
+With `floorHolders` taken out, the case "both have heard from it" fails, and "one has heard from it" does not.

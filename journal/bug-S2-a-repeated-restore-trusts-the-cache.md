@@ -13,3 +13,5 @@ A repeated call also repeats the sync of the folder, which may be what had faile
 
 **Relatives.** A replica that resumes a snapshot trusted the files that it had in the same way, if it was killed just after a failed sync. It now writes each such file again before it syncs it, which costs that much disk traffic.
 `TestARewriteSavesWhatAFailedSyncHasLeftInTheCache` covers the rewrite, but no test drives a replica through that order.
+
+**Review.** A second reader read the change and ran the tests of `internal/backup`, which passed. No other order of faults was tried.

@@ -12,3 +12,5 @@ And a part that seemed damaged is checked again, at pauses that double up to a m
 **Cost.** A damaged part is read a few more times, at the scrub's pace, and the rebuild waits for the last of those reads.
 
 **Relatives.** A read error that passes, also on the log's manifest, falls under the second rule. [O7](bug-O7-a-scrub-stops-a-group-of-two.md) is fixed too.
+
+**Review.** A second reader ran the test in `internal/node` four times on crowded cores, and it passed. No other variant was tried.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Relatives.** `drain`, `remove` and `replicas` already look at the layout.
+
+**Review.** A second reader ran the tests of `internal/cli`, which passed. No other variant was tried.
