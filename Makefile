@@ -3,6 +3,9 @@
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
 
+# Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
+C_COMPILER = gcc:gcc gencat:libc6-dev
+
 build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode
 
@@ -14,7 +17,7 @@ test: test-programs ## Run every test, after installing the programs that they d
 	go test -timeout 30m ./...
 
 race: ## Run the tests of the Go SDK and what is under it with the race detector
-	tools/need gcc:gcc
+	tools/need $(C_COMPILER)
 	CGO_ENABLED=1 go test -race -timeout 30m . ./internal/driver ./internal/worker ./internal/transport
 
 open-bugs: test-programs ## Run the tests of the README's known issues, which are expected to fail
@@ -28,7 +31,7 @@ stress: test-programs ## Repeat the tests on a crowded machine (STRESS_RUNS, STR
 	tools/stress $(STRESS_RUNS) $(STRESS_SUITES) $(STRESS_CORES) $(STRESS_TESTS)
 
 test-programs: typescript
-	tools/need chromium:chromium prometheus:prometheus
+	tools/need chromium:chromium prometheus:prometheus $(C_COMPILER)
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0

@@ -11,14 +11,11 @@ import (
 )
 
 func TestTheClientWorksInAFunctionThatCHasCalled(t *testing.T) {
-	if _, err := exec.LookPath("gcc"); err != nil {
-		t.Skip("there is no C compiler")
-	}
 	program := filepath.Join(t.TempDir(), "callback")
 	build := exec.Command("go", "build", "-o", program, "./examples/testdata/callback")
 	build.Env = append(os.Environ(), "CGO_ENABLED=1")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Skipf("it does not build: %v\n%s", err, out)
+		t.Fatalf("it does not build. It needs a C compiler, which `make test` installs: %v\n%s", err, out)
 	}
 	f := newFixture(t, nodetest.Options{})
 	if out, err := exec.CommandContext(f.ctx, program, f.cluster.Addrs[0]).CombinedOutput(); err != nil {

@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -92,7 +93,9 @@ type ownForm struct {
 }
 
 var (
-	jsonForm   = ownForm{hasOwnJSON, marshalJSON, unmarshalJSON}
+	jsonForm = ownForm{hasOwnJSON, marshalJSON, unmarshalJSON}
+	// readerForm is for a type that JSON writes field by field, and that may have inherited the way in which it is read.
+	readerForm = ownForm{func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[json.Unmarshaler]()) }, marshalJSON, unmarshalJSON}
 	customForm = ownForm{
 		has:    func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[CustomEncoding]()) },
 		encode: func(value any) ([]byte, error) { return value.(CustomEncoding).EncodeKeelson() },

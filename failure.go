@@ -160,6 +160,7 @@ func (f *Failure) As(target any) bool {
 	if err != nil { // To report no match would send a live run down another path than it first took.
 		panic(fmt.Sprintf("keelson: the recorded details of the error %q do not fit a %v: %v", f.Code, to.Type(), err))
 	}
+	fixZones(made, map[visit]bool{})
 	to.Set(made.Elem())
 	return true
 }
@@ -226,7 +227,11 @@ func marshalDetails(details any) ([]byte, error) {
 
 func unmarshalDetails(data []byte, into any) error {
 	withErrors := jsonv2.WithUnmarshalers(jsonv2.JoinUnmarshalers(jsonv2.UnmarshalFunc(readError), ownUnmarshalers))
-	return unmarshalWith(jsonv2.JoinOptions(jsonOptions, withErrors), data, into)
+	if err := unmarshalWith(jsonv2.JoinOptions(jsonOptions, withErrors), data, into); err != nil {
+		return err
+	}
+	t := reflect.TypeOf(into).Elem()
+	return cmp.Or(checkNumbers(t, data), checkNulls(t, data))
 }
 
 func writeError(field *error) ([]byte, error) {

@@ -138,6 +138,29 @@ func TestTheFieldsOfAnErrorAreNotChangedEither(t *testing.T) {
 	t.Errorf("they were recorded as %s", causeOf(misspelled{"caf\xe9"}).Details)
 }
 
+type looseError struct {
+	Err   error
+	Value any
+	Count int
+}
+
+func (looseError) Error() string       { return "it is loose" }
+func (looseError) FailureCode() string { return "loose" }
+
+func TestAnErrorsDetailsGetTheChecksOfAnyValue(t *testing.T) {
+	for _, value := range []any{map[float64]int{1: 1}, []any{map[any]int{1: 1, "1": 2}}, int64(1<<60 + 1)} {
+		if data, err := marshalDetails(looseError{Err: ErrTimeout, Value: value}); err == nil {
+			t.Errorf("%#v was recorded as %s, and would come back as something else", value, data)
+		}
+	}
+	if _, err := marshalDetails(looseError{Err: ErrTimeout, Value: int64(1 << 60), Count: 1<<60 + 1}); err != nil {
+		t.Error(err)
+	}
+	if got, ok := errors.AsType[looseError](&Failure{Code: "loose", Details: []byte(`{"Count":null}`)}); ok {
+		t.Errorf("a null was read as %d", got.Count)
+	}
+}
+
 // Each of these would lose an entry, or hide a null or a rounded number from the checks that go by encoding/json's rules.
 func TestATypeThatEncodingJSONTreatsDifferentlyIsRefused(t *testing.T) {
 	type price struct{ Amount float64 }
@@ -212,6 +235,28 @@ func (t *tier) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// These are written field by field, and read by a method. A struct that embeds one inherits that, unless it has its own.
+type (
+	lenient    struct{ ID int }
+	lenientToo struct{ Rank int }
+	lenientSum struct {
+		lenient
+		Cents int
+	}
+)
+
+func (l *lenient) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*struct{ ID int })(l))
+}
+
+func (l *lenientToo) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*struct{ Rank int })(l))
+}
+
+func (l *lenientSum) UnmarshalJSON(data []byte) error {
+	return errors.Join(l.lenient.UnmarshalJSON(data), json.Unmarshal(data, &struct{ Cents *int }{&l.Cents}))
+}
+
 func TestAValueComesBackWholeOrIsRefused(t *testing.T) {
 	type (
 		Base    struct{ ID int }
@@ -265,10 +310,20 @@ func TestAValueComesBackWholeOrIsRefused(t *testing.T) {
 	comesBackOrIsRefused(t, Chain{&Chain{N: 1}, 2})
 	comesBackOrIsRefused(t, map[tier]int{"platinum": 1})
 	comesBackOrIsRefused(t, used)
+	comesBackOrIsRefused(t, []struct {
+		lenient
+		Cents int
+	}{{lenient{1}, 2}})
 
 	storedAsByEncodingJSON(t, []optionalTime{{at, true}, {}})
 	storedAsByEncodingJSON(t, Stamped{Time: at})
 	storedAsByEncodingJSON(t, Chain{N: 1})
+	storedAsByEncodingJSON(t, lenientSum{lenient{1}, 2})
+	storedAsByEncodingJSON(t, struct { // Either of the two keeps the other's method from being inherited.
+		lenient
+		lenientToo
+		N int
+	}{lenient{1}, lenientToo{2}, 3})
 }
 
 func comesBackOrIsRefused[T any](t *testing.T, value T) {

@@ -3,6 +3,7 @@ package keelson
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -23,7 +24,8 @@ func checkNumbers(t reflect.Type, data []byte) error {
 	}
 	exact, decoder := reflect.New(t), json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
-	if err := decoder.Decode(exact.Interface()); err != nil {
+	// The data has been decoded once already. An error's field of the type error does not fit here, and is passed over.
+	if err := decoder.Decode(exact.Interface()); err != nil && !errors.As(err, new(*json.UnmarshalTypeError)) {
 		return err
 	}
 	if number := roundedNumber(exact); number != "" {

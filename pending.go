@@ -28,6 +28,8 @@ type answers struct {
 	sealer  sealer
 	// recording is set while a step encodes the result of this attempt.
 	recording bool
+	// recorded is set if they come from a step's record, and so are for a workflow's code.
+	recorded bool
 }
 
 func (a *answers) allowRecording(allow bool) {
@@ -49,7 +51,11 @@ func (p Pending[T]) Get() (value T, err error) {
 	if r.answers == nil || r.effect < 0 || r.effect >= len(r.answers.results) {
 		return value, invalidf("the write has no answer: it failed, has not committed, went to an outbox, or was not returned from its step")
 	}
-	return answerOf[T](r.answers.sealer, r.answers.results[r.effect])
+	value, err = answerOf[T](r.answers.sealer, r.answers.results[r.effect])
+	if r.answers.recorded {
+		value = withFixedZones(value)
+	}
+	return value, err
 }
 
 // answerOf picks the answer out of a write's result. The type says what is asked for, because a

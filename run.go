@@ -42,6 +42,7 @@ func (r *Run) ID() string { return r.branch.RunID() }
 func (r *Run) Logger() *slog.Logger { return r.branch.Logger() }
 
 // Now is a step that records the cluster's time. It is in UTC, since the next worker may be in another zone.
+// For that reason too, a time in an input, a result or a signal comes with its offset, and never in the local zone.
 func (r *Run) Now() time.Time {
 	return timeOf(r.must(r.branch.Record(api.StepKind_STEP_KIND_VALUE, "now", nil)).TimeMs).UTC()
 }

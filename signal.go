@@ -82,7 +82,7 @@ func (sig Signal[T]) WaitUntil(run *Run, deadline time.Time) (T, error) {
 
 func (sig Signal[T]) wait(run *Run, wait *api.Wait) (payload T, err error) {
 	event := run.branch.WaitForSignal(wait, func(data []byte) *api.Failure {
-		decoded, err := decodePlain[T](run.open(data))
+		decoded, err := decodeForRun[T](run.open(data))
 		if err != nil {
 			return run.sealFailure(err)
 		}

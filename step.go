@@ -172,7 +172,7 @@ func outcomeOf[T any](run *Run, event worker.Outcome) (value T, err error) {
 	if len(result) == 0 {
 		result = nil // as in a record that has been on the wire
 	}
-	value, err = decodePlain[T](result)
+	value, err = decodeForRun[T](result)
 	// An empty text would have been recorded in quotes. What a wait gives was written by others, who need not quote it.
 	if reflect.TypeFor[T]() == reflect.TypeFor[string]() && len(result) == 0 &&
 		(event.Kind == api.StepKind_STEP_KIND_CALL || event.Kind == api.StepKind_STEP_KIND_COMMIT) {
@@ -183,7 +183,7 @@ func outcomeOf[T any](run *Run, event worker.Outcome) (value T, err error) {
 			event.Place(), event.Name, err))
 	}
 	if holdsPending(event.Effects, result) {
-		bindPending(reflect.ValueOf(value), answers{results: run.answersOf(event.Effects)})
+		bindPending(reflect.ValueOf(value), answers{results: run.answersOf(event.Effects), recorded: true})
 	}
 	return value, nil
 }

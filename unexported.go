@@ -36,6 +36,9 @@ func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 	if hasOwnJSON(reflect.PointerTo(t)) {
 		return len(jsonForm.besideEmbedded(t)) > 0
 	}
+	if decodesItself(t) && len(readerForm.besideEmbedded(t)) > 0 {
+		return true
+	}
 	seen[t] = true
 	switch t.Kind() {
 	case reflect.Interface:
@@ -106,6 +109,9 @@ func lostField(v reflect.Value, keepsErrors bool) string {
 			if lost := lostField(value, keepsErrors); lost != "" {
 				return lost
 			}
+		}
+		if decodesItself(v.Type()) {
+			return readerForm.lostBesideEmbedded(v)
 		}
 	default: // It is a slice, an array or a map.
 		if v.Kind() == reflect.Map && v.Len() > 0 {

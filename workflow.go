@@ -44,7 +44,7 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, worker: w}
 		data := run.open(input)
-		in, err := decodePlain[In](data)
+		in, err := decodeForRun[In](data)
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}

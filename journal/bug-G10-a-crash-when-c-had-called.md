@@ -14,7 +14,7 @@ The assembly is gone. Every platform uses `runtime.Callers`, as the others alrea
 
 ## Test
 
-`TestTheClientWorksInAFunctionThatCHasCalled`. It needs gcc, and is skipped without.
+`TestTheClientWorksInAFunctionThatCHasCalled`. It needs gcc, which `make test` installs.
 
 ## Cost
 
@@ -23,3 +23,7 @@ One search of a stack with about 20 frames took 12 to 25 ns, and now takes 1.1 t
 ## Relatives
 
 Callbacks on Windows, and from libraries that call C without cgo, are covered too, since no build tag is involved. They were not run.
+
+## Review
+
+A second reader found that the test was skipped without gcc, and also if its program did not build. It now fails in both cases. It passed with gcc.

@@ -23,3 +23,7 @@ Code that did this is now blocked until it is changed. So is a step that sends a
 ## Relatives
 
 A key that was read through the Tx and put through the outbox is refused too, since the write comes after the commit that checked the read.
+
+## Review
+
+A second reader tried in Go a scan before a delete through the outbox, and a read after the put with an unrelated context, and in TypeScript a read before a delete. Each blocked its run. A step that read one key and sent a put of another completed.

@@ -24,3 +24,7 @@ A plain message that begins with `keelson.encoded:` is stored with a space befor
 
 - A failure's message, or a popped job's last error, that cannot be opened now blocks the run, in both SDKs. It was handed to the code in its encoded form.
 - In TypeScript, a write that a Tx refuses as a misuse now also overrides the function's own error, as in Go.
+
+## Review
+
+A second reader had a Go worker without the key read through the client in a call with one attempt, mark such an error as permanent in a commit, and ignore the error of `GetTx`. Each run was blocked, and none failed.

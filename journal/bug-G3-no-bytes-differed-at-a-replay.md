@@ -23,3 +23,7 @@ None.
 ## Relatives
 
 `DecodeKeelson` gets the same form from the same place. The only other thing that is handed over early is a failure, whose details are JSON and so never empty. TypeScript has one form of no bytes.
+
+## Review
+
+A second reader replayed nil and empty bytes as the results of calls and commits, and an empty input, with and without a payload codec. Each replay took the same path.

@@ -23,3 +23,8 @@ A coded error with data in an unexported field now blocks its run, until that fi
 ## Relatives
 
 Fields of other interface types that cannot be read, unexported fields and an embedded `error` are all refused in that way. TypeScript's details already go through the checks of its `json` codec.
+
+## Review
+
+A second reader put maps with float and interface keys into a field of the type `any`, and they were refused. But a whole number beyond 2^53 there came back rounded, and a null was read into an `int` as 0. Details now get those two checks as well (`TestAnErrorsDetailsGetTheChecksOfAnyValue`).
+Each coded error in a chain holds the details of those within it, so two codes that wrap each other in turn grow fast: 12 KB at a depth of 10, and 1.5 MB at 20, which is over the limit. That was left as it is.

@@ -22,4 +22,8 @@ After each such reply, one more stale read in each partition needs its leader.
 
 ## Relatives
 
-The end of any wait counts too, so a parent's stale read after `Child.Wait` has the child's steps. No test covers that, or the count.
+The end of any wait counts too, so a parent's stale read after `Child.Wait` has the child's steps.
+
+## Review
+
+A second reader added the end of a wait to the conformance test, as a reply that a proxy makes up, and the count to `TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps`. Each fails when its part of the fix is taken out. No run with a real child and a follower that lags was made.

@@ -24,4 +24,8 @@ A change that no key opens stops its watch until the caller begins a new one. A 
 
 `Consume` released a job that the codec could not open, which used up its attempts. Both SDKs now give it back as unseen, after a second. The caller of a lone `Pop` gets the job with the error, and decides for itself.
 
-Lead 24 is in the same loop. TypeScript's watch could be woken for an arrival that it had already taken, and now waits again if there is none. That was found by reading, and no test shows it.
+Lead 24 is in the same loop. TypeScript's watch could be woken for an arrival that it had already taken, and now waits again if there is none. That was found by reading, and `watch-wakeup.test.ts` shows it.
+
+## Review
+
+A second reader watched three partitions in Go through a codec that failed every third time, with five changes to a transaction, and went on in turn with the same watch and from its cursor. Each of 50 changes came once. Lead 24 was real: with `if` in place of `while`, two empty pages that come one microtask apart make the watch throw.

@@ -23,5 +23,11 @@ A live run that has used the local hour or date, on a worker that is not in UTC,
 ## Relatives
 
 - `Job.PushedAt` is in UTC too.
-- A `time.Time` in a result keeps its offset, and so its hour and date. But Go gives it the local zone if that has the same offset, so `AddDate` across a change of the clocks can still differ between workers.
+- A `time.Time` in a result keeps its offset, and so its hour and date. Go gave it the local zone if that had the same offset: see the review.
 - A JavaScript `Date` has no zone. Its `getHours` uses the process's, so workflows need `getUTCHours`.
+
+## Review
+
+A second reader replayed one history in Berlin and in Lagos, which share an offset only in winter, and `AddDate` took another path in Berlin.
+Now every local time in an input, a result, a signal, a popped job or an error's details gets a fixed offset before the workflow sees it (`zones.go`). `TestARecordedTimeIsTheSameOnAWorkerInAnotherTimeZone` fails without that.
+It costs a walk over each such value whose type has a time, which was not timed. Reads through a client or a Tx are unchanged. A type that decodes a time into an unexported field must choose the zone itself.

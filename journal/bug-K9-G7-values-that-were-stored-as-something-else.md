@@ -31,4 +31,12 @@ A struct with data beside an embedded encoding is encoded twice and decoded once
 
 - A result that embeds a `Pending` beside other data is refused, and so is a `sync.Map` that has been used.
 - A null is no longer read into a struct that embeds a `time.Time`, unless that writes it back as null. Nor is `"null"` read into a field tagged `,string` that cannot hold it.
-- The TypeScript SDK kept the buffer of a user's codec too, and stored a `Date` without its own fields. It now copies the first, and refuses the second. It still trusts any other `toJSON`, inherited or not.
+- The TypeScript SDK kept the buffer of a user's codec too, and stored a `Date` without its own fields. It now copies the first, and refuses the second. It still trusts a `toJSON` of the user's or of a library, inherited or not.
+
+## Review
+
+A second reader found one more form. A struct that inherits only `UnmarshalJSON` was written whole, and read back without its other fields. It is now read back and refused like the others, with a case in `TestAValueComesBackWholeOrIsRefused`. In TypeScript a `URL` with fields of its own is now refused, as a `Date` is.
+
+The refusal of a struct whose own methods omit a field stays. It is loud, and a tag ends it. Telling the two apart by comparing bytes would let a loss through for any encoding whose bytes vary.
+
+**Still open:** in TypeScript, a subclass's fields are lost to a `toJSON` that it inherits (`TestTypeScriptDoesNotLoseFieldsToAnInheritedToJSON`). Nothing tells which fields the base class knew of. To refuse every inherited `toJSON` that leaves out a field would also refuse models that inherit one in order to leave out their bookkeeping.

@@ -25,3 +25,7 @@ A request's error has only the text of its context's cause. It still matches `co
 - Another client's `unauthenticated` no longer becomes this request's code, and a step is no longer judged by borrowed codes: both came from the same chain.
 - A payload codec that failed with the error of a request of its own made a `Get` of a key that exists match `ErrNotFound`. Such an error is now kept as text too.
 - In TypeScript the signal's reason stays the error's `cause`. It no longer decides the code, nor whether a step's failure is final, nor which codes are recorded.
+
+## Review
+
+A second reader canceled a put, a transaction, a pop, an `Execute` and a watch in Go, each at three moments, with another request's conflict as the cause. No error matched `ErrConflict`, or both outcomes.

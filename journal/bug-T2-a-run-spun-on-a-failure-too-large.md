@@ -23,3 +23,7 @@ None. The run's failure is the refusal, so the original's message and codes are 
 ## Relatives
 
 Go was right already.
+
+## Review
+
+A second reader threw 3 MiB of details from the workflow, a compensation and a commit, a message of 3 MiB, and 3,000 causes of 6 MB in all. Each run failed after one execution.

@@ -22,4 +22,8 @@ A commit that writes cannot return data with such a marker in it.
 
 ## Relatives
 
-Go may record the marker within a result. A TypeScript worker that replays that step now blocks the run with a mismatch, so that it is offered to other workers. No test covers that.
+Go may record the marker within a result. A TypeScript worker that replays that step now blocks the run with a mismatch, so that it is offered to other workers.
+
+## Review
+
+A second reader gave a TypeScript worker a result with the marker within it, by way of a payload codec. The run was blocked with a mismatch. That is now in `pending-with-codec.test.ts`, and fails without the check.

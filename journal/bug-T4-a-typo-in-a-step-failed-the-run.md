@@ -23,3 +23,7 @@ A library that throws a bare `TypeError` or `RangeError` for bad data blocks the
 ## Relatives
 
 In Go a panic in a step already blocks the run.
+
+## Review
+
+A second reader read from null in a commit, and in a call within `parallel`, and both blocked the run. A `fetch` that failed, and a `PermanentError` around a `TypeError`, failed their steps as they should.

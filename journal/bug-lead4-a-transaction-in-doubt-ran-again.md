@@ -23,3 +23,7 @@ None.
 ## Relatives
 
 A step cannot apply twice in this way, since its place is written once.
+
+## Review
+
+A second reader tried the opposite case in both SDKs: a real conflict whose answer is lost, and then the commit's. The transaction ran again, and applied once.

@@ -74,11 +74,13 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 			return l, nil
 		}
 		// A client that reaches no node by its own address, as behind a load balancer, cannot count nodes, and counts rounds.
+		// Each of those might have reached the same node, so its own clock must bear that node out.
 		bad := slices.IndexFunc(errs, isBadToken)
-		if unnamedRounds++; bad < 0 || refusers > 0 {
+		isCredible := func(err error) bool { return isBadToken(err) && !errors.As(err, new(fromClockAhead)) }
+		if unnamedRounds++; refusers > 0 || !slices.ContainsFunc(errs, isCredible) {
 			unnamedRounds = 0
 		}
-		if bad >= 0 && (d.paths.Load() == nil || refusers >= min(2, len(d.Layout().Nodes)) || unnamedRounds >= 2) {
+		if bad >= 0 && (d.paths.Load() == nil || refusers >= d.majority(addrs) || unnamedRounds >= 2) {
 			d.dialRefusal.Store(Refusal(errs[bad]))
 			return nil, errs[bad]
 		}
@@ -98,12 +100,29 @@ func (d *Driver) dial(ctx context.Context, addrs []string) (*link, error) {
 	return nil, reason
 }
 
+// majority is more than half of the cluster's nodes, or of addrs while those are not known.
+func (d *Driver) majority(addrs []string) int {
+	if layout := d.Layout(); layout != nil {
+		return len(layout.Nodes)/2 + 1
+	}
+	return len(addrs)/2 + 1
+}
+
+// maxClockLead is how far a node's clock may be ahead of the client's before its word on a token is doubted.
+const maxClockLead = time.Minute
+
+// fromClockAhead is the refusal of a token by a node that may only think it expired.
+type fromClockAhead struct{ error }
+
+func (e fromClockAhead) Unwrap() error { return e.error }
+
 // dialEach tries each address once, and does not wait for a slow one to fail before it tries the next. It
-// takes the word of two nodes that the token is bad. One might have a wrong clock, and think it expired.
+// takes the word of most nodes that the token is bad. Fewer might have wrong clocks, and think it expired.
 // refusers is how many have said so. A node may have several addresses, so only the one in the layout counts.
 func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, errs []error, refusers int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	enough := d.majority(addrs)
 	type result struct {
 		addr string
 		link *link
@@ -129,7 +148,7 @@ func (d *Driver) dialEach(ctx context.Context, addrs []string) (winner *link, er
 			case r.err != nil:
 				isNamed := func(node *api.Node) bool { return node.Addr == r.addr }
 				if isBadToken(r.err) && (d.paths.Load() == nil || slices.ContainsFunc(d.Layout().Nodes, isNamed)) {
-					if refusers++; refusers == 2 {
+					if refusers++; refusers == enough {
 						cancel()
 					}
 				}
@@ -153,6 +172,9 @@ func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
 	conn, err := d.opts.Dial(ctx, addr)
 	if refusal, ok := errors.AsType[*transport.Refusal](err); ok && refusal.Status == http.StatusUnauthorized {
 		err = api.Errorf(api.Code_CODE_UNAUTHENTICATED, "%s", refusal.Message)
+		if time.Until(refusal.Date) > maxClockLead {
+			err = fromClockAhead{err}
+		}
 	}
 	if err != nil {
 		return nil, err

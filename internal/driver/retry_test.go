@@ -379,6 +379,7 @@ func TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps(t *testing.T) {
 	news := []*api.Reply{
 		{Kind: &api.Reply_Run{Run: &api.RunInfo{Status: api.RunStatus_RUN_STATUS_COMPLETED}}},
 		{Kind: &api.Reply_History{History: &api.HistoryResult{}}},
+		{Kind: &api.Reply_CountRuns{CountRuns: &api.CountRunsResult{}}},
 		{Results: []*api.Result{{Kind: &api.Result_Claim{Claim: claim}}}},
 	}
 	var told *api.Reply

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"go.uber.org/goleak"
 )
@@ -240,10 +241,11 @@ func TestLastMessageLeavesBeforeClose(t *testing.T) {
 
 func TestDialReportsARefusal(t *testing.T) {
 	addr := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Date", "Thu, 01 Jan 1970 00:00:05 GMT")
 		http.Error(w, r.URL.Path+" does not know "+r.Header.Get("Token"), http.StatusUnauthorized)
 	})
 	_, err := Dial(t.Context(), addr, "/peer", http.Header{"Token": {"abc"}})
-	want := Refusal{http.StatusUnauthorized, "/peer does not know abc"}
+	want := Refusal{http.StatusUnauthorized, "/peer does not know abc", time.Unix(5, 0).UTC()}
 	if got, ok := errors.AsType[*Refusal](err); !ok || *got != want {
 		t.Fatalf("got %v, want %v", err, &want)
 	}

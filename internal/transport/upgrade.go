@@ -26,6 +26,8 @@ const (
 type Refusal struct {
 	Status  int    // the HTTP status
 	Message string // the body
+	// Date is the server's time of day, or zero if it has given none.
+	Date time.Time
 }
 
 func (r *Refusal) Error() string {
@@ -90,7 +92,8 @@ func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != Protocol {
 		body, _ := io.ReadAll(response.Body) // part of the reason is better than none
-		return nil, &Refusal{Status: response.StatusCode, Message: strings.TrimSpace(string(body))}
+		date, _ := http.ParseTime(response.Header.Get("Date"))
+		return nil, &Refusal{Status: response.StatusCode, Message: strings.TrimSpace(string(body)), Date: date}
 	}
 	return in.Peek(in.Buffered())
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -21,7 +22,7 @@ import (
 // fronts has a proxy before each node, and layouts name those. So a client can open direct links, and all of them are seen.
 // They speak plain HTTP to the client, and pass its token on.
 type fronts struct {
-	// falseRefusals is how often the first front is still to call the token expired. Until it has, the others are down.
+	// falseRefusals is how often the fronts with wrong clocks are still to call the token expired. Until then the others are down.
 	falseRefusals atomic.Int32
 
 	// addrs has each node's front, by the node's own address. A client is given first.
@@ -38,6 +39,10 @@ type fronts struct {
 type frontRules struct {
 	// refuse has all fronts but the first turn connections away, and misdirect has them lead to the first's node.
 	refuse, misdirect bool
+	// wrongClocks is how many of the first fronts are an hour ahead.
+	wrongClocks int
+	// balanced has layouts name addresses that lead nowhere, so that the first front is like a load balancer.
+	balanced bool
 	// onAnswer, if set, may change an answer before the client gets it.
 	onAnswer func(*api.Call, *api.Answer) verdict
 }
@@ -70,8 +75,9 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 
 func (f *fronts) serve(c *cluster.Cluster, index int, w http.ResponseWriter, r *http.Request) {
 	if f.falseRefusals.Load() > 0 {
-		if index == 0 {
+		if index < f.wrongClocks {
 			f.falseRefusals.Add(-1)
+			w.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
 			http.Error(w, "the token has expired", http.StatusUnauthorized)
 		} else {
 			http.Error(w, "the node is down", http.StatusServiceUnavailable)
@@ -136,7 +142,9 @@ func (f *fronts) forwardAnswers(node, client *transport.Conn, calls *sync.Map) {
 				return
 			}
 			for _, n := range answer.Layout.GetNodes() {
-				n.Addr = f.addrs[n.Addr]
+				if n.Addr = f.addrs[n.Addr]; f.balanced {
+					n.Addr = fmt.Sprintf("127.0.0.1:%d", n.Id)
+				}
 			}
 			if call, ok := calls.LoadAndDelete(answer.Tag); ok && f.onAnswer != nil {
 				what = f.onAnswer(call.(*api.Call), answer)
@@ -323,20 +331,54 @@ func TestARevokedTokenEndsEveryLink(t *testing.T) {
 
 // After a power cut, the first node to come back has a clock that is far ahead.
 func TestOneNodeThatCallsTheTokenExpiredDoesNotCloseAClient(t *testing.T) {
+	outlastsWrongClocks(t, cluster.Options{}, frontRules{wrongClocks: 1})
+}
+
+func TestTwoNodesOfFiveThatCallTheTokenExpiredDoNotCloseAClient(t *testing.T) {
+	outlastsWrongClocks(t, cluster.Options{Nodes: 5}, frontRules{wrongClocks: 2})
+}
+
+func TestOneWrongClockDoesNotCloseAClientBehindALoadBalancer(t *testing.T) {
+	outlastsWrongClocks(t, cluster.Options{}, frontRules{wrongClocks: 1, balanced: true})
+}
+
+func outlastsWrongClocks(t *testing.T, opts cluster.Options, rules frontRules) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Options{})
+	c := clustertest.Start(t, opts)
 	eachSDK(t, func(t *testing.T, sdk string) {
 		var cut atomic.Pointer[fronts]
-		f := startFronts(t, c, frontRules{onAnswer: func(*api.Call, *api.Answer) verdict {
+		rules := rules
+		rules.onAnswer = func(*api.Call, *api.Answer) verdict {
 			if f := cut.Load(); f != nil && f.falseRefusals.Load() > 0 {
 				return hangUp
 			}
 			return passOn
-		}})
+		}
+		f := startFronts(t, c, rules)
 		user := client{startSubject(t, sdk), t, with(newPlace(c), "addr", f.first)}
 		user.begin(`add {"key": "k", "by": 1}`).want("1")
-		f.falseRefusals.Store(3)
+		f.falseRefusals.Store(int32(3 * rules.wrongClocks))
 		cut.Store(f)
 		user.begin(`add {"key": "k", "by": 1}`).want("2")
+	})
+}
+
+func TestARevokedTokenClosesAClientBehindALoadBalancer(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Secure: true})
+	reach, err := c.Credentials.Client()
+	check(t, err)
+	tokens := apiconnect.NewTokensClient(reach.At(c.Nodes[0].Addr))
+	eachSDK(t, func(t *testing.T, sdk string) {
+		f := startFronts(t, c, frontRules{balanced: true})
+		user := newAdder(t, startSubject(t, sdk), c, f)
+		token, err := tokens.Create(t.Context(), &api.CreateToken{Name: sdk, Right: api.Right_RIGHT_WORKER, Namespace: user.options["namespace"].(string)})
+		check(t, err)
+		user.options = with(user.options, "token", token.Secret)
+		user.begin(`add {"key": "k", "by": 1}`).want("1")
+		worker := user.begin("work")
+		_, err = tokens.Revoke(t.Context(), &api.RevokeToken{Name: sdk})
+		check(t, err)
+		worker.want(`error {"code": "unauthenticated"}`)
 	})
 }

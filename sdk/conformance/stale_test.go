@@ -20,10 +20,14 @@ func TestAStaleReadAfterTheEndOfARunIsLinearizable(t *testing.T) {
 		user.begin(`terminate {"run": "r"}`).value()
 
 		var wasStale atomic.Bool
+		endOfWait := &api.Reply{Kind: &api.Reply_Step{Step: &api.StepOutcome{Event: &api.Event{Kind: api.StepKind_STEP_KIND_WAIT}}}}
 		p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
 		p.answer.Store(new(func(_ *api.Command, query *api.Query) *api.Reply {
 			if query.GetGet() != nil {
 				wasStale.Store(query.Consistency == api.Consistency_CONSISTENCY_STALE)
+			}
+			if query.GetDescribeQueue() != nil { // A real worker would hear other news as well, so the reply is slipped to another request.
+				return endOfWait
 			}
 			return nil
 		}))
@@ -37,7 +41,8 @@ func TestAStaleReadAfterTheEndOfARunIsLinearizable(t *testing.T) {
 			"a signal": func() {
 				reader.begin(`signal {"run": "r", "name": "s", "value": "v"}`).want(`error {"code": "run_ended"}`)
 			},
-			"a pause": func() { reader.begin(`pause {"run": "r"}`).want(`error {"code": "wrong_status"}`) },
+			"a wait for a child": func() { reader.begin("count").await() },
+			"a pause":            func() { reader.begin(`pause {"run": "r"}`).want(`error {"code": "wrong_status"}`) },
 			"a start": func() {
 				reader.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).want(`error {"code": "already_exists"}`)
 			},

@@ -137,8 +137,10 @@ function refuseLosses(value: unknown, isOwnForm = false): void {
   if (typeof value === "function" || typeof value === "symbol") throw new Error(`JSON has no ${typeof value}`);
   if (typeof value !== "object" || value === null) return;
   if (value instanceof Date && Number.isNaN(value.getTime())) throw new Error("JSON would turn an invalid Date into null");
-  if (value instanceof Date && value.toJSON === Date.prototype.toJSON && Object.keys(value).length > 0) {
-    throw new Error(`JSON would keep only the time of a Date, and not its field "${Object.keys(value)[0]}"`);
+  for (const builtIn of [Date, URL]) {
+    if (!(value instanceof builtIn) || value.toJSON !== builtIn.prototype.toJSON) continue;
+    const [field] = Object.keys(value);
+    if (field !== undefined) throw new Error(`JSON would keep only the text of a ${builtIn.name}, and not its field "${field}"`);
   }
   if (!isOwnForm && "toJSON" in value && typeof value.toJSON === "function") return refuseLosses(value.toJSON(""), true);
   if (Array.isArray(value)) return value.forEach((element) => refuseLosses(element));

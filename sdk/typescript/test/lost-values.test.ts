@@ -13,7 +13,9 @@ test("a write stores what a codec gave, though the codec uses its buffer again",
   assert.equal(await numbers.get(client, "one"), 1);
 });
 
-test("a Date with fields of its own is refused", () => {
+test("a Date or a URL with fields of its own is refused", () => {
+  assert.throws(() => json.encode(Object.assign(new URL("http://localhost/"), { hits: 3 })), /hits/);
+  assert.equal(Buffer.from(json.encode(new URL("http://localhost/"))).toString(), '"http://localhost/"');
   assert.throws(() => json.encode([Object.assign(new Date(5000), { cents: 2500 })]), /cents/);
 });
 

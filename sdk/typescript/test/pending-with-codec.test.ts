@@ -2,8 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { counters, json, keys, workflow, type Codec, type Run } from "keelson";
-import { serve, until } from "./fixture.js";
+import { counters, json, keys, runWorker, workflow, type Codec, type Run } from "keelson";
+import { open, serve, until } from "./fixture.js";
 
 const counts = counters("");
 const documents = keys<unknown>("documents/");
@@ -34,3 +34,14 @@ for (const [name, [want, step]] of Object.entries(steps)) {
     else assert.equal(await numbered.result(client, "run"), want);
   });
 }
+
+// This SDK records no such result, so a payload codec puts it in the place of another.
+test("a run is blocked by a write's answer within a result, as the Go SDK records it", async (t) => {
+  const decode = (data: Uint8Array) => Buffer.from(Buffer.from(data).toString().replace('"ANSWER"', '{"resultOfEffect":0}'));
+  const client = await open(t, { codec: { encode: (data) => data, decode, digest: (data) => data } });
+  const nested = workflow("nested", (run) => run.commit("count", async (tx) => (await counts.add(tx, "invoices", 7), { sum: "ANSWER" })));
+  void runWorker(client, [nested], { logger: { warn() {}, error() {} } });
+  await nested.start(client, "run", undefined);
+  const { failure } = await until(client, "run", (run) => run.failure ?? run.endedAt);
+  assert.equal(failure?.kind, "mismatch");
+});

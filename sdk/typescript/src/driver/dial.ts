@@ -10,7 +10,7 @@ const DIAL_STAGGER_MS = 200;
 
 /**
  * Tries each address once, and does not wait for a slow one to fail before it tries the next. It gives the first link, or else
- * the errors. It takes the word of two nodes that the token is bad: one might have a wrong clock, and think it expired.
+ * the errors. It takes the word of most nodes that the token is bad: fewer might have wrong clocks, and think it expired.
  */
 export async function race(addrs: string[], credentials: Credentials, ours: Layout | undefined, signal: AbortSignal) {
   const [racing, settled, errors] = [childOf(signal), new Bell(), [] as unknown[]];
@@ -27,7 +27,7 @@ export async function race(addrs: string[], credentials: Credentials, ours: Layo
   const fail = (addr: string, error: unknown) => {
     if (error instanceof BadToken) error.named = !ours || ours.nodes.some((node) => node.addr === addr);
     if (!racing.signal.aborted) errors.push(error);
-    if (errors.filter((each) => each instanceof BadToken && each.named).length > 1) racing.abort();
+    if (errors.filter((each) => each instanceof BadToken && each.named).length > (ours?.nodes ?? addrs).length / 2) racing.abort();
     settled.ring();
   };
   let winner: Link | undefined;

@@ -32,10 +32,15 @@ export interface Credentials {
   ca?: () => Promise<Buffer>;
 }
 
+/** How far a node's clock may be ahead of the client's before its word on a token is doubted. */
+const MAX_CLOCK_LEAD_MS = 60_000;
+
 /** A node's word that the token is unknown, revoked or expired. */
 export class BadToken extends Error {
   /** Set if it came from a node's address in the layout. A node may have other addresses too, so only these can be counted. */
   named = false;
+  /** Set if the node's clock is ahead of the client's, so that it may only think the token expired. */
+  clockAhead = false;
 }
 
 export function parseAddr(addr: string): { host: string; port: number } {
@@ -203,7 +208,8 @@ async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials)
   });
   if (!refusal) return;
   const reason = (await text(refusal).catch(() => "")).trim();
-  if (refusal.statusCode === 401) throw new BadToken(reason);
+  const clockAhead = Date.parse(refusal.headers.date ?? "") - Date.now() > MAX_CLOCK_LEAD_MS;
+  if (refusal.statusCode === 401) throw Object.assign(new BadToken(reason), { clockAhead });
   if (refusal.statusCode === 400 && refusal.httpVersion === "1.0") throw refuse(Code.UNAUTHENTICATED, `${addr} needs TLS: ${GIVE_CA}`);
   throw new Error(`refused with ${refusal.statusCode}: ${reason}`);
 }

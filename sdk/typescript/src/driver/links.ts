@@ -199,10 +199,12 @@ export class Links {
       }
       // A service should outlast a mistake with certificates, but nothing can mend a bad token.
       const badToken = outcome.find((error) => error instanceof BadToken);
-      // That takes the word of two nodes, since one may have a wrong clock. Behind a load balancer only rounds can be counted.
+      // That takes the word of most nodes, since fewer may have wrong clocks. Behind a load balancer only rounds can be counted.
+      // Each of those might have reached the same node, so the client's own clock must bear that node out.
+      const credible = outcome.some((error) => error instanceof BadToken && !error.clockAhead);
       const refusers = outcome.filter((error) => error instanceof BadToken && error.named).length;
-      unnamedRounds = badToken && refusers === 0 ? unnamedRounds + 1 : 0;
-      if (badToken && (refusers >= Math.min(2, owner.layout.nodes.length) || unnamedRounds >= 2))
+      unnamedRounds = credible && refusers === 0 ? unnamedRounds + 1 : 0;
+      if (badToken && (refusers > owner.layout.nodes.length / 2 || unnamedRounds >= 2))
         owner.close(refuse(Code.UNAUTHENTICATED, badToken.message));
       this.barred = outcome.find((error) => error instanceof KeelsonError);
     }

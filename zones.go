@@ -1,0 +1,123 @@
+package keelson
+
+import (
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+)
+
+// JSON keeps a time's offset, and not its zone. Go reads a time into the process's own zone if that has the same offset,
+// and AddDate, Format and others then go by that zone's rules. The next worker may be in another zone, so a workflow's
+// code is given every time with a fixed offset.
+
+// decodeForRun is decodePlain for a value that a workflow's code will see.
+func decodeForRun[T any](data []byte) (T, error) {
+	value, err := decodePlain[T](data)
+	return withFixedZones(value), err
+}
+
+func withFixedZones[T any](value T) T {
+	if !holdsTime(reflect.TypeFor[T]()) {
+		return value
+	}
+	fixed := new(value) // Only this copy moves to the heap.
+	fixZones(reflect.ValueOf(fixed).Elem(), map[visit]bool{})
+	return *fixed
+}
+
+// timeTypes remembers the answers of holdsTime. A program has only so many types.
+var timeTypes sync.Map
+
+func holdsTime(t reflect.Type) bool {
+	known, ok := timeTypes.Load(t)
+	if !ok {
+		known = findTime(t, map[reflect.Type]bool{})
+		timeTypes.Store(t, known)
+	}
+	return known.(bool)
+}
+
+func findTime(t reflect.Type, seen map[reflect.Type]bool) bool {
+	if seen[t] {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return findTime(t.Elem(), seen)
+	case reflect.Map:
+		return findTime(t.Key(), seen) || findTime(t.Elem(), seen)
+	case reflect.Struct:
+		return isTime(t) || slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool {
+			return !isDropped(field) && findTime(field.Type, seen)
+		})
+	}
+	return false
+}
+
+// isTime is also true of a type that is declared as a time.Time.
+func isTime(t reflect.Type) bool { return t.ConvertibleTo(reflect.TypeFor[time.Time]()) }
+
+// A visit is a pointer that fixZones has followed. A type that decodes itself may link its parts in a circle.
+type visit struct {
+	to      reflect.Type
+	address uintptr
+}
+
+// fixZones changes the local times in the exported parts of v, which has just been decoded.
+func fixZones(v reflect.Value, seen map[visit]bool) {
+	if !holdsTime(v.Type()) {
+		return
+	}
+	switch v.Kind() {
+	case reflect.Pointer:
+		if at := (visit{v.Type(), v.Pointer()}); !v.IsNil() && !seen[at] {
+			seen[at] = true
+			fixZones(v.Elem(), seen)
+		}
+	case reflect.Map:
+		for _, key := range v.MapKeys() {
+			newKey, keyChanged := fixedCopy(key, seen)
+			if element, changed := fixedCopy(v.MapIndex(key), seen); changed || keyChanged {
+				v.SetMapIndex(key, reflect.Value{})
+				v.SetMapIndex(newKey, element)
+			}
+		}
+	case reflect.Struct:
+		if isTime(v.Type()) {
+			fixZone(v)
+			return
+		}
+		for field, value := range v.Fields() {
+			if !isDropped(field) {
+				fixZones(value, seen)
+			}
+		}
+	default: // It is a slice or an array.
+		for i := range v.Len() {
+			fixZones(v.Index(i), seen)
+		}
+	}
+}
+
+// fixedCopy is fixZones for a map's key or element, which cannot be changed in place.
+func fixedCopy(v reflect.Value, seen map[visit]bool) (_ reflect.Value, changed bool) {
+	if !holdsTime(v.Type()) {
+		return v, false
+	}
+	fixed := reflect.New(v.Type()).Elem()
+	fixed.Set(v)
+	fixZones(fixed, seen)
+	return fixed, !reflect.DeepEqual(fixed.Interface(), v.Interface())
+}
+
+func fixZone(v reflect.Value) {
+	if !v.CanSet() {
+		return
+	}
+	if at := v.Convert(reflect.TypeFor[time.Time]()).Interface().(time.Time); at.Location() == time.Local {
+		_, offset := at.Zone()
+		v.Set(reflect.ValueOf(at.In(time.FixedZone("", offset))).Convert(v.Type()))
+	}
+}
