@@ -15,7 +15,7 @@ func TestAMemberThatIsStoppingKeepsItsStreamUntilItsHandlerReturns(t *testing.T)
 	const lease = 2 * time.Second
 	for name, stops := range map[string]bool{"it is stopped": true, "it goes on": false} { // The second is a control.
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, nodetest.Options{})
+			f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}) // A slow disk could cost the lease.
 			prices := keelson.NewStreams[int]("prices/")
 			f.ok(errorOf(prices.Append(f.ctx, f.client, "lamps", []int{0, 1, 2})))
 

@@ -44,8 +44,15 @@ func TestPopsOverHTTPLeaveNothingBehindOnceTheyAreAnswered(t *testing.T) {
 		}
 		calling.Wait()
 		client.CloseIdleConnections()
-		time.Sleep(3 * time.Second)
-		grown, left := inUse()-before, runtime.NumGoroutine()-goroutines
+		// The counts that were begun last end within a second. Those that nobody ends would stay for 30 s.
+		var grown int64
+		var left int
+		for giveUp := time.Now().Add(5 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+			grown, left = inUse()-before, runtime.NumGoroutine()-goroutines
+			if grown <= budget && left <= pops || time.Now().After(giveUp) {
+				break
+			}
+		}
 		t.Logf("%d pops of %d queues have left %d MiB and %d goroutines", pops, queues, grown>>20, left)
 		if grown > 2*budget || left > pops {
 			t.Errorf("all pops have been answered and their client has gone, and the budget for all clients is %d MiB", budget>>20)

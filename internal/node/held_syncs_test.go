@@ -50,6 +50,10 @@ func TestSyncsWhosePositionsAreBeingCheckedKeepToTheClientsBudget(t *testing.T) 
 			_ = do(ctx, &api.Effect{Kind: &api.Effect_SyncGroup{SyncGroup: sync}})
 		})
 	}
+	go func() {
+		defer cancel()
+		syncing.Wait()
+	}()
 	var grown int64
 	for ; ctx.Err() == nil && grown <= 4*budget; time.Sleep(10 * time.Millisecond) {
 		grown = max(grown, stacks()-before)

@@ -46,14 +46,15 @@ func TestAWatchWithACursorOfManySpansCostsNoMoreThanAnother(t *testing.T) {
 	before := inUse()
 	watching, leave := context.WithCancel(t.Context())
 	defer leave()
+	samples := 1
 	for range watches { // To refuse them is fine.
 		stream, err := apiconnect.NewKeysClient(reader.At(cluster.Addrs[0])).Watch(watching, &api.WatchRequest{Key: "k", Prefix: true, Cursor: cursor})
-		if err == nil {
-			stream.Receive()
+		if err == nil && stream.Receive() {
+			samples = 10 // It takes a while to start all of its goroutines.
 		}
 	}
 	var grown int64
-	for range 10 {
+	for range samples {
 		time.Sleep(300 * time.Millisecond)
 		grown = max(grown, inUse()-before)
 	}

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { queue, streams } from "keelson";
-import { open } from "./fixture.js";
+import { eventually, open } from "./fixture.js";
 
 test("a consumer is not kept out by its own client's followers", { timeout: 29_000 }, async (t) => {
   const [client, jobs, stop] = [await open(t), queue<number>("jobs"), new AbortController()];
@@ -16,4 +16,26 @@ test("a consumer is not kept out by its own client's followers", { timeout: 29_0
   assert.equal(popped, 1);
   stop.abort();
   await waiting;
+});
+
+test("pops of many queues leave few counts behind once they are given up", async (t) => {
+  const [client, stop, queues] = [await open(t), new AbortController(), 300];
+  const { driver } = client;
+  const ask = driver.ask.bind(driver);
+  const counting = new Set<Promise<unknown>>();
+  driver.ask = (query, signal) => {
+    const asked = ask(query, signal);
+    counting.add(asked);
+    void asked.catch(() => {}).then(() => counting.delete(asked));
+    return asked;
+  };
+  const pops = Promise.allSettled(Array.from({ length: queues }, (_, i) => queue(`shipper-${i}`).pop(client, stop)));
+  await eventually(() => counting.size >= queues);
+  const perQueue = counting.size / queues;
+  stop.abort();
+  await pops;
+  await new Promise(setImmediate);
+  assert.ok(counting.size <= 64 * perQueue, `${counting.size} counts are left`);
+  await queue("shipper-0").push(client, 1);
+  assert.equal((await queue("shipper-0").pop(client)).payload, 1);
 });

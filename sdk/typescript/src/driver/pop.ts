@@ -1,4 +1,4 @@
-import { leaseClock, onAbort, within } from "../async.js";
+import { leaseClock, onAbort, OVER, within } from "../async.js";
 import { codeOf, giveUp, interrupted } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import { Consistency, type Effect, type Result } from "../gen/api/command_pb.js";
@@ -13,8 +13,9 @@ const PARKED_POP_MS = 5000;
 /** How long a pop over many partitions spends on one that does not answer. For one that has been slow, it grows up to the second. */
 const PART_PATIENCE_MS = 2000;
 const MAX_PART_PATIENCE_MS = 16_000;
-/** How long a finder is kept for new callers after the last one came. */
+/** How long a finder is kept for new callers after the last one has left, and how many are. */
 const IDLE_FINDER_MS = 60_000;
+const MAX_IDLE_FINDERS = 64;
 
 export interface PopRequest {
   queue: string;
@@ -47,7 +48,9 @@ export async function countJobs(driver: Driver, queue: string, part: Span, waitM
 /** Takes jobs from whichever partitions have them. */
 export class Popper {
   readonly #driver: Driver;
-  readonly #finders = new Map<string, { finder: JobFinder; expiry: NodeJS.Timeout }>();
+  readonly #finders = new Map<string, { finder: JobFinder; callers: number }>();
+  /** The queues whose finders have no callers, the longest idle first, each with the timer that ends it. */
+  readonly #idle = new Map<string, NodeJS.Timeout>();
 
   constructor(driver: Driver) {
     this.#driver = driver;
@@ -94,7 +97,21 @@ export class Popper {
   }
 
   async #popAnywhere(request: PopRequest, signal?: AbortSignal): Promise<Popped | undefined> {
-    const finder = this.#finder(request.queue);
+    const { queue } = request;
+    const kept = this.#finders.get(queue) ?? { finder: new JobFinder(this.#driver, queue), callers: 0 };
+    this.#finders.set(queue, kept);
+    clearTimeout(this.#idle.get(queue));
+    this.#idle.delete(queue);
+    kept.callers++;
+    try {
+      return await this.#popFound(kept.finder, request, signal);
+    } finally {
+      if (--kept.callers === 0) this.#idle.set(queue, setTimeout(() => this.#endFinder(queue), IDLE_FINDER_MS).unref());
+      if (this.#idle.size > MAX_IDLE_FINDERS) this.#endFinder(this.#idle.keys().next().value!);
+    }
+  }
+
+  async #popFound(finder: JobFinder, request: PopRequest, signal?: AbortSignal): Promise<Popped | undefined> {
     const part = await finder.claim(request.limit, signal);
     // With a fixed limit, a slow partition's jobs would be taken and given back for ever, however long their callers were willing to wait.
     const patienceMs = Math.min(Math.max(2 * part.tookMs, PART_PATIENCE_MS), MAX_PART_PATIENCE_MS);
@@ -156,14 +173,11 @@ export class Popper {
     }
   }
 
-  #finder(queue: string): JobFinder {
-    let kept = this.#finders.get(queue);
-    if (!kept) {
-      const expiry = setTimeout(() => this.#finders.delete(queue), IDLE_FINDER_MS).unref();
-      this.#finders.set(queue, (kept = { finder: new JobFinder(this.#driver, queue), expiry }));
-    }
-    kept.expiry.refresh();
-    return kept.finder;
+  #endFinder(queue: string): void {
+    clearTimeout(this.#idle.get(queue));
+    this.#idle.delete(queue);
+    this.#finders.get(queue)?.finder.life.abort(OVER);
+    this.#finders.delete(queue);
   }
 }
 
@@ -188,6 +202,8 @@ interface Caller {
  * use up their attempts. So what is parked is a count, which takes nothing and is shared by all callers.
  */
 class JobFinder {
+  /** Ends its counts, once it has no callers. */
+  readonly life = new AbortController();
   readonly #callers = new Set<Caller>();
   #layout?: Layout;
   /** In the order of their turns. */
@@ -243,7 +259,7 @@ class JobFinder {
   async #count(part: Part): Promise<void> {
     part.counting = true;
     try {
-      part.unclaimed = Number((await countJobs(this.driver, this.queue, part.span, MAX_WAIT_MS)).ready);
+      part.unclaimed = Number((await countJobs(this.driver, this.queue, part.span, MAX_WAIT_MS, this.life.signal)).ready);
     } catch (error) {
       if (!isMoved(error)) {
         this.#callers.forEach((caller) => caller.reject(error));
