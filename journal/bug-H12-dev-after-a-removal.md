@@ -23,3 +23,8 @@ If too many nodes exit for the rest to elect leaders, it says so only after two 
 ## Relatives
 
 A node that cannot start for another reason, such as a damaged folder, is treated in the same way.
+
+## Review
+
+A second reader found that the test failed after two minutes wherever the folder for temporary files is not in memory. Its nodes then had no witness, so they waited to hear from the node that was gone.
+Their witnesses are now in memory, as those of `keelson dev` are.

@@ -25,3 +25,7 @@ All transactions go through `Driver.Transact`, which checks a lone effect by the
 - A lone `setLimit`, which answered before the limit was in force, is refused too.
 - Both SDKs had the same bug for a transaction that is only a pop without a route. It is refused.
 - In a namespace with a single route, a transaction of pops without a route went to slot 0. It now goes to the namespace's slot.
+
+## Review
+
+A second reader read the rules for every kind of effect, and ran a lone pop through `keelson tx` without a route and over HTTP with one. The fix held.

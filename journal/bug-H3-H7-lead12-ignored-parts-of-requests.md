@@ -29,3 +29,7 @@ Some requests that were accepted are refused. A client that passes on a stream's
 
 - `Tokens/Create` refuses a key too, since a repeat could not get the secret.
 - The lone `setLimit` of lead 12 is refused with [H2](bug-H2-lone-effect-in-a-transaction.md).
+
+## Review
+
+A second reader read the checks, and the console's calls, which send no empty header and no query string, and ran the tests. `rights_test.go` still visits every route, and gives its query string only to the profiles, which read it.

@@ -23,3 +23,8 @@ None is known.
 ## Relatives
 
 The wrapper is in front of all services, so it covers `Cluster`, `Tokens` and `Backups` too. The health check needs no memory from the pool any more.
+
+## Review
+
+A second reader found that the test could no longer fail. It kept its connection alive with a stranger's requests, which are no progress since X8, so the connection was closed, and the test allows that.
+It now makes progress with a token, and both puts got a 429 with `overloaded` and `not-applied`.

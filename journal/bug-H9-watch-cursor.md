@@ -23,3 +23,7 @@ The cursor is worked out for each change, which was not timed.
 ## Relatives
 
 G8 is the same mistake in the Go SDK. `stream consume` kept its place already.
+
+## Review
+
+A second reader read the verb and ran its test, and tried nothing more.

@@ -23,3 +23,8 @@ A request that was accepted is now refused.
 ## Relatives
 
 The check is the one that the SDKs' protocol, gRPC and `keelson tx` pass too. A stream's condition without an end means offset 0, and a lease's without a lease was refused already.
+
+## Review
+
+A second reader sent the condition through `keelson tx`, which refused it, and conditions on an empty value and on version 0 over HTTP, which still hold.
+`TestCheckCommand` had such a condition among its valid commands, and failed. It now has a version there, and the bare one among the invalid. The changed tests of budgets read as many bytes as before.

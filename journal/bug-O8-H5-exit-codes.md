@@ -25,3 +25,8 @@ Scripts see 3 in place of 1 in these cases, also when a verb of `cluster` stops 
 
 - `redrive`, `discard` and `end-lease` with `--all` exit with 3 when they break off after some jobs.
 - An await whose token ends, which cannot connect, or which cannot print its result exits with 3 too.
+
+## Review
+
+A second reader ran twelve commands with their output on a full disk. The seven that had made a change exited with 3, as did two awaits that timed out.
+Two reads, and a `stream consume` that had printed nothing, exited with 1. The fix held.

@@ -23,3 +23,8 @@ A handler that never returns keeps its stream for as long as its process lives, 
 ## Relatives
 
 The TypeScript member had the same loop, and has the same fix.
+
+## Review
+
+A second reader had members of a group with five streams come and go 28 times, by stops and by handlers' errors, while some handlers took nearly twice the lease.
+No stream had two handlers at once, and none of 846 records was repeated or out of order. The Go test now keeps its data in memory, so that a slow disk cannot cost it the lease.

@@ -25,3 +25,8 @@ One more command for a slow transaction with a pop, and for each one over HTTP t
 - TypeScript's transactions, `Transactions/Commit` and `keelson tx` are fixed in the same way.
 - A pop in a step must give the recorded answer. `PopTx` and `popFrom` now say so.
 - A TypeScript pop with a lease of 150 ms was once seen to be handed over 190 ms after the next holder had the job. `popFrom` could do that. `pop` checks its clock, from before it sent the request, with no I/O between the check and the hand-over, so there it takes a stall of the process.
+
+## Review
+
+A second reader ran 60 transactions of three pops each, with leases of 1 to 6 ms. None went on extending for as long as a second, and each pop gave a job or `lease_lost`.
+A commit that was repeated under its idempotency key while the lease was live gave the same job. The fix held.

@@ -23,3 +23,7 @@ One read and one sync before the first record of a new stream. `Position` and th
 ## Relatives
 
 TypeScript is fixed in the same way, and `keelson stream consume` uses the Go SDK. A member over HTTP gets the mark, and reads for itself.
+
+## Review
+
+A second reader read both SDKs and the view, and ran the tests and the trial of [Q9](bug-Q9-stopping-member-shares-its-stream.md), which begins with a new group. The fix held. Retention during a join was not tried.

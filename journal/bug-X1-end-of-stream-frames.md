@@ -23,3 +23,7 @@ One more wrapper for each HTTP request, which was not timed.
 ## Relatives
 
 The check is in front of all routes, so it also covers a token on `Keys/Watch`, `Streams/Follow` and reflection, gRPC-Web's trailers, and the second message that `countFields` did not see.
+
+## Review
+
+A second reader sent an envelope with flags to the health check as gRPC-Web, and with content types in mixed case and with a parameter, and tried a check by GET. All were refused. The fix held.

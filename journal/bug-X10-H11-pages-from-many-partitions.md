@@ -23,4 +23,9 @@ Large pages over HTTP are copied once more, and a poll that is far behind fetche
 
 ## Relatives
 
-Every list goes through the same `lister`. Items that compare as equal are never parted, so dead letters with the same number in many partitions can still make a long page.
+Every list goes through the same `lister`.
+
+## Review
+
+A second reader showed that eight partitions with one dead letter or leased job of 1 MB each made a page of 8 MB, since items that compare as equal are never parted, and each partition's first job has the same number.
+Jobs are now ordered by number and then by route: see `TestLargeJobsWithOneNumberAreListedOverSeveralPages`. For each page, a partition may send one job again.

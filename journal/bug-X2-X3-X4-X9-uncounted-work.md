@@ -30,6 +30,15 @@ With 128 partitions a prefix watch over HTTP counts 1 MiB, so a node serves abou
 ## Relatives
 
 - Lists that were padded with an unknown field are refused since [H3](bug-H3-H7-lead12-ignored-parts-of-requests.md).
-- The Go SDK shares the finders, and so their bound. TypeScript's finders have none: they stay for a minute, in the user's own process.
+- The Go SDK shares the finders, and so their bound. TypeScript's finders have the same bound.
 - Claims take the path of pops, and have the same check.
 - The room for waiting requests in the node's own driver is still first come, first served. Each request that waits there is counted by the lobby.
+
+## Review
+
+A second reader found that the fix had brought a wrong answer: a pop over HTTP that got no room to ask its partitions said that no job was ready. It now fails: see `TestAPopThatHasNoRoomToLookDoesNotSayThatNoJobIsReady`.
+TypeScript's finders got their bound, with a test in `waiting-room.test.ts`.
+
+Then 40,000 requests of each of three kinds left long waits behind at the leaders of two partitions: short polls of different prefixes, and pops of different queues that were canceled, over HTTP and in the Go driver.
+The process grew by 34 to 94 MiB, which is within the bounds on waiting reads, and another namespace's reads, waiting reads and writes were answered within 0.6 s.
+Three of the tests no longer wait for a fixed time when the fix holds.

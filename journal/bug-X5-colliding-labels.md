@@ -23,3 +23,7 @@ Nothing checks at a scrape that the node's own code gives no series twice.
 ## Relatives
 
 `state.FlowOf` is an unkeyed hash of names too. It is not changed here.
+
+## Review
+
+A second reader read the change and ran its test. `state.FlowOf` is still unkeyed, and no harm from that was shown or looked for.
