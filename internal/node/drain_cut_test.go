@@ -17,7 +17,9 @@ func TestALeaderThatHasLostTheLinkToOneFollowerCanBeDrained(t *testing.T) {
 	t.Parallel()
 	c := newGrayCluster(t, false)
 	hosts := c.Layout.Partition(1).Nodes
-	admin := func(id uint32) apiconnect.ClusterClient { return apiconnect.NewClusterClient(c.Client.At(c.Addrs[id-1])) }
+	admin := func(id uint32) apiconnect.ClusterClient {
+		return apiconnect.NewClusterClient(c.Client.At(c.Addrs[id-1]))
+	}
 	replicaOn := func(id uint32) *api.ReplicaStatus {
 		status, _ := admin(id).LocalStatus(t.Context(), &api.Empty{})
 		for _, r := range status.GetReplicas() {
