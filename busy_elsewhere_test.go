@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,40 +14,49 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
+const busyTruck = "{busy}"
+
+var busyLoads = keelson.NewKeys[int]("loads/")
+
+// newBusyFixture keeps busyTruck busy until the test ends. It gives the id for a run in the same partition, or elsewhere.
+func newBusyFixture(t *testing.T, elsewhere bool) (f fixture, id string) {
+	f = newFixture(t, nodetest.Options{Partitions: 2, Configure: nodetest.InMemory})
+	owner := func(route string) uint32 { return f.cluster.Layout.Owner(api.NameSlot(api.DefaultNamespace, route)).Id }
+	id = "{first-0}"
+	for i := 1; (owner(id) != owner(busyTruck)) != elsewhere; i++ {
+		id = fmt.Sprintf("{first-%d}", i)
+	}
+	f.ok(busyLoads.Put(f.ctx, f.client, busyTruck, 0))
+
+	var swaps atomic.Int64
+	rivals := f.in("").client
+	for range 4 {
+		f.background(func(ctx context.Context) error {
+			for ; ctx.Err() == nil; swaps.Add(1) {
+				_ = rivals.Transact(ctx, func(tx *keelson.Tx) error {
+					load, err := busyLoads.GetTx(tx, busyTruck)
+					if err != nil {
+						return err
+					}
+					time.Sleep(time.Millisecond)
+					return busyLoads.PutTx(tx, busyTruck, load+1)
+				})
+			}
+			return nil
+		})
+	}
+	f.cluster.Await("the truck to be busy", func() bool { return swaps.Load() > 100 })
+	return f, id
+}
+
 // A booking's second leg reads a busy truck, and returns an ordinary error. After its MaxAttempts it must fail, and the run
 // must give back its first leg, whichever partition has the truck.
 func TestAFailedAttemptOnABusyKeyCountsWhicheverPartitionHasTheKey(t *testing.T) {
 	for name, elsewhere := range map[string]bool{"at home": false, "in another partition": true} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, nodetest.Options{Partitions: 2, Configure: nodetest.InMemory})
-			owner := func(route string) uint32 { return f.cluster.Layout.Owner(api.NameSlot(api.DefaultNamespace, route)).Id }
-			const truck = "{busy}"
-			id := "{first-0}"
-			for i := 1; (owner(id) != owner(truck)) != elsewhere; i++ {
-				id = fmt.Sprintf("{first-%d}", i)
-			}
-			loads, booking := keelson.NewKeys[int]("loads/"), keelson.NewWorkflow[int, int]("booking")
-			f.ok(loads.Put(f.ctx, f.client, truck, 0))
-
-			var swaps atomic.Int64
-			rivals := f.in("").client
-			for range 4 {
-				f.background(func(ctx context.Context) error {
-					for ; ctx.Err() == nil; swaps.Add(1) {
-						_ = rivals.Transact(ctx, func(tx *keelson.Tx) error {
-							load, err := loads.GetTx(tx, truck)
-							if err != nil {
-								return err
-							}
-							time.Sleep(time.Millisecond)
-							return loads.PutTx(tx, truck, load+1)
-						})
-					}
-					return nil
-				})
-			}
-			f.cluster.Await("the truck to be busy", func() bool { return swaps.Load() > 100 })
-
+			f, id := newBusyFixture(t, elsewhere)
+			loads, booking := busyLoads, keelson.NewWorkflow[int, int]("booking")
+			const truck = busyTruck
 			var executions atomic.Int32
 			worker := keelson.NewWorker(f.client)
 			booking.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
@@ -101,4 +111,43 @@ func TestAStepOverALimitFailsThoughItsDataIsInAnotherPartition(t *testing.T) {
 	})
 	f.background(worker.Run)
 	f.fails(errorOf(upload.Execute(f.ctx, f.client, id, 0)), keelson.ErrTooLarge)
+}
+
+// A mistake counts only once the reads behind it are confirmed, and on a key that stays busy that takes a turn.
+func TestAMistakeAfterTheReadOfABusyKeyIsReported(t *testing.T) {
+	files := keelson.NewKeys[[]byte]("files/")
+	for name, mistake := range map[string]struct {
+		make func(*keelson.Tx) error
+		want error
+	}{
+		"a panic": {func(*keelson.Tx) error { panic("no such load") }, keelson.ErrPanic},
+		"a large value": {
+			func(tx *keelson.Tx) error { return files.PutTx(tx, busyTruck, make([]byte, api.MaxValueBytes+1)) }, keelson.ErrTooLarge,
+		},
+	} {
+		plan := func(tx *keelson.Tx) error {
+			if _, err := busyLoads.GetTx(tx, busyTruck); err != nil {
+				return err
+			}
+			time.Sleep(30 * time.Millisecond) // It tries to plan the load.
+			return mistake.make(tx)
+		}
+		for where, elsewhere := range map[string]bool{"at home": false, "in another partition": true} {
+			t.Run(name+" "+where, func(t *testing.T) {
+				f, id := newBusyFixture(t, elsewhere)
+				booking := keelson.NewWorkflow[int, int]("booking")
+				worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+				booking.Handle(worker, func(run *keelson.Run, _ int) (int, error) { return 0, run.Commit("plan", plan) })
+				f.background(worker.Run)
+				f.ok(errorOf(booking.Start(f.ctx, f.client, id, 0)))
+				f.fails(f.endedOrBlocked(id).Err, mistake.want)
+			})
+		}
+		if name == "a large value" {
+			t.Run(name+" in a transaction", func(t *testing.T) {
+				f, _ := newBusyFixture(t, false)
+				f.fails(f.client.Transact(f.ctx, plan), mistake.want)
+			})
+		}
+	}
 }

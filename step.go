@@ -22,8 +22,9 @@ type StepOptions struct {
 	// a conflict or by the death of a worker are not counted, since most deaths have nothing to do with the
 	// step. If the last attempt kills a worker that ran nothing else, the run is paused with [ErrCrashed].
 	//
-	// Nor is an attempt counted that times out after Keelson has kept one of its requests waiting for a quarter of
-	// Timeout, as in an outage or for a turn on a busy key. The step is then put off, and tried again.
+	// Nor is an attempt counted that times out after Keelson has kept its requests waiting for a quarter of Timeout,
+	// as in an outage or for a turn on a busy key. The step is then put off, and tried again. Requests that are
+	// answered within a twentieth of Timeout are the code's own time.
 	MaxAttempts int
 	// The delay between attempts doubles from FirstDelay up to MaxDelay, less up to half at random.
 	// The defaults are 100 ms and a minute. During a long one the run is in no worker's memory.
@@ -76,7 +77,7 @@ func Commit[T any](run *Run, name string, fn func(tx *Tx) (T, error), options ..
 		handedOn := false
 		defer func() {
 			if !handedOn {
-				tx.turn.Pass() // attemptOf has panicked.
+				run.branch.Interrupted(worker.Attempt{Conditions: tx.reads.Conditions(), Turn: tx.turn, ReadBusyKey: tx.readBusyKey})
 			}
 		}()
 		var result []byte

@@ -156,7 +156,7 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, _ error) {
 	case refusal.GetOutcomeUnknown(): // An earlier copy may have applied, and itself have made the reads stale.
 	case refusal.GetCode() == api.Code_CODE_CONFLICT:
 		return refusal, nil
-	case tx.reads.MayOverflow(refusal):
+	case driver.OverflowsByTurn(cmd, refusal):
 		return driver.TurnTooLarge, nil
 	case driver.SkipsConditions(refusal):
 		return tx.confirm(publicError(err))
@@ -230,7 +230,6 @@ func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 		tx.running.Store(false)
 		if !returned {
 			_ = tx.checkClientUse() // to forget the goroutine
-			tx.turn.Pass()
 		}
 	}()
 	failure = callTxFunc(fn, tx)

@@ -29,3 +29,9 @@ Two relatives were real, and are fixed too:
 ## Cost
 
 One more commit for a call that begins an arm of a nested parallel step. Speed was not measured. Two rules of [the protocol](../docs/protocol.md) have changed, and no message has.
+
+## Review
+
+A second reader started and stopped Go workers of three versions at random for 40 s, half of them by closing their clients. The 486 runs asked for their version in branches, in nested branches
+and after the join, and a quarter of the calls failed. No payment was made under two keys, and no run was blocked. One was paused as a suspect, after seven of its workers had died.
+The changed deploys of chaos and verify were read: each keeps its old path for half of the runs, and no check was loosened.

@@ -24,3 +24,11 @@ the same key. That covers a permanent failure whose details do not fit, and the 
 ## Cost
 
 `StepOutcome` has one more field, and a history can be 3 MiB larger. A run whose call gives too large a result now waits for a deploy or a cancel, where it used to fail. No request was added. Speed was not measured.
+
+## Review
+
+A second reader ran 150 calls of 100 kB in one parallel step. None that had been made was reported as refused. The run was blocked, and a cancel then ended it, with its compensation.
+That block is a known issue, G14b: the sizes are known only once the calls have been made, and the history has no room for them.
+
+A former holder could have gone on to a call from a step that only its site had answered. That leaves no gap, since no run is claimed while a step of it is out.
+The two changed tests follow the new behaviour. "large step" now checks the refusal on a commit, and `refused-call.test.ts` has the call.

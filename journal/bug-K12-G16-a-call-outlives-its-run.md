@@ -24,3 +24,7 @@ A call is stopped, and its run handed back, once the lease has not been sure for
 
 A call makes one more query if the step before it took over 100 ms to be answered, or the code between them did. An outage of over 8 s stops the calls in progress, which are then repeated under their keys and use up no attempt.
 Speed was not measured. No format or message has changed.
+
+## Review
+
+A second reader took the question to home out again, and all three cases of `TestNoCallBeginsAfterItsRunWasStopped` failed. So its pause of 200 ms is as strict as the 5 s of the first report.

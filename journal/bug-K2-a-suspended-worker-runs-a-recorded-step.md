@@ -17,8 +17,13 @@ A suspension that is hidden from both clocks cannot be noticed. A handler that i
 
 ## Test
 
-`TestALeaseCountsTheTimeOfASuspension`, and "a worker whose machine was suspended starts no step under its old lease" in `stopped-call.test.ts`. Pops and groups use the same function, and have no test of their own.
+`TestALeaseCountsTheTimeOfASuspension`, and "a worker whose machine was suspended starts no step under its old lease" in `stopped-call.test.ts`. Pops and groups use the same function.
 
 ## Cost
 
 A wall clock that is set ahead costs a worker the wait for a renewal, a job an extension, and a group member perhaps its membership. In TypeScript, a jump longer than a job's lease can also stop its handler. No format or message has changed.
+
+## Review
+
+A second reader added `TestAPoppedJobIsInDoubtAfterASuspension` and `TestAGroupMemberCountsTheTimeOfASuspension`. With `driver.Since` on the monotonic clock alone, these two and the lease's test all failed.
+The check in `Consume`, and pops and groups in TypeScript, still have no test of their own.

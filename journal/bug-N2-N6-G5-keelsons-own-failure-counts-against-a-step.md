@@ -29,3 +29,14 @@ A closed Go driver now begins no request. That covers a revoked token, and `Cons
 ## Cost
 
 Each request reads the clock and looks into its context once more, which was not measured. A call that Keelson has held up may run more often than `MaxAttempts`, always under the same key. No format or message has changed.
+
+## Review
+
+A second reader slowed each answer by 150 ms. A step that only read twenty keys then failed for good, since no single read took a quarter of its 2 s. Both SDKs now add up the waits that take a twentieth of
+the time-out or more: `TestManySlowRequestsUseUpNoAttempt`, and its twin in `turn-timeout.test.ts`. Quicker ones are left out, or code that polls would never fail: `TestCodeThatPollsUntilItsTimeOutUsesUpItsAttempts`.
+
+Two cases were reproduced, and are known issues. A short wait still tips over code that needs nearly all of its time-out (N2b). And code that hangs after a long wait at every attempt never uses one up (N2c).
+No threshold closes both, since at the deadline code that hangs looks the same as code that is about to return. It would take a second attempt with a later deadline, which changes what `Timeout` promises, and was not tried.
+In Go, a request that is not made under the step's context is still not seen.
+
+With their fixes taken out, both tests of an outage failed, and the shortened test of G5 failed six times of six.

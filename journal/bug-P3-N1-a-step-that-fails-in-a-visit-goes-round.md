@@ -15,7 +15,7 @@ The worker closes its own visit, with `Step.close_at`, and keeps the run for up 
 
 A site's final refusal, such as a counter's bound, was lost in the same way if the relay took longer than the worker's patience. Home now keeps it for the next holder, whose activation shows the step as still out.
 
-One relative is left: in Go, code that panics after it has read a busy key of another partition gets no turn, so the panic counts as a conflict for as long as the key is busy.
+One more relative was mended in the review: in Go, code that panicked after it had read a busy key of another partition got no turn, so the panic counted as a conflict for as long as the key was busy.
 
 ## Test
 
@@ -24,3 +24,10 @@ One relative is left: in Go, code that panics after it has read a busy key of an
 ## Cost
 
 Each such failure costs one more command at the site, and keeps its run in memory for up to 10 s if the site is down. `Step` has one more field.
+
+## Review
+
+A second reader let steps fail in six ways on a key that stayed busy, at home and in another partition. The panic in another partition ran 100 times in 15 s and was never reported. Such an attempt now keeps its turn
+for the check of its reads, or asks for a visit, as a failed one does: `TestAMistakeAfterTheReadOfABusyKeyIsReported`. A step over a limit went round too, which was due to [the fix of Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md).
+
+A commit that hung until its time-out of 500 ms was not counted in 15 s either, in whichever partition. That is longer than a turn, so its reads are stale by then, and by the rule for stale reads that is a conflict.

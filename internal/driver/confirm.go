@@ -38,11 +38,18 @@ func (r *Reads) Conditions() []*api.Condition {
 // TurnTooLarge is the conflict after which a function must run again without a turn.
 var TurnTooLarge = api.Errorf(api.Code_CODE_CONFLICT, "the command is too large with the value that it has read in turn")
 
-// MayOverflow tells whether a refusal may be due only to a turn. A value that was read in turn has no version
-// yet, so its condition carries all of it, and that counts toward the command's size.
-func (r *Reads) MayOverflow(refusal *api.Error) bool {
-	return refusal.GetCode() == api.Code_CODE_TOO_LARGE &&
-		slices.ContainsFunc(r.Conditions(), func(c *api.Condition) bool { return c.GetKey().GetValue() != nil })
+// OverflowsByTurn tells whether a command was refused only because of a turn. A value that was read in turn has no version
+// yet, so its condition carries all of it, and that counts toward the command's size. Any other refusal must stand, since
+// on a busy key an attempt without a turn may never have its reads confirmed.
+func OverflowsByTurn(cmd *api.Command, refusal *api.Error) bool {
+	if refusal.GetCode() != api.Code_CODE_TOO_LARGE {
+		return false
+	}
+	excess, values := cmd.SizeVT()-api.MaxCommandBytes, 0
+	for _, condition := range cmd.Conditions {
+		values += len(condition.GetKey().GetValue())
+	}
+	return 0 < excess && excess <= values && cmd.Check() == nil
 }
 
 // SkipsConditions tells whether a command may have been refused before its conditions were looked at.

@@ -48,7 +48,7 @@ type Attempt struct {
 	// NeedsVersions says that it has looked at a key's version, and ReadLargeValue that it has read one too large to be prefetched.
 	NeedsVersions, ReadLargeValue bool
 
-	// conflict is all that is left of code that has panicked on a stale read.
+	// conflict is set if the code has panicked on a stale read.
 	conflict *api.Error
 	// heldUp says that the failure is Keelson's, and not the step's.
 	heldUp bool
@@ -87,7 +87,7 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Comm
 			if event := s.runAhead(cmd); event != nil {
 				return event
 			}
-			outcome = s.confirmRefusal(s.send(cmd))
+			outcome = s.confirmRefusal(cmd, s.send(cmd))
 		}
 		s.reads.Store(nil)
 		s.endAttempt(outcome.Refusal)
@@ -139,10 +139,11 @@ func canceledFailure() *api.Failure {
 func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
 	e := &execution{step: s, policy: policy}
 	e.parent, e.deadline = s.beginAttempt(), time.Now().Add(policy.Timeout)
+	e.slow = policy.Timeout / 20
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}
-	defer func() { attempt.conflict = e.end(recover()) }()
+	defer func() { e.end(recover(), &attempt) }()
 	attempt = code(&e.lazyDeadline)
 	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
 	return attempt

@@ -24,6 +24,8 @@ type Branch struct {
 	next  uint32
 	// reads are those of the attempt at a commit that is in progress, if any.
 	reads atomic.Pointer[driver.Reads]
+	// interrupted is that attempt, if its code has not returned. Only the goroutine of that code uses it.
+	interrupted *Attempt
 	// keyScope and occurrences are for idempotency keys: see key.go.
 	keyScope    string
 	occurrences occurrences
@@ -44,6 +46,9 @@ type Branch struct {
 	// busy is the step in progress, or free, or ended.
 	busy   identity
 	busyMu sync.Mutex
+	// inStep is false while the workflow's code runs. That includes the functions that it has deferred,
+	// for which busy stays the step at which the run has stopped.
+	inStep atomic.Bool
 	// swaps counts the changes of busy.
 	swaps uint64
 	watched
@@ -143,6 +148,8 @@ func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
 		}
 	}
 	s.Branch = b
+	b.inStep.Store(true)
+	defer b.inStep.Store(false)
 	b.recordPending()
 	if refusal := api.CheckStepName(s.name); refusal != nil {
 		b.Bug(refusal.Message)

@@ -46,6 +46,10 @@ func (b *Branch) Commit(
 // Track is called by a commit's code before its first read. The reads are needed even if the code never returns.
 func (b *Branch) Track(reads *driver.Reads) { b.reads.Store(reads) }
 
+// Interrupted is called by a commit's code that does not return, as after a panic, with what is known of its attempt.
+// The worker passes the turn on.
+func (b *Branch) Interrupted(attempt Attempt) { b.interrupted = &attempt }
+
 // confirm has the log judge the last attempt's reads, for an outcome whose own command does not.
 // It gives the conflict if one was stale. If there is no verdict, it leaves the run.
 func (s *step) confirm() *api.Error {
@@ -87,8 +91,8 @@ func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
 }
 
 // confirmRefusal turns the refusal of an attempt's command into a conflict, if the command was made from something stale.
-func (s *step) confirmRefusal(outcome *api.StepOutcome) *api.StepOutcome {
-	if s.reads.Load().MayOverflow(outcome.Refusal) {
+func (s *step) confirmRefusal(cmd *api.Command, outcome *api.StepOutcome) *api.StepOutcome {
+	if driver.OverflowsByTurn(cmd, outcome.Refusal) {
 		return &api.StepOutcome{Refusal: driver.TurnTooLarge}
 	}
 	if driver.SkipsConditions(outcome.Refusal) {

@@ -13,13 +13,16 @@ import (
 type lazyDeadline struct {
 	parent   context.Context // has no deadline
 	deadline time.Time
+	// slow is the shortest wait that is held against Keelson. Quicker requests are the code's own work, however many it makes.
+	slow time.Duration
 
 	mu     sync.Mutex
 	made   context.Context
 	cancel context.CancelFunc
 	ended  bool
-	// longestWait is the longest that Keelson has kept a request under the context waiting.
-	longestWait time.Duration
+	// waited is for how long Keelson has kept slow requests under the context waiting, of which the last ended at waitEnded.
+	waited    time.Duration
+	waitEnded time.Time
 }
 
 func (c *lazyDeadline) Deadline() (time.Time, bool) { return c.deadline, true }
@@ -34,10 +37,15 @@ func (c *lazyDeadline) Value(key any) any {
 	return c.context().Value(key)
 }
 
+// Waited counts no time twice, though waits may overlap.
 func (c *lazyDeadline) Waited(d time.Duration) {
+	if d < c.slow {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.longestWait = max(c.longestWait, d)
+	c.waited = max(c.waited+min(d, time.Since(c.waitEnded)), d)
+	c.waitEnded = time.Now()
 }
 
 func (c *lazyDeadline) context() context.Context {

@@ -148,25 +148,29 @@ func (x *executions) clear(ctx context.Context) {
 
 // end is deferred around the step's code, and is given what that has panicked with. It does not return after a
 // panic, since a workflow that recovered from it would go on past a step that has no record. But a panic
-// that rests on a stale read is only a conflict, which end returns.
-func (e *execution) end(cause any) (conflict *api.Error) {
-	r := e.step.run
+// that rests on a stale read is only a conflict, which end puts in the attempt.
+func (e *execution) end(cause any, attempt *Attempt) {
+	s, r := e.step, e.step.run
 	e.lazyDeadline.end()
+	if s.interrupted != nil {
+		*attempt, s.interrupted = *s.interrupted, nil
+		defer attempt.Turn.Pass()
+	}
 	if r.worker.executions.returned(e) {
 		<-e.replaced // The functions that this goroutine has deferred use the step too.
 		runtime.Goexit()
 	}
 	if cause == nil {
-		return nil
+		return
 	}
-	if conflict = e.step.confirm(); conflict == nil {
+	s.turn = attempt.Turn
+	if attempt.conflict = s.confirm(); attempt.conflict == nil {
 		r.stopAfterUnwinding(cause)
 		r.leave(nil)
 	}
-	return conflict
 }
 
-// wasHeldUp tells whether the time is up and Keelson is to blame: it has kept a request of the code waiting for a quarter of that time,
+// wasHeldUp tells whether the time is up and Keelson is to blame: it has kept the code's requests waiting for a quarter of that time,
 // as in an outage or for a turn on a busy key, or it has left the worker's renewals unanswered.
 func (e *execution) wasHeldUp() bool {
 	if time.Now().Before(e.deadline) {
@@ -174,7 +178,7 @@ func (e *execution) wasHeldUp() bool {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.longestWait >= e.policy.Timeout/4 || e.step.run.lease.timeLeft() <= 0
+	return e.waited >= e.policy.Timeout/4 || e.step.run.lease.timeLeft() <= 0
 }
 
 // watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a

@@ -2,20 +2,21 @@ package worker
 
 import (
 	"fmt"
+	"runtime/metrics"
 	"sync"
 
 	"keelson.dev/keelson/api"
 )
 
 // stuckTicks is after how many of the worker's ticks, which are a second apart, code between two steps is taken to hang.
-// They are counted, so that a process which was frozen blames no run.
+// They are counted, so that a process which was frozen blames no run, and each counts only by [processorShare].
 var stuckTicks = 30
 
 // watched is a branch's part in watchedBranches, whose mutex guards it.
 type watched struct {
 	prev, following *Branch
 	// ticks is for how many the branch has been between the same two steps, which it was after seenSwaps.
-	ticks     int
+	ticks     float64
 	seenSwaps uint64
 	abandoned bool
 }
@@ -60,20 +61,38 @@ func (w *watchedBranches) remove(b *Branch) {
 func (w *watchedBranches) tick() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	share := sync.OnceValue(processorShare)
 	for b := w.first; b != nil; b = b.following {
 		b.busyMu.Lock()
-		between, swaps := b.busy == free, b.swaps
+		between, swaps := !b.inStep.Load(), b.swaps
 		b.busyMu.Unlock()
 		if !between || swaps != b.seenSwaps {
 			b.ticks, b.seenSwaps = 0, swaps
-		} else if b.ticks++; b.ticks >= stuckTicks && !b.abandoned && w.abandoned < api.MaxAbandonedAttempts {
+		} else if b.ticks += share(); b.ticks >= float64(stuckTicks) && !b.abandoned && w.abandoned < api.MaxAbandonedAttempts {
 			b.abandoned = true
 			w.abandoned++
-			b.run.stop(b.run.blocked(api.Failure_KIND_PANIC, fmt.Sprintf(
-				"the workflow's code has neither taken a step nor returned for %d s, and is left running: do long work in a step", stuckTicks)))
-			go b.unwound(nil)
+			go b.abandon(fmt.Sprintf("the workflow's code has neither taken a step nor returned for %d s, and is left running", stuckTicks))
 		}
 	}
+}
+
+// abandon does what the branch's goroutine would, had its code panicked.
+func (b *Branch) abandon(why string) {
+	r := b.run
+	if r.ctx.Err() != nil { // It is too late to block the run, so this line is the only sign.
+		r.worker.Logger.Error("keelson: "+why+", perhaps in a deferred function", "workflow", r.Workflow, "run", b.RunID())
+	}
+	r.stop(r.blocked(api.Failure_KIND_PANIC, why+": do long work in a step"))
+	b.unwound(nil)
+}
+
+// processorShare is how much of a processor a goroutine gets that is ready to run. In a worker that has
+// taken in a backlog, code which needs a moment can take minutes.
+func processorShare() float64 {
+	samples := []metrics.Sample{{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	processors, waiting := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	return float64(processors) / float64(processors+waiting)
 }
 
 // runCode runs a branch's code in its own goroutine, under the worker's watch.

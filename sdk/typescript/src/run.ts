@@ -30,8 +30,9 @@ export interface StepOptions {
    * Makes the error of that attempt the step's outcome. Attempts that were cut short by a conflict or by the death of a worker are not
    * counted, since most deaths have nothing to do with the step. If the last attempt kills a worker that ran nothing else, the run is paused.
    *
-   * Nor is an attempt counted that times out after Keelson has kept one of its requests waiting for a quarter of `timeoutMs`, as in an
-   * outage or for a turn on a busy key. The step is then put off, and tried again.
+   * Nor is an attempt counted that times out after Keelson has kept its requests waiting for a quarter of `timeoutMs`, as in an
+   * outage or for a turn on a busy key. The step is then put off, and tried again. Requests that are answered within a twentieth of
+   * `timeoutMs` are the code's own time.
    */
   maxAttempts?: number;
   /**

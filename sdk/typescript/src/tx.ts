@@ -1,7 +1,7 @@
 import { Backoff, drained, leaseClock, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
-import { confirm, mayOverflow, skipsConditions, TURN_TOO_LARGE } from "./driver/confirm.js";
+import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "./driver/confirm.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, spanOf } from "./driver/spans.js";
@@ -229,7 +229,7 @@ export class Tx {
         // An earlier copy may have applied, and itself have made the reads stale.
         if (error instanceof KeelsonError && error.outcomeUnknown) throw error;
         if (codeOf(error) === Code.CONFLICT) conflict = (error as KeelsonError).refusal;
-        else if (mayOverflow(codeOf(error), conditions)) conflict = TURN_TOO_LARGE;
+        else if (overflowsByTurn(codeOf(error), { conditions, effects })) conflict = TURN_TOO_LARGE;
         else if (skipsConditions(codeOf(error))) conflict = await confirm(client.driver, conditions, signal);
         if (!conflict) throw error;
       }

@@ -1,8 +1,10 @@
 // An edit reads 0.9 MiB and writes 3.6 MiB, which is within the limit of a command, however busy its key is.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { keys, text, workflow, type Tx } from "keelson";
-import { serve } from "./fixture.js";
+import { eventually, open, serve } from "./fixture.js";
 
 const documents = keys("{contract}/", text);
 const page = "x".repeat(900 << 10);
@@ -22,5 +24,28 @@ for (const kind of ["transaction", "step"]) {
         await (kind === "step" ? editing.execute(client, `{contract}/${name}${i}`, undefined) : client.transact(edit));
     };
     await Promise.all(["a", "b", "c", "d"].map(editor));
+  });
+}
+
+// The refusal counts only once the reads behind it are confirmed, and on a key that stays busy an attempt without a turn never gets that far.
+for (const kind of ["transaction", "step"]) {
+  test(`a ${kind} that is too large by itself fails on a busy key too`, { timeout: 60_000 }, async (t) => {
+    const overdo = async (tx: Tx) => {
+      await documents.get(tx, "text");
+      await setTimeout(30); // It lays the pages out.
+      await documents.put(tx, "preview", page + page);
+    };
+    const editing = workflow("editing", (run) => run.commit("edit", overdo));
+    const client = await serve(t, [editing]);
+    const rivals = await open(t, { namespace: client.namespace });
+    let [swaps, enough] = [0, false];
+    const swapping = Array.from({ length: 4 }, async () => {
+      for (; !enough && !t.signal.aborted; swaps++)
+        await rivals.transact(async (tx) => documents.put(tx, "text", `${Number((await documents.get(tx, "text")) ?? 0) + 1}`));
+    });
+    await eventually(() => swaps > 100);
+    await assert.rejects(kind === "step" ? editing.execute(client, "{contract}/r", undefined) : client.transact(overdo), /the limit is/);
+    enough = true;
+    await Promise.all(swapping);
   });
 }

@@ -44,3 +44,22 @@ test("closing a worker's client fails no step", async (t) => {
   void runWorker(client, [booking]);
   await booking.result(client, "r");
 });
+
+// The code does nothing but read. For one attempt the cluster is slow, though no single read takes a quarter of the time-out.
+test("many slow requests use up no attempt", async (t) => {
+  let attempts = 0;
+  const count = async (tx: Tx) => {
+    attempts++;
+    for (let shelf = 0; shelf < 20; shelf++) await free.get(tx, `{shelves}/${shelf}`);
+  };
+  const audit = workflow("audit", (run) => run.commit("count", count, { timeoutMs: 2000, maxAttempts: 1 }));
+  const client = await serve(t, [audit]);
+  const { connection } = (client as unknown as { driver: { connection: { receive(...what: unknown[]): void } } }).driver;
+  const receive = connection.receive.bind(connection);
+  t.mock.method(connection, "receive", (...what: unknown[]) => {
+    if (attempts === 1) void setTimeout(150).then(() => receive(...what));
+    else receive(...what);
+  });
+  await audit.execute(client, "r", undefined);
+  assert.ok(attempts > 1, "the first attempt has not timed out, so its reads were not slow");
+});

@@ -1,11 +1,14 @@
 // A transaction's reads are guesses until the log has judged them: a hint may be old, and a turn's value may never come to be.
 // A command that is applied has its reads judged with it. Every other outcome must be put to `confirm` before it counts.
 
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Abort } from "../async.js";
 import { codeOf, refuse, type KeelsonError } from "../errors.js";
-import type { Condition } from "../gen/api/command_pb.js";
+import { CommandSchema, type Condition } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import { create, toBinary } from "../protobuf.js";
 import type { Driver } from "./driver.js";
+import { MAX_COMMAND_BYTES } from "./limits.js";
 import { conditionRoute } from "./route.js";
 import type { Turn } from "./turn.js";
 
@@ -15,12 +18,20 @@ const MAX_CONDITIONS = 256;
 /** The conflict after which a function must run again without a turn. */
 export const TURN_TOO_LARGE = refuse(Code.CONFLICT, "the command is too large with the value that it has read in turn").refusal;
 
+/** Is more than the driver adds to a command: its id, its namespace and the like. */
+const ENVELOPE_BYTES = 4 << 10;
+
 /**
- * Tells whether a refusal may be due only to a turn. A value that was read in turn has no version yet, so its condition carries all of
- * it, and that counts toward the command's size.
+ * Tells whether a command was refused only because of a turn. A value that was read in turn has no version yet, so its condition carries
+ * all of it, and that counts toward the command's size. Any other refusal must stand, since on a busy key an attempt without a turn may
+ * never have its reads confirmed.
  */
-export function mayOverflow(code: Code | undefined, reads: Condition[]): boolean {
-  return code === Code.TOO_LARGE && reads.some(({ kind }) => kind.case === "key" && kind.value.value !== undefined);
+export function overflowsByTurn(code: Code | undefined, sent: MessageInitShape<typeof CommandSchema>): boolean {
+  if (code !== Code.TOO_LARGE) return false;
+  const command = create(CommandSchema, sent);
+  const values = command.conditions.reduce((sum, { kind }) => sum + (kind.case === "key" ? (kind.value.value?.length ?? 0) : 0), 0);
+  const excess = toBinary(CommandSchema, command).length - MAX_COMMAND_BYTES;
+  return values > 0 && excess > -ENVELOPE_BYTES && excess <= values;
 }
 
 /** Tells whether a command may have been refused before its conditions were looked at. */

@@ -66,21 +66,34 @@ export class Attempt extends Halt {
 
   /** The code's waits for the cluster that have not ended, the oldest first. */
   #waits?: Set<{ began: number }>;
-  #longestWaitMs = 0;
+  /** The shortest wait that is held against Keelson. Quicker requests are the code's own work, however many it makes. */
+  #slowMs = 0;
+  /** For how long Keelson has kept slow requests waiting, and when the last of them ended. */
+  #waitedMs = 0;
+  #waitEndedMs = -Infinity;
 
   beginWait(): () => void {
     const wait = { began: performance.now() };
     (this.#waits ??= new Set()).add(wait);
     return () => {
       this.#waits!.delete(wait);
-      this.#longestWaitMs = Math.max(this.#longestWaitMs, performance.now() - wait.began);
+      this.#countWait(wait.began);
     };
   }
 
-  /** Whether Keelson has kept a request of the code waiting for so long, as in an outage or for a turn on a busy key. */
+  /** It counts no time twice, though waits may overlap. */
+  #countWait(beganMs: number): void {
+    const now = performance.now();
+    if (now - beganMs < this.#slowMs) return;
+    this.#waitedMs = Math.max(this.#waitedMs + now - Math.max(beganMs, this.#waitEndedMs), now - beganMs);
+    this.#waitEndedMs = now;
+  }
+
+  /** Whether Keelson has kept the code's requests waiting for so long, as in an outage or for a turn on a busy key. */
   #hasWaited(ms: number): boolean {
     const [oldest] = this.#waits ?? [];
-    return this.#longestWaitMs >= ms || (!!oldest && performance.now() - oldest.began >= ms);
+    if (oldest) this.#countWait(oldest.began);
+    return this.#waitedMs >= ms;
   }
 
   /** A step's code may use the client, since no replay runs it. */
@@ -102,6 +115,7 @@ export class Attempt extends Halt {
   static make(run: Execution, name: string, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
     return new Promise((resolve) => {
       const attempt = new Attempt();
+      attempt.#slowMs = timeoutMs / 20;
       const { workload } = run.lease!.config;
       let abandoned = false;
       let settled = false;

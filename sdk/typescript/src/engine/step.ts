@@ -1,6 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { Backoff, ignore, leaseClock, never } from "../async.js";
-import { confirm, mayOverflow, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
+import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
@@ -195,7 +195,8 @@ export class Step {
         : await attempt(outcome?.refusal);
       outcome = "code" in command ? create(StepOutcomeSchema, { refusal: command }) : await this.#send(command);
       if (skipsConditions(outcome.refusal?.code) && this.#reads) {
-        const refusal = mayOverflow(outcome.refusal?.code, this.#reads) ? TURN_TOO_LARGE : await this.#confirm(this.#reads);
+        const byTurn = !("code" in command) && overflowsByTurn(outcome.refusal?.code, command);
+        const refusal = byTurn ? TURN_TOO_LARGE : await this.#confirm(this.#reads);
         if (refusal) outcome = create(StepOutcomeSchema, { refusal });
       }
       this.#reads = undefined;
