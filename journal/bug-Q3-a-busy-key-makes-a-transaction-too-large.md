@@ -25,4 +25,4 @@ Such a function runs once more, and then contends without turns. No format or me
 A second reader found that the fix had caused a hang, in both SDKs. Any refusal as too large was put down to the turn, even that of a value of over 1 MiB. The function then ran without turns, and on a key that
 stayed busy its reads were always stale, so the error never came: in Go it ran about 100 times in 15 s, where it had failed at once before.
 
-The turn is now blamed only if the command is too large with the values of its conditions, and fits without them. `TestAMistakeAfterTheReadOfABusyKeyIsReported` and two more tests in `busy-size.test.ts` failed before that.
+The turn is now blamed only if the command is too large with the values of its conditions, and fits without them. `TestAMistakeAfterTheReadOfABusyKeyIsReported` and two more tests in `busy-size.test.ts` fail without that.

@@ -274,3 +274,13 @@ so the test plays it again with twice the length of load, up to 80 s. It passes 
 
 With fifteen copies on three cores, `TestANodeThatMissesARevocationIsNoWayIntoTheOthers` showed [a real hole](bug-W1-a-closed-link-still-brought-calls.md) in 1 run of 120. With that mended, 2 of 480 passed and then panicked:
 net/http logged a broken handshake after the node had closed and the test had ended. Any test with TLS could meet that, so `nodetest` now drops what comes so late.
+
+## A trace with one death too many
+
+**`TestATraceFollowsARunPastItsWorkersDeath`** failed on a starved core, with a second `run flow` span and no `wait nap`, and then panicked on the empty list. We take the mistake to be the test's. It expects the spans of a worker
+that dies exactly once, but a starved worker also loses its lease, which for its runs is another death. Before the first step nothing has stored the run's span, so the next holder makes one. And the span of a wait that ends while the run is held
+is its holder's to make, so it is lost with that holder, as [the guide](../docs/monitoring.md) says. To have each span exactly once, the log and the exporter would have to commit together.
+
+Freezing the victim for 6 s before its first step gave the second span. The missing wait is explained from the code alone: freezing it during the nap did not lose that span. Up to 200 busy loops on the same core brought about neither.
+
+If the victim's log says that it has lost its lease on the run's partition, the test now plays another round. It passes only with a round that has exactly the expected spans, and no longer panics after a mismatch.

@@ -21,7 +21,8 @@ import (
 //   - A wait's is made when it is over, from the times in its event, by the holder that first sees that.
 //   - The last tells how the run has ended.
 //
-// So none is made twice, and a worker that dies loses only its own.
+// So a replay makes none again, and a worker that dies or loses its lease loses only its own. If that
+// comes before the first step is recorded, the next holder makes the run's span anew.
 
 // TraceOf names the span of a context, or is nil.
 func TraceOf(ctx context.Context) *api.Trace {

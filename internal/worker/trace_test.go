@@ -159,8 +159,17 @@ func beTracedVictim(addr string) error {
 	return worker.Run(context.Background())
 }
 
+// The victim is to die once, at the call to "ship". If it is starved and loses its lease earlier, that is one more death, at which
+// spans may rightly be lost or made again. Such a round shows nothing, so another is played.
 func TestATraceFollowsARunPastItsWorkersDeath(t *testing.T) {
 	t.Parallel()
+	for judged := false; !judged && !t.Failed(); {
+		judged = true // It stays so if the round is filtered out.
+		t.Run("round", func(t *testing.T) { judged = followPastDeath(t) })
+	}
+}
+
+func followPastDeath(t *testing.T) (judged bool) {
 	s := newSite(t).traced(t, "default")
 	var logs strings.Builder
 	victim := exec.CommandContext(t.Context(), os.Args[0])
@@ -190,12 +199,19 @@ func TestATraceFollowsARunPastItsWorkersDeath(t *testing.T) {
 	}
 	check(t, victim.Process.Kill())
 	_ = victim.Wait()
+	if strings.Contains(logs.String(), fmt.Sprintf(`its runs will be claimed anew" partition=%d `, s.Layout.Partitions[0].Id)) {
+		t.Log("the victim has lost its lease:\n", logs.String())
+		return false
+	}
 	s.serve(keelson.WorkerOptions{Name: "heir"}, errand(func() {}))
 
 	const run = "order > run flow"
 	s.wantPaths(1, "order", "accept", run, run+" > commit reserve",
 		run+" > call charge !declined", run+" > call charge !declined > POST", run+" > call charge", run+" > call charge > POST",
 		run+" > wait nap", run+" > wait answer", run+" > call ship", run+" > end flow")
+	if t.Failed() {
+		return true
+	}
 	want(t, "the wait's link", s.named("wait answer")[0].Link, s.named("accept")[0].ID)
 	want(t, "who reserved", s.named("commit reserve")[0].Worker, "victim")
 	want(t, "who shipped", s.named("call ship")[0].Worker, "heir")
@@ -204,6 +220,7 @@ func TestATraceFollowsARunPastItsWorkersDeath(t *testing.T) {
 		line := fmt.Sprintf("msg=%s workflow=flow run=%s trace_id=%s\n", message, id, s.named("order")[0].Trace)
 		want(t, "in three activations, "+line, strings.Count(logs.String(), line), 1)
 	}
+	return true
 }
 
 func TestATraceReachesARunHoweverItIsStarted(t *testing.T) {

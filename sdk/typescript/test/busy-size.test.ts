@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { keys, text, workflow, type Tx } from "keelson";
-import { eventually, open, serve } from "./fixture.js";
+import { eventually, serve } from "./fixture.js";
 
 const documents = keys("{contract}/", text);
 const page = "x".repeat(900 << 10);
@@ -33,18 +33,22 @@ for (const kind of ["transaction", "step"]) {
     const overdo = async (tx: Tx) => {
       await documents.get(tx, "text");
       await setTimeout(30); // It lays the pages out.
-      await documents.put(tx, "preview", page + page);
+      for (let copy = 0; copy < 5; copy++) await documents.put(tx, `copy ${copy}`, page);
     };
     const editing = workflow("editing", (run) => run.commit("edit", overdo));
     const client = await serve(t, [editing]);
-    const rivals = await open(t, { namespace: client.namespace });
     let [swaps, enough] = [0, false];
     const swapping = Array.from({ length: 4 }, async () => {
       for (; !enough && !t.signal.aborted; swaps++)
-        await rivals.transact(async (tx) => documents.put(tx, "text", `${Number((await documents.get(tx, "text")) ?? 0) + 1}`));
+        await client.transact(async (tx) => documents.put(tx, "text", `${Number((await documents.get(tx, "text")) ?? 0) + 1}`));
     });
     await eventually(() => swaps > 100);
-    await assert.rejects(kind === "step" ? editing.execute(client, "{contract}/r", undefined) : client.transact(overdo), /the limit is/);
+    // Only a turn that follows a rival's, whose command is still on its way, brings a value without a version. So it takes several tries.
+    for (let i = 0; i < 10; i++)
+      await assert.rejects(
+        kind === "step" ? editing.execute(client, `{contract}/${i}`, undefined) : client.transact(overdo),
+        /the limit is/,
+      );
     enough = true;
     await Promise.all(swapping);
   });
