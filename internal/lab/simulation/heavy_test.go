@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -36,15 +35,17 @@ func TestSeedsWithLargeValuesAndTrees(t *testing.T) {
 
 func (c *cluster) playHeavy() {
 	c.runWhile(c.unwell)
+	large := largeKeys{}
 	c.asAuditor(func(t *task) {
 		for _, route := range c.routes {
-			t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: largeKey(route), Value: bytes.Repeat([]byte("0"), api.MaxValueBytes)}}}))
+			t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: largeKey(route), Value: make([]byte, api.MaxValueBytes)}}}))
+			large[route] = t.ask(&api.Query{Kind: get(largeKey(route))}).GetKey().Version
 		}
 	})
 	c.startLoad()
 	user, tally := c.clients[firstUserID], map[string]int{}
-	user.repeat(300*time.Millisecond, func(t *task) { t.sendCostlyCommands(tally) })
-	user.repeat(300*time.Millisecond, (*task).startCostlyRun)
+	user.repeat(300*time.Millisecond, func(t *task) { t.sendCostlyCommands(large, tally) })
+	user.repeat(300*time.Millisecond, func(t *task) { t.startCostlyRun(large) })
 	user.work(func(t *task) { t.cancelTree(1, 40) })
 	user.work(func(t *task) { t.cancelTree(20, 2) })
 	newNemesis(c).strikeMany()
@@ -60,19 +61,22 @@ func (c *cluster) playHeavy() {
 
 func largeKey(route string) string { return within(route, "large") }
 
-// readsOfLargeKey are conditions that always hold, and each cost 1 MiB of work.
-func readsOfLargeKey(route string, n int) []*api.Condition {
-	return slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: largeKey(route), AtLeast: new(int64(0))}}}}, n)
+// largeKeys has the version of each route's large key.
+type largeKeys map[string]uint64
+
+// reads are conditions that always hold, and each cost 1 MiB of work.
+func (large largeKeys) reads(route string, n int) []*api.Condition {
+	return slices.Repeat([]*api.Condition{{Kind: &api.Condition_Key{Key: &api.KeyCondition{Key: largeKey(route), Version: new(large[route])}}}}, n)
 }
 
 // sendCostlyCommands sends more at once than one entry has a budget for.
-func (t *task) sendCostlyCommands(tally map[string]int) {
+func (t *task) sendCostlyCommands(large largeKeys, tally map[string]int) {
 	route := pick(t.c, t.c.routes)
 	for range 4 {
 		t.work(func(t *task) {
 			key := within(route, "costly")
 			cmd := command(&api.Effect{Kind: &api.Effect_Add{Add: &api.Add{Key: key, Delta: 1}}})
-			cmd.Conditions = readsOfLargeKey(route, 1+t.c.Rand.IntN(30))
+			cmd.Conditions = large.reads(route, 1+t.c.Rand.IntN(30))
 			t.do(cmd)
 			tally[key]++
 			t.c.counts["costly commands"]++
@@ -82,12 +86,12 @@ func (t *task) sendCostlyCommands(tally map[string]int) {
 
 // startCostlyRun starts a run whose steps do so much work that the effects which they send are left to later entries.
 // Two of them go out side by side, and are then too much for one entry of their site.
-func (t *task) startCostlyRun() {
+func (t *task) startCostlyRun(large largeKeys) {
 	c := t.c
 	r := c.newRun(pick(c, c.routes))
 	costly := func(site string, reads int) *step {
 		s := c.reserveAt(site)
-		s.alsoReads = readsOfLargeKey(site, reads)
+		s.alsoReads = large.reads(site, reads)
 		return s
 	}
 	site := pick(c, c.routes)
