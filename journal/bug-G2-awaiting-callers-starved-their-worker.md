@@ -24,3 +24,7 @@ A partition's outstanding requests are bounded by six times 16 MiB in Go and fou
 
 - `Queue.Consume`, consumer groups and renewals have their own rooms, also in a node's own client for HTTP.
 - The TypeScript SDK exempts a worker's commands already. Its pops, and its followers of streams, now have rooms of their own too.
+
+## Review
+
+A second reader ran the case that first showed the bug again, and the Go test under the race detector on crowded cores. Both passed. No other variant was tried.

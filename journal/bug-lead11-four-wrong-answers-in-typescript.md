@@ -29,3 +29,7 @@ Each `toJSON` is called twice for a write.
 ## Relatives
 
 Go takes a redrive's partitions in turn, and has 64-bit counters. The cluster itself refuses its names if they are not UTF-8.
+
+## Review
+
+A second reader ran its tests on crowded cores, where they passed. A `Set` two `toJSON` calls deep, and a `NaN` that one returned, were refused.
