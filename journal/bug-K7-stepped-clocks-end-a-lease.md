@@ -28,3 +28,8 @@ One run of `storm.json`, with `--rate 300 --nodes 3 --partitions 2 --workers 1` 
 
 - A consumer group's leases and a rate limit's allowance are on the same clock, and are mended with it.
 - Workers' leases never had the fault.
+
+## Review
+
+A second reader checked the changed tests. No test was left for a long power cut, so `TestAPowerCutOfAllNodesCountsTowardLogTimeButNotTowardLeases` keeps the old fault and the old limit for log time.
+The planted bugs that end a lease or a timer early, or count retention on log time, are still caught.

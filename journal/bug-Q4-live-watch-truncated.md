@@ -23,3 +23,7 @@ Changes take up to an eighth more room. With a window below four minutes, watche
 ## Relatives
 
 - The fix is in the node, so it covers both SDKs, HTTP, and the watch of one absent key.
+
+## Review
+
+A second reader found that the changed test also gave records and idempotency keys an eighth longer to go. They have their old limit again.

@@ -80,6 +80,20 @@ func TestTotalOutageCountsTowardLeases(t *testing.T) {
 	}
 }
 
+func TestAPowerCutOfAllNodesCountsTowardLogTimeButNotTowardLeases(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		g := newGroup(t, 1, size)
+		timeLag, steadyLoss := g.across(func() {
+			g.powerCut(g.ids...)
+			g.Run(20 * time.Second)
+			g.start(g.ids...)
+		})
+		if timeLag > 10*time.Millisecond || steadyLoss < 20*time.Second {
+			t.Errorf("group of %d: time lags by %v, and steady time lost %v", size, timeLag, steadyLoss)
+		}
+	}
+}
+
 // After a power cut only the wall clocks know how long it lasted, and they may have been set. Log time follows them, and leases do not.
 func TestWallClocksThatAreSetForwardWhileAllNodesAreDownShortenNoLease(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {

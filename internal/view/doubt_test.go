@@ -58,22 +58,25 @@ func TestRetentionCountsOnlyTimeThatHasPassed(t *testing.T) {
 			p.at.Lag, p.at.Ceiling = test.lag, p.at.Now+hour
 			p.do(effect(&api.Append{Stream: "s", Records: [][]byte{{1}}}))
 			p.send(&api.Command{IdempotencyKey: "once", Effects: []*api.Effect{effect(&api.Put{Key: "k"})}})
-			expect := func(kept bool) {
+			expect := func(kept, changeKept bool) {
 				t.Helper()
 				p.settle()
 				record, _ := p.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{}}))
 				change, _ := p.ask(query(&api.Changes{Key: "k", After: new(uint64(0))}))
 				reuse := p.send(&api.Command{IdempotencyKey: "once", Effects: []*api.Effect{effect(&api.Delete{Key: "k"})}})
-				if (record.Error == nil) != kept || (change.Error == nil) != kept || (reuse.Error != nil) != kept {
-					t.Fatalf("all should be kept: %v. The record: %v. The change: %v. Another use of the idempotency key: %v", kept, record, change, reuse)
+				if (record.Error == nil) != kept || (change.Error == nil) != changeKept || (reuse.Error != nil) != kept {
+					t.Fatalf("should be kept: %v, and the change: %v. The record: %v. The change: %v. Another use of the idempotency key: %v",
+						kept, changeKept, record, change, reuse)
 				}
 			}
 			p.at.Now, p.at.Lag = p.at.Now+test.jump, 0
-			expect(true)
+			expect(true, true)
 			p.pass(test.pass)
-			expect(true)
-			p.pass(age/8 + 101) // changes are kept an eighth longer, and go in batches
-			expect(false)
+			expect(true, true)
+			p.pass(101)
+			expect(false, true)
+			p.pass(age / 8) // changes are kept an eighth longer, and go in batches
+			expect(false, false)
 		})
 	}
 }
