@@ -17,6 +17,8 @@ func TestRecordsKeepTheirAgeWhenLogTimeCatchesUp(t *testing.T) {
 		"after an outage": func(n *nemesis) {
 			n.Node(1).Kill()
 			n.Node(2).Kill()
+			n.Node(1).ForgetArrivals() // or their witnesses would show how long it lasted
+			n.Node(2).ForgetArrivals()
 			n.Run(5 * time.Second)
 			n.start(1, 2)
 		},
