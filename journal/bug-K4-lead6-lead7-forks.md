@@ -34,3 +34,6 @@ a call that waits for its next attempt, and a fork of such a fork. A run whose m
 
 `TestAForkIsHeldBeforeItsFirstCallOnlyIfItsSourceMayHaveAnUnrecordedOne` failed before this, and the story `stuck-calls` has the case for both SDKs.
 The cost is one more field in a run's row, and a resume for such a fork, even if its source had begun no call. The check of promise 4o accepts that pause, and only for a fork.
+
+A later reader forked a run that had lost a holder and then completed, and that fork was rightly not held. The check of promise 4o is wider than the rule: it accepts that pause for any fork, and more than once.
+The record does not show whether a worker held the source at the time.

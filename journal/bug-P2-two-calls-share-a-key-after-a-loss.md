@@ -31,3 +31,7 @@ may have read other data, so the run that it starts is held even before its firs
 
 This costs a time in each message that can start a run, and more runs wait for a release, among them those whose start was first sent during the outage.
 A request's age comes from its client's clock. If that is ahead by more than the outage lasted, the request is taken for new, and if it is behind, new runs are held for that long after the loss.
+
+**A later review** started runs a minute after a recovery of both partitions, and with no recovery: by a commit, from the outbox, as a child, by a push and by a signal, at home and elsewhere. None of the 28 was held.
+But the doubt never leaves a chain of runs in which each starts the next, since every one of them is held, released, and passes it on. Ten of ten were held, the last nine days after the recovery.
+That is the known issue P2b (`TestAChainOfRunsIsNotHeldForEverAfterOneRecovery`). A sound bound needs to know how long the lost history was, and none was tried.

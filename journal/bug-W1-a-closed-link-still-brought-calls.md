@@ -20,3 +20,7 @@ A replica counts how often its links have been closed. A link has the count from
 ## Cost
 
 One atomic read for each batch of calls.
+
+## Review
+
+A second reader ran the package's tests, and the tests of a missed revocation four times on crowded cores. All passed. No new order of events was tried.

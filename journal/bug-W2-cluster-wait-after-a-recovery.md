@@ -19,3 +19,9 @@ It also waits until each group has three replicas, or as many as the cluster has
 ## Cost
 
 The command takes longer after a recovery, and after the number of replicas has been raised from one.
+
+## Review
+
+A second reader followed the three uses in `operations.md` through the code, without running them. After `init` and `restore` every group is planned at its full size, so the new condition holds at once.
+A group grows only to its full size, so where a recovery leaves two nodes of three, the command fails until a node is added. That is right, since the heir may not stop, and the guide now says so.
+`/readyz` looks only at the node's own replicas, and so does not have the new condition.

@@ -25,3 +25,8 @@ Format and protocol: one more field in a run's row and in an activation. Only a 
 
 - TypeScript's JSON keeps the fields that its types do not name, so that SDK is unchanged. A codec that strips them is not checked, and nor is a `CustomEncoding` that is not JSON.
 - A field that is added without a higher version is still dropped by older code, and so is one in a first input, which no version of the workflow has made.
+
+## Review
+
+A second reader gave the comparison new fields at the top, in a map's values and in a list, which were all found, and empty ones, which were let through.
+It errs toward blocking: a new `time.Time` that is zero counts as a value, and so does a name that differs only in case.

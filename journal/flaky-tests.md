@@ -284,3 +284,22 @@ is its holder's to make, so it is lost with that holder, as [the guide](../docs/
 Freezing the victim for 6 s before its first step gave the second span. The missing wait is explained from the code alone: freezing it during the nap did not lose that span. Up to 200 busy loops on the same core brought about neither.
 
 If the victim's log says that it has lost its lease on the run's partition, the test now plays another round. It passes only with a round that has exactly the expected spans, and no longer panics after a mismatch.
+
+## A review of the benchmark's replay
+
+A second reader judged whether `TestEveryKindOfFault/files` and `/restarts` are as strict as before, now that a run whose faults outlast the load is played again. **They are, but for one bound that was never stated.**
+
+- The faults wait for events: a disk is destroyed only after the last has been repaired, and a node is restarted only after the last has caught up. The load still ends by the clock, which is why there is a replay.
+- The replay cannot hide a broken promise. It happens only after a run that has passed its audit, and a late run used to end without any audit. The run that counts must have had every fault under load.
+- A node that does not catch up still fails the test, after the same two minutes.
+- What is lost is that the last node's turn had to begin within 10 s. That is now 80 s, so this test would not notice a restart that has become ten times as slow. The old bound was the cause of the false failures,
+  and measured the machine as much as the product. Each replay is logged.
+
+Both passed one run on three cores, with no replay, and the two restarted nodes caught up in 0.52 and 0.66 s.
+
+| other change | verdict |
+|---|---|
+| `TestStories/group` | as strict: the answers have one more field, and are still compared whole |
+| The tests of a blackout | stricter: waits for events replace sleeps, and a skip has become a new set-up that fails at the tenth try |
+| `renumbered_test.go`, `revoked_recovery_test.go` | as strict: only the set-up differs |
+| `nodetest` drops late log lines | as strict: only those that come after the test's end |
