@@ -198,6 +198,7 @@ var pointedTests = map[string]pointedTest{
 	"refusal-fences-nobody":          {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
 	"fork-comes-before-its-layout":   {"./internal/directory/placement", "TestASplitWaitsUntilItsNodesHaveSavedIt"},
 	"recovery-renumbers-a-split":     {"./internal/directory/placement", "TestWhatIsRecoveredFromWhere"},
+	"old-voters-have-no-say":         {"./internal/replica", "TestMovesUnderLoad/to_five_from_one"},
 	"move-turns-back":                {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
 	"restarted-leader-answers-early": {"./internal/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
 	"fork-ahead-of-the-log":          {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
@@ -211,7 +212,3 @@ var pointedTests = map[string]pointedTest{
 	"retention-counts-on-log-time":   {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
 	"backup-copies-a-later-state":    {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }
-
-// firstSeeds says where the search begins for a bug that few seeds show, which saves minutes. If a change
-// to the simulator makes that seed play differently, the search simply goes on from there.
-var firstSeeds = map[string]int{"old-voters-have-no-say": 142}

@@ -83,7 +83,7 @@ func hunt(dir string, b bug, sound string) (verdict string, err error) {
 	if err != nil {
 		return "", err
 	}
-	cmd := exec.Command(mutant, "-test.run=^TestSeeds$", "-first-failure", fmt.Sprint("-seeds=", seeds), fmt.Sprint("-first=", max(firstSeeds[b.name], 1)))
+	cmd := exec.Command(mutant, "-test.run=^TestSeeds$", "-first-failure", fmt.Sprint("-seeds=", seeds), "-first=1")
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(coresPerBug, runtime.GOMAXPROCS(0))))
 	out, err := cmd.CombinedOutput()
 	if err == nil {
