@@ -238,5 +238,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [lead 11](bug-lead11-four-wrong-answers-in-typescript.md) | Four wrong answers in the TypeScript SDK. |
 | [lead 13](bug-lead13-schedules.md) | Two schedules could share their run ids, and an interval could be negative. |
 | [lead 13](bug-lead13-flags-in-base-ten.md) | The command line read the flag `010` as 8. |
+| [lead 14](bug-lead14-token-from-a-fast-clock.md) | A token that was made through a node whose clock was ahead lived longer. |
+| [lead 15](bug-lead15-older-code-drops-fields-of-an-input.md) | Older code dropped fields of an input that newer code had made. |
 | [lead 16](bug-lead16-a-dropped-split-is-reported-as-done.md) | `cluster split` reported a split that a recovery had dropped. |
 | [lead 30](bug-lead30-a-refused-write-can-come-back.md) | The report of a recovery did not say that a refused write can come back. |

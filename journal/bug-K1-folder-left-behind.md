@@ -17,7 +17,8 @@ Each member has an **incarnation**, a number that rises whenever it leaves doubt
 2. Raft's messages name the incarnations of both ends. One from an earlier incarnation is dropped. A replica that hears of a later one of its own is in doubt.
 3. The witness's mark has the incarnation, and how often the roster has been saved. A disk with another incarnation, or fewer saves, is in doubt.
 4. Reports and offers of snapshots carry the roster. It is saved before the replica resumes or installs.
-5. After a start, a replica answers no stale read until it leads, or a leader's heartbeat shows that its log has been counted.
+5. After a start, a replica answers no stale read until it leads, or a leader's heartbeat shows that its log has been counted, or it has installed a leader's snapshot, whose offer had the roster.
+   Without that last part, `TestAFollowerCatchesUpAfterTheLogWasTruncated` failed 92 times of 96 on crowded cores: the follower was cut off before its next heartbeat.
 
 **Why that is enough.** Let folder A pass for proven, though its member has since acknowledged something from folder B. B began without a matching witness, and so in doubt.
 It was either a new member, and then A's member has promised nothing more, or it claimed an incarnation. That is above A's, since an intact peer had saved A's and reported it.

@@ -14,3 +14,5 @@ And a part that seemed damaged is checked again, at pauses that double up to a m
 **Relatives.** A read error that passes, also on the log's manifest, falls under the second rule. [O7](bug-O7-a-scrub-stops-a-group-of-two.md) is fixed too.
 
 **Review.** A second reader ran the test in `internal/node` four times on crowded cores, and it passed. No other variant was tried.
+
+The second rule made `TestDamageThatNothingReadsIsFoundAndMended` fail once: the log's manifest had rotted, was written anew before the last check, and so the replica was not rebuilt. Wrong bytes in the log are no longer checked again. That test is unchanged.

@@ -60,7 +60,7 @@ type Replica struct {
 	servesFrom uint64          // the index to apply before answering stale reads
 	ahead      position        // the last entry that was applied ahead of the disk, perhaps by an earlier process
 	refused    refusalMark     // as of applied
-	// accepted is true once a leader has counted this replica's log since Open. Before, it may be fenced and not know.
+	// accepted is true once a leader has counted this replica's log, or replaced its state, since Open. Before, it may be fenced and not know.
 	accepted bool
 
 	writer   writer

@@ -33,7 +33,7 @@ func TestAFollowerCatchesUpAfterTheLogWasTruncated(tt *testing.T) {
 	t.await("the follower has caught up", func() bool { return t.replica(follower).GetAppliedIndex() > missed })
 	t.isolate(follower) // so that it answers from its own state
 	if got := t.ask(follower, "missed", true); got != "by the follower" {
-		t.Errorf("the follower has %q", got)
+		t.Errorf("the follower has %q, and its status is %v", got, t.replica(follower))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/scrub"
 )
@@ -162,9 +163,11 @@ func (l *loop) repair(part *scrub.Part, damage error) {
 	s.locked(func() { s.damage = damage })
 	mayRebuild := func() bool { return l.cfg.MayRebuild(l.ctx, l.Hosted, found) }
 	fs, checked := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS), found
+	// No stall makes the log's synced bytes look wrong. If they are right later, they have been written anew, and the disk is no better.
+	mayPass := !errors.Is(damage, raftlog.ErrDamaged) || errors.Is(damage, syscall.EIO)
 	for l.needs(*part) {
 		may := mayRebuild()
-		if may || time.Since(checked) > min(checked.Sub(found), maxRecheckPause) {
+		if mayPass && (may || time.Since(checked) > min(checked.Sub(found), maxRecheckPause)) {
 			if part.Check(fs) == nil {
 				l.logger.Warn("what seemed damaged can be read after all", "part", part.Name)
 				break
