@@ -199,6 +199,7 @@ var pointedTests = map[string]pointedTest{
 	"fork-comes-before-its-layout":   {"./internal/directory/placement", "TestASplitWaitsUntilItsNodesHaveSavedIt"},
 	"recovery-renumbers-a-split":     {"./internal/directory/placement", "TestWhatIsRecoveredFromWhere"},
 	"old-voters-have-no-say":         {"./internal/replica", "TestMovesUnderLoad/to_five_from_one"},
+	"fork-copies-a-later-state":      {"./internal/replica", "TestAChildBeginsWithTheStateAtTheForkAndNeedsOnlyAMajority"},
 	"move-turns-back":                {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
 	"restarted-leader-answers-early": {"./internal/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
 	"fork-ahead-of-the-log":          {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
