@@ -1,0 +1,37 @@
+# Leads
+
+These were suspected at `83aab9c`, from reading or from one sighting. This is the verdict on each so far. A lead that was real has its test named in the [entry](README.md#bugs) of its own or of its nearest bug.
+
+| lead | the suspicion | verdict |
+|---|---|---|
+| 1 | A node that returns after a refusal serves stale reads of the refused write. | Real, and fixed with S1. |
+| 2 | A write from an outbox can be refused without `--force`. | Real, and fixed. |
+| 3 | A step that was put off loses its version's stamp. | Real, and fixed with G1. |
+| 4 | A transaction in doubt is run again. | Real, and fixed. |
+| 5 | A nested `Parallel` that is refused may have begun calls. | Real, and fixed with G1. |
+| 6 | A fork repeats an unrecorded call under a new key. | Real. The fork is now paused before its first call. |
+| 7 | A fork leaves its source's signals to start a third run. | Real, and fixed. |
+| 8 | The old half of a split answers "not canceled" after a cancel. | Real, and fixed. |
+| 9 | A pop that is abandoned across a split costs an attempt. | Real, and fixed. |
+| 10 | A TypeScript pop was handed over after its lease. | Not reproduced. T1 can explain it, and by reading, anything else needs a stall of the process. |
+| 11 | Four wrong values and outcomes in TypeScript. | All real, and fixed. |
+| 12 | HTTP ignores query strings and empty headers, and leaves out a session. | Real, and fixed. |
+| 13 | Twin schedules, negative intervals, octal flags, and a sleep that is cut to a century. | The first three are fixed. The sleep is still cut, as the limits say. |
+| 14 | A token that is made through a fast clock lives longer. | Real, and fixed. |
+| 15 | Older code drops fields of an input after a continue-as-new. | Real. Fixed where the version was raised, and not where a field was added without that. |
+| 16 | `cluster split` reports a dropped split as done. | Real, and fixed. |
+| 17 | A follower that passes a fork by snapshot is never proven. | Not examined. |
+| 18 | A replica that failed to start is not tried again. | Not examined. |
+| 19 | A restore that fails late cannot be repeated. | Not examined. |
+| 20 | An empty node takes a removed node's place. | Not examined. |
+| 21 | A site's refusal is dropped behind a slow relay. | Real, and fixed with N1. |
+| 22 | A large group on a slow link never saves its positions. | Not examined. |
+| 23 | A node that restarts often is never fully scrubbed. | Not examined. |
+| 24 | TypeScript's watch can throw a `TypeError`. | Real, and fixed. |
+| 25 | Leaders' queues are not bounded for the node. | Not examined. |
+| 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | Not examined. |
+| 27 | A quota counts as a failed disk, and an idle store keeps dead blob files. | Not examined. |
+| 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real by reading, and not fixed. It gives "outcome unknown". W3 is its relative. |
+| 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Not examined. |
+| 30 | The report of a recovery does not say that a refused write can come back. | Real, and the report now says so. |
+| 31 | The limits and the guide to encryption are out of date. | Not examined. |
