@@ -303,3 +303,12 @@ Both passed one run on three cores, with no replay, and the two restarted nodes 
 | The tests of a blackout | stricter: waits for events replace sleeps, and a skip has become a new set-up that fails at the tenth try |
 | `renumbered_test.go`, `revoked_recovery_test.go` | as strict: only the set-up differs |
 | `nodetest` drops late log lines | as strict: only those that come after the test's end |
+
+## A wait for a state that lasts 100 ms
+
+**`late-pop.test.ts`** hung in a whole `make test`, and kept polling. It polled until a job was leased, and the lease lasts 100 ms, so we infer that it missed that moment. It now waits until the answer with the job is being held back, which lasts.
+A round in which the client is answered before its rival has the job shows nothing, and is played again. The assertion is the same.
+With the check of leases taken out of the SDK, its three cases fail.
+
+In the same run **`stuck-code.test.ts`** passed its limit of 20 s. The TypeScript tests had grown to some thirty files, which all began at once on one cluster, while the disk was busiest: entries took up to 4.8 s, and
+trivial tests 20 s. The files now run four at a time. That test's limit only ends a hang, since it skips the clock, and is now two minutes. No other limit has changed.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,7 +45,10 @@ func TestTypeScriptsOwnTests(t *testing.T) {
 	if len(files) == 0 {
 		t.Fatal("there are no tests")
 	}
-	sdk.run("node", append([]string{"--test", "--test-reporter=spec"}, files...)...)
+	// Node would run a file on each core. Several keep a key as busy as they can, and all share one cluster.
+	for some := range slices.Chunk(files, 4) {
+		sdk.run("node", append([]string{"--test", "--test-reporter=spec"}, some...)...)
+	}
 }
 
 func TestNodesEnvironmentCannotSwitchOffTheCheckOfCertificates(t *testing.T) {

@@ -11,24 +11,27 @@ import { parseAddr } from "../src/driver/link.js";
 import { eventually, open } from "./fixture.js";
 
 /** A way to the cluster that can keep the node's answers back. */
-async function slowWay(t: TestContext): Promise<{ addr: string; hold(): void; release(): void }> {
+async function slowWay(t: TestContext): Promise<{ addr: string; hold(): void; holds(text: string): boolean; release(): void }> {
+  let held: [near: Socket, chunk: Buffer][] | undefined;
   const pairs: [near: Socket, far: Socket][] = [];
   const server = createServer((near) => {
     const far = dial(parseAddr(process.env.KEELSON_ADDR!));
     pairs.push([near, far]);
     for (const socket of [near, far]) socket.on("error", ignore);
-    near.pipe(far).on("data", (chunk: Buffer) => near.write(chunk));
+    near.pipe(far).on("data", (chunk: Buffer) => (held ? held.push([near, chunk]) : near.write(chunk)));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => (pairs.flat().forEach((socket) => socket.destroy()), server.close()));
   return {
     addr: `127.0.0.1:${(server.address() as AddressInfo).port}`,
-    hold: () => pairs.forEach(([, far]) => far.pause()),
-    release: () => pairs.forEach(([, far]) => far.resume()),
+    hold: () => (held = []),
+    holds: (text) => Buffer.concat(held!.map(([, chunk]) => chunk)).includes(text),
+    release: () => (held!.forEach(([near, chunk]) => near.write(chunk)), (held = undefined)),
   };
 }
 
 const jobs = queue<number>("jobs");
+const payload = 918273645;
 const options = { route: "r", leaseMs: 100 };
 
 const pops: Record<string, (client: Client) => Promise<Job<number> | undefined>> = {
@@ -45,19 +48,24 @@ const pops: Record<string, (client: Client) => Promise<Job<number> | undefined>>
 
 for (const [name, pop] of Object.entries(pops)) {
   test(`${name} gives no job whose lease ran out on its way`, async (t) => {
-    const way = await slowWay(t);
-    const rival = await open(t);
-    const slow = await open(t, { addr: way.addr, namespace: rival.namespace, oneConnection: true });
-    await jobs.push(rival, 1, { route: "r" });
+    // On a slow machine the client may give up on its way, and be answered on another in time. Such a round shows nothing.
+    for (let late = false; !late;) {
+      const way = await slowWay(t);
+      const rival = await open(t);
+      const slow = await open(t, { addr: way.addr, namespace: rival.namespace, oneConnection: true });
+      await jobs.push(rival, payload, { route: "r" });
 
-    way.hold();
-    const popping = pop(slow);
-    await eventually(async () => (await jobs.describe(rival)).leased === 1);
-    const theirs = await jobs.pop(rival, { route: "r", leaseMs: 60_000 });
-    way.release();
+      way.hold();
+      let answered = false;
+      const popping = pop(slow).finally(() => (answered = true));
+      await eventually(() => answered || way.holds(String(payload)));
+      const theirs = await jobs.pop(rival, { route: "r", leaseMs: 60_000 });
+      late = !answered;
+      way.release();
 
-    const ours = await popping;
-    assert.equal(ours, undefined, `job ${ours?.id} was handed out although another consumer holds job ${theirs.id}`);
+      const ours = await popping;
+      if (late) assert.equal(ours, undefined, `job ${ours?.id} was handed out although another consumer holds job ${theirs.id}`);
+    }
   });
 }
 

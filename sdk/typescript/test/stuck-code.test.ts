@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { workflow } from "keelson";
 import { serve, until } from "./fixture.js";
 
-test("code that hangs between steps blocks its run, and holds up no other", { timeout: 20_000 }, async (t) => {
+test("code that hangs between steps blocks its run, and holds up no other", { timeout: 120_000 }, async (t) => {
   const now = performance.now.bind(performance);
   let [skippedMs, stuck] = [0, false];
   t.mock.method(performance, "now", () => now() + skippedMs);
