@@ -310,5 +310,5 @@ Both passed one run on three cores, with no replay, and the two restarted nodes 
 A round in which the client is answered before its rival has the job shows nothing, and is played again. The assertion is the same.
 With the check of leases taken out of the SDK, its three cases fail.
 
-In the same run **`stuck-code.test.ts`** passed its limit of 20 s. The TypeScript tests had grown to some thirty files, which all began at once on one cluster, while the disk was busiest: entries took up to 4.8 s, and
+In the same run **`stuck-code.test.ts`** passed its limit of 20 s. The TypeScript tests had grown to 27 files, which all began at once on one cluster, while the disk was busiest: entries took up to 4.8 s, and
 trivial tests 20 s. The files now run four at a time. That test's limit only ends a hang, since it skips the clock, and is now two minutes. No other limit has changed.
