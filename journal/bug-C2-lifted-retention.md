@@ -36,3 +36,5 @@ Each entry carries one more time. If the directory stays away after an outage, t
 
 A second reader found that the records were still deleted if the leader had only been paused, or if the directory took over a second. The hold was added for that, with
 `TestAfterAnOutageRetentionWaitsForTheDirectory` and `TestAnAnswerOfTheDirectoryFromBeforeAnOutageDoesNotCountForIt`, which fail without it. They look only at streams.
+
+Another tried to make the hold last in a healthy cluster. On one node and on three, old records were gone within a second after an outage of 6 s, a jump of all clocks, a split, and another outage after that. A restore was not tried.

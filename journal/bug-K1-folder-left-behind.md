@@ -56,3 +56,5 @@ The simulator has the fault `relocate`, and the mutant is `left-behind-folder-vo
 A second reader found one way to wait for ever for a claim, after a vouch. It is [mended](bug-R5-S1-silent-nodes-are-fenced.md#review). `TestAFolderThatWasLeftBehindDoesNotVote` fails if incarnations are ignored.
 With a peer that was dead, full or stalled, a rebooted replica named that peer, and went on after a vouch or once the peer was well.
 150 fresh seeds of the simulator passed before the review's changes, and 24 with tiny limits after them.
+
+The last part of 5 was tried later, with a left-behind folder and a node that was silent at a vouch, both behind the leader's log, while heartbeats or verdicts were lost. Each served only once it had the leader's rows.

@@ -16,3 +16,6 @@ And a part that seemed damaged is checked again, at pauses that double up to a m
 **Review.** A second reader ran the test in `internal/node` four times on crowded cores, and it passed. No other variant was tried.
 
 The second rule made `TestDamageThatNothingReadsIsFoundAndMended` fail once: the log's manifest had rotted, was written anew before the last check, and so the replica was not rebuilt. Wrong bytes in the log are no longer checked again. That test is unchanged.
+
+A second reader then tried that change on one node. Random stalls of 300 ms in the log's files under large writes showed no damage, nor did `EMFILE` on its manifest. The verdict for `EIO` was taken back.
+A manifest that was missing at both looks, and then came back, still counted as damage ten seconds later: a missing file counts as wrong bytes, and so is not checked again.

@@ -312,3 +312,19 @@ With the check of leases taken out of the SDK, its three cases fail.
 
 In the same run **`stuck-code.test.ts`** passed its limit of 20 s. The TypeScript tests had grown to 27 files, which all began at once on one cluster, while the disk was busiest: entries took up to 4.8 s, and
 trivial tests 20 s. The files now run four at a time. That test's limit only ends a hang, since it skips the clock, and is now two minutes. No other limit has changed.
+
+## A review of the last changed tests
+
+A second reader judged these. The two TypeScript files passed three runs, the simulator's tests one, and the three mutants named here were caught.
+
+| change | verdict |
+|---|---|
+| `late-pop.test.ts` | as strict: it ends only after a round in which the answer was held until the rival had the job, and that round has the old assertion. The rounds are not bounded |
+| `stuck-code.test.ts` | the assertions are the same. Its limit rose from 20 to 120 s, so it would no longer notice a watch that is some tens of seconds late in real time |
+| `TestTypeScriptsOwnTests` | every file still runs, with the same assertions. The cluster has less load at once, and a failure hides the files that come after it |
+| `heavy_test.go` | as strict: the seeds and counts are the same, and each condition still loads the large value, and now also checks its version |
+| `retention_test.go` | as strict: it still requires that log time trails, which it did by 6.1 s, and it still catches `retention-counts-on-log-time` |
+| `old-voters-have-no-say` | the same edits, caught 5 times of 5 by two leaders in one term |
+| `fork-copies-a-later-state` | the same edit, caught by an index past the end of the test's history, which is a panic and not a worded check |
+
+With the last two, the suite still catches the bugs. But nothing shows any more that the simulator's random seeds would, as it did at `83aab9c`.
