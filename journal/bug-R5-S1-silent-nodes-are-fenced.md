@@ -84,3 +84,8 @@ A second reader played 120 fresh seeds of the return after a vouch, 80 of vouche
    whether a vouch lost anything, so runs are then paused after every vouch, and the simulator's vouch for current disks failed at its first seed, on a run that never ended.
 
 The fence of a split's new half had no test. It holds, and `TestAChildThatWasForkedWithoutARefusalIsRebuilt` fails without it. A replica that restarts in a resting group served again within a second, in virtual time.
+
+## A snapshot from an earlier era
+
+A third reader paused a leader that had a snapshot ready, and vouched for the others. When it woke and heard only requests for chunks, a sound follower installed the history that had been given up, and served it.
+A replica now wants no offer from an earlier era than its own. `TestASnapshotOfAHistoryThatWasGivenUpIsNotInstalled` fails without that. The change came after the [check from outside](../docs/verification.md) of `857e68f`.

@@ -216,3 +216,46 @@ func TestAGroupGoesOnAfterAPowerCutWithASilentNodeWhoseTableWasGivenUp(t *testin
 	g.write(5)
 	g.settle()
 }
+
+// Node 1 is paused with a snapshot ready for node 3, and the vouch gives up what is in it. It wakes, and hears only requests for chunks.
+func TestASnapshotOfAHistoryThatWasGivenUpIsNotInstalled(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.write(5)
+	g.settle()
+	backup := g.Node(2).CopyDisk()
+	g.leaveBehind(500)
+	offered := false
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		offered = offered || from == 1 && m.Offer != nil
+		return m.Offer != nil
+	})
+	g.start(3)
+	g.await("an offer", func() bool { return offered })
+	g.givenUp = map[uint32]uint64{1: g.status(1).Member}
+	g.procs[1].Pause()
+	g.Net.Isolate(1)
+	g.kill(2, 3)
+	g.Node(2).SwapDisk(backup)
+	g.powerCut(2, 3)
+	g.start(2, 3)
+	g.Run(5 * time.Second)
+	g.history, g.acked = g.history[:max(5, g.procs[3].count)], 5
+	g.vouch(2, 3)
+	g.write(5)
+
+	offered = false
+	g.watch(func(from, to uint32, m *replicapb.Message) bool {
+		offered = offered || from == 1 && m.Offer != nil
+		return to == 1 && m.Fetch == nil
+	})
+	g.Net.Heal()
+	g.procs[1].Resume()
+	g.await("the old offer", func() bool { return offered })
+	if g.RunUntil(30*time.Second, func() bool { return g.procs[3].count > len(g.history) }) {
+		t.Fatalf("node 3 has %d rows, and the group has written %d", g.procs[3].count, len(g.history))
+	}
+	g.Net.Drop = nil
+	g.write(5)
+	g.settle()
+	g.requireFounder(2, 3)
+}

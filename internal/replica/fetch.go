@@ -111,7 +111,8 @@ func (r *Replica) wantsOffer(offer *replicapb.Offer) bool {
 	if r.standsAside() {
 		return findMember(offer.State.Members, offer.To).Ticket == r.doubt.ticket
 	}
-	return offer.To == r.home.member && offer.State.Applied.Index > r.raft.BasicStatus().GetCommit()
+	// A leader of an earlier era may offer what a vouch has given up.
+	return offer.To == r.home.member && eraOf(offer.Term) >= eraOf(r.term) && offer.State.Applied.Index > r.raft.BasicStatus().GetCommit()
 }
 
 func (r *Replica) startIncoming(offer *replicapb.Offer) {
