@@ -30,7 +30,7 @@ var bugs = []bug{
 	}},
 	{"snapshot-without-replies", []edit{
 		{"internal/store/disk.go", "return d.writeMarker(dir)", `const replies = 5
-			db, err := pebble.Open(dir, &pebble.Options{FS: d.fs, DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true, Logger: d.guard})
+			db, err := pebble.Open(dir, &pebble.Options{FS: d.fs, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 1 << 30, DisableTableStats: true, Logger: d.guard})
 			if err != nil { return err }
 			return errors.Join(db.DeleteRange([]byte{replies}, []byte{replies + 1}, pebble.NoSync), db.Flush(), db.Close(), d.writeMarker(dir))`},
 		{"internal/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
