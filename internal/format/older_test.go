@@ -2,6 +2,7 @@ package format_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -34,7 +35,7 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// Builds with different rows all called their format 1, so none of its data can be read with certainty.
+// Fixes have changed what the entries of the older formats do, so none of their data can be read with certainty.
 func TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	t.Parallel()
 	for what, use := range map[string]func(t *testing.T, dir string) error{
@@ -67,15 +68,17 @@ func TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 			return inspect.States(io.Discard, vfs.Default, dir, inspect.Options{})
 		},
 	} {
-		t.Run(what, func(t *testing.T) {
-			dir := unpack(t, 1)
-			before := contents(t, dir)
-			if err := use(t, dir); !errors.Is(err, format.ErrOlder) {
-				t.Errorf("it gave %v", err)
-			}
-			if !maps.Equal(before, contents(t, dir)) {
-				t.Error("the files have changed")
-			}
-		})
+		for older := range uint32(format.Oldest - 1) {
+			t.Run(fmt.Sprint(what, " ", older+1), func(t *testing.T) {
+				dir := unpack(t, older+1)
+				before := contents(t, dir)
+				if err := use(t, dir); !errors.Is(err, format.ErrOlder) {
+					t.Errorf("it gave %v", err)
+				}
+				if !maps.Equal(before, contents(t, dir)) {
+					t.Error("the files have changed")
+				}
+			})
+		}
 	}
 }
