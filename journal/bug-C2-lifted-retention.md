@@ -29,8 +29,7 @@ Each entry carries one more time. If the directory stays away after an outage, t
 
 - C1 is the same for runs and idempotency keys, and has a fix of its own.
 - The hold also covers runs, idempotency keys and the window of watches.
-- **Not mended:** a partition that goes on serving, but reaches no node that knows of the change, still goes by the old retention.
-  To mend that, all retention would have to wait for the directory. `TestAPartitionThatIsCutOffKeepsWhatARaisedRetentionIsMeantToKeep` is expected to fail.
+- A partition that goes on serving while it is cut off: see the last section.
 
 ## Review
 
@@ -38,3 +37,17 @@ A second reader found that the records were still deleted if the leader had only
 `TestAfterAnOutageRetentionWaitsForTheDirectory` and `TestAnAnswerOfTheDirectoryFromBeforeAnOutageDoesNotCountForIt`, which fail without it. They look only at streams.
 
 Another tried to make the hold last in a healthy cluster. On one node and on three, old records were gone within a second after an outage of 6 s, a jump of all clocks, a split, and another outage after that. A restore was not tried.
+
+## A partition that is cut off
+
+The hold began only after a standstill. A partition that went on serving, but reached no node that knew of the change, still deleted by the old retention.
+
+Now the cluster's retentions always count only up to the moment at which the leader last asked the directory for the layout, and got an answer. That read is linearizable, so whatever is removed had
+expired before any raise that the partition has missed. The leader asks after an entry, or when a chore is due, and at most once a second. A lease that a raise waits out would ask less often,
+but a raise would take seconds, and would be visible before it was safe.
+
+`TestAPartitionThatIsCutOffKeepsWhatARaisedRetentionIsMeantToKeep` and `TestOnlyAQuestionThatWasAskedAfterARecordsExpiryLetsItGo` fail without this. Two tests demanded that a leader asks nothing
+without an outage, which no longer can hold. They now demand that it does not wait then, and that an idle one asks only around its own entries.
+
+It costs a busy partition one read of the whole layout a second, which was not measured. Things expire about a second later, and a reader of an idle partition may find a record until its stream's next trim.
+While the directory is out of reach, no chore that comes due is done, and that includes the trims of streams with limits of their own.

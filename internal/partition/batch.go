@@ -59,7 +59,7 @@ func (l *leader) gather() (*batch, time.Duration) {
 
 // nextEntryAt is the earliest time for the next entry.
 func (l *leader) nextEntryAt() time.Duration {
-	paused := max(l.pausedUntil, l.outages.pausedUntil)
+	paused := max(l.pausedUntil, l.settings.pausedUntil)
 	if l.queue.fillsEntry() {
 		return paused
 	}
@@ -116,9 +116,6 @@ func (l *leader) newConfig() *viewpb.Config {
 
 // untilDue is how long the partition can do without an entry, if no request comes.
 func (l *leader) untilDue() time.Duration {
-	if l.views.RetentionHeld() && l.knowsSettings() {
-		return 0
-	}
 	wait := l.untilAgendaDue()
 	if len(l.courier.delivered) > 0 {
 		wait = min(wait, l.pacer.lastAt+housekeepingDelay-l.host.Mono())
@@ -127,7 +124,9 @@ func (l *leader) untilDue() time.Duration {
 }
 
 func (l *leader) untilAgendaDue() time.Duration {
-	deadline, chore := l.views.NextDue()
-	due := time.UnixMilli(min(deadline, chore+housekeepingDelay.Milliseconds()))
-	return due.Sub(time.UnixMicro(l.Now().Time))
+	due, chore := l.views.NextDue()
+	if l.knowsSettingsAt(chore) {
+		due = min(due, chore+housekeepingDelay.Milliseconds())
+	}
+	return time.UnixMilli(due).Sub(time.UnixMicro(l.Now().Time))
 }

@@ -32,7 +32,7 @@ type leader struct {
 	// termBegun is set once that has been applied.
 	termBegun bool
 	pacer     pacer
-	outages   outages
+	settings  settingsCheck
 
 	// For a backup: no entry is made before pausedUntil, except that of cut, which goes ahead of all others.
 	pausedUntil time.Duration
@@ -73,7 +73,7 @@ type leader struct {
 func newLeader(p *Partition) *leader {
 	return &leader{
 		Partition:   p,
-		outages:     outagesBefore(p.views),
+		settings:    settingsCheck{awakeAtMs: p.views.Now()},
 		queue:       queue{lines: map[lineName]*line{}},
 		polls:       newSharedLot(),
 		unseen:      map[state.Topic]int{},
@@ -114,7 +114,7 @@ func (l *leader) enqueue(r *Request) {
 
 // propose makes the entries whose time has come, and says how long the next can wait.
 func (l *leader) propose() time.Duration {
-	l.watchForOutage()
+	l.checkSettings()
 	l.admitPolls()
 	for l.hasRoomInFlight() {
 		if l.next == nil {

@@ -3,76 +3,70 @@ package partition
 import (
 	"time"
 
-	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// While a partition stood still, for lack of a leader or because that was paused, a retention may have been raised. The next
-// entry brings all the time that has passed, and under the old layout it would delete for good what is now meant to be kept.
-// So the leader's entries hold retention where it was, until the directory has answered a question that was asked since.
+// A retention may have been raised without this partition's hearing of it, because it is cut off or has stood still. Under the
+// old layout it would delete for good what is now meant to be kept. So the cluster's retentions count only up to the moment
+// at which the leader last asked the directory for the layout, and got an answer. That read is linearizable.
 
-// outages is what a leader knows of the times when its partition stood still.
-type outages struct {
-	// awakeAtMs is the last log time at which the partition is known to have been at work.
-	awakeAtMs int64
-	// seen counts them, and the layout was fetched after the first covered.
-	seen, covered int
-	asking        bool
-	askAgainAt    time.Duration
-	pausedUntil   time.Duration
-}
-
-// outagesBefore is what a new leader takes over.
-func outagesBefore(views *view.Machine) outages {
-	o := outages{awakeAtMs: views.Now()}
-	if views.RetentionHeld() {
-		o.seen = 1
-	}
-	return o
+// settingsCheck is what a leader knows of how current its settings are.
+type settingsCheck struct {
+	// knownUntilMs is the log time up to which it has missed no change.
+	knownUntilMs int64
+	asking       bool
+	askAgainAt   time.Duration
+	// awakeAtMs is the last log time at which the partition is known to have been at work. After an outage, the first entry
+	// waits for the directory until pausedUntil, so that readers do not find what has expired long ago.
+	awakeAtMs   int64
+	pausedUntil time.Duration
 }
 
 // FetchLayoutWith gives the partition a way to read the directory. fetch must not block, and calls done on the loop.
 // After a success, SetLayout must have had that layout, or a newer one, before the next Advance.
 func (p *Partition) FetchLayoutWith(fetch func(done func(error))) { p.fetchLayout = fetch }
 
-func (l *leader) knowsSettings() bool {
-	return l.fetchLayout == nil || l.outages.covered == l.outages.seen
+func (l *leader) knowsSettingsAt(ms int64) bool {
+	return l.fetchLayout == nil || ms <= max(l.settings.knownUntilMs, l.views.SettingsKnownUntil())
 }
 
-// watchForOutage is called before each entry, and at each tick.
-func (l *leader) watchForOutage() {
+// checkSettings is called before each entry, and at each tick. It asks only after an entry or an outage, or for a chore that is due.
+func (l *leader) checkSettings() {
 	if l.fetchLayout == nil {
 		return
 	}
-	o, nowMs, mono := &l.outages, l.Now().Time/1000, l.host.Mono()
-	if o.awakeAtMs != 0 && nowMs-o.awakeAtMs >= longOutage.Milliseconds() {
-		o.seen, o.askAgainAt, o.pausedUntil = o.seen+1, 0, mono+layoutPatience
+	s, nowMs, mono := &l.settings, l.Now().Time/1000, l.host.Mono()
+	if s.awakeAtMs != 0 && nowMs-s.awakeAtMs >= longOutage.Milliseconds() {
+		s.askAgainAt, s.pausedUntil = 0, mono+layoutPatience
 	}
-	o.awakeAtMs = nowMs
-	if l.knowsSettings() || o.asking || mono < o.askAgainAt {
+	s.awakeAtMs = nowMs
+	if s.asking || mono < s.askAgainAt {
 		return
 	}
-	o.asking, o.askAgainAt = true, mono+layoutPatience
-	seen := o.seen
+	_, chore := l.views.NextDue()
+	if mono >= s.pausedUntil && l.knowsSettingsAt(l.views.Now()) && (chore > nowMs || l.knowsSettingsAt(chore)) {
+		return
+	}
+	s.asking, s.askAgainAt = true, mono+layoutPatience
+	pausedUntil := s.pausedUntil
 	l.fetchLayout(func(err error) {
-		o.asking = false
-		if seen != o.seen {
-			return // The answer may be from before the last outage.
+		s.asking = false
+		if s.pausedUntil == pausedUntil { // Otherwise the question is from before the last outage.
+			s.pausedUntil = 0
 		}
-		o.pausedUntil = 0
 		if err == nil {
-			o.covered = seen
+			s.knownUntilMs = max(s.knownUntilMs, nowMs)
 		}
 	})
 }
 
-// settingsKnownUntil is for an entry that has just been gathered. It is a time, since the leader may be paused before the entry is stamped.
+// settingsKnownUntil is for an entry that has just been gathered.
 func (l *leader) settingsKnownUntil(entry *viewpb.Entry) int64 {
 	switch {
 	case l.fetchLayout == nil:
 		return 0
-	case !l.knowsSettings(), entry.Config == nil && l.newConfig() != nil: // A split or a cut carries no config.
+	case entry.Config == nil && l.newConfig() != nil: // A split or a cut carries no config.
 		return 1
 	}
-	return l.outages.awakeAtMs + longOutage.Milliseconds()
+	return max(l.settings.knownUntilMs, 1)
 }

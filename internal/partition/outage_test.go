@@ -61,7 +61,8 @@ func TestAfterAnOutageRetentionWaitsForTheDirectory(t *testing.T) {
 		}
 		d.answer(nil)
 		want(t, "it is kept in the end", d.hasRecord(), lifted)
-		want(t, "further questions", len(d.questions), 0)
+		d.serve(time.Minute)
+		want(t, "it is kept a minute later", d.hasRecord(), lifted)
 	}
 }
 
@@ -77,9 +78,55 @@ func TestAnAnswerOfTheDirectoryFromBeforeAnOutageDoesNotCountForIt(t *testing.T)
 	want(t, "it is kept after a fresh answer", d.hasRecord(), false)
 }
 
-func TestAnIdlePartitionDoesNotAskTheDirectory(t *testing.T) {
+// The partition goes on serving, but reaches no node that knows of the change, which was made in the directory at the start.
+func TestAPartitionThatIsCutOffKeepsWhatARaisedRetentionIsMeantToKeep(t *testing.T) {
 	d := newRetainingDesk(t)
-	d.pass(10 * time.Minute)
-	want(t, "questions", len(d.questions), 0)
+	d.pass(2 * time.Minute)
+	d.retain(0)
+	d.pass(time.Second)
+	want(t, "the record is kept", d.hasRecord(), true)
+}
+
+// The retention may have been raised just after the directory was read, and just before the record would have expired.
+func TestOnlyAQuestionThatWasAskedAfterARecordsExpiryLetsItGo(t *testing.T) {
+	d := newRetainingDesk(t)
+	d.serve(58 * time.Second)
+	d.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}})
+	d.pass(time.Minute)
+	d.answer(nil)
+	want(t, "it is kept", d.hasRecord(), true)
+	d.answer(nil)
+	want(t, "it is kept after a fresh answer", d.hasRecord(), false)
+}
+
+// serve lets time pass with a directory that answers, and counts the questions.
+func (d *retainingDesk) serve(span time.Duration) (questions int) {
+	for end := d.now + span; d.now < end; d.pass(100 * time.Millisecond) {
+		for _, done := range d.questions {
+			done(nil)
+			questions++
+		}
+		d.questions = nil
+	}
+	return questions
+}
+
+func TestAnIdlePartitionAsksTheDirectoryOnlyAroundItsOwnEntries(t *testing.T) {
+	d := newRetainingDesk(t)
+	d.serve(70 * time.Second)
 	want(t, "the record is kept", d.hasRecord(), false)
+	d.serve(30 * time.Minute)
+	before := d.p.Applied()
+	if questions, entries := d.serve(2*time.Hour), int(d.p.Applied()-before); entries > 10 || questions > 2*entries+1 {
+		t.Fatalf("in two idle hours it has asked %d times, and made %d entries", questions, entries)
+	}
+}
+
+func TestAPartitionThatWaitsForTheDirectoryMakesNoEntriesForItsChores(t *testing.T) {
+	d := newRetainingDesk(t)
+	before := d.p.Applied()
+	d.pass(10 * time.Minute)
+	if entries := d.p.Applied() - before; entries > 10 {
+		t.Fatalf("it has made %d entries", entries)
+	}
 }

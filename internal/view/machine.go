@@ -99,8 +99,10 @@ func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 // Now is the log time of the last entry.
 func (m *Machine) Now() int64 { return m.tx.Now }
 
-// RetentionHeld tells whether the last entry was made under settings that may have been out of date.
-func (m *Machine) RetentionHeld() bool { return m.tx.RetentionHeld() }
+// SettingsKnownUntil is the log time up to which the cluster's retentions have counted.
+func (m *Machine) SettingsKnownUntil() int64 {
+	return m.tx.Now - (m.tx.Aging() - m.tx.RetentionClock())
+}
 
 // NextDue gives the times before which no deadline and no chore needs an entry.
 func (m *Machine) NextDue() (deadline, chore int64) {
@@ -134,7 +136,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 
 	tx.Begin(at, term)
-	tx.HoldRetention(entry.SettingsKnownUntilMs != 0 && at.Now > entry.SettingsKnownUntilMs)
+	tx.HoldRetention(entry.SettingsKnownUntilMs)
 	tx.Claiming = entry.Claiming
 	out.Split = entry.Split != nil
 	if out.Split {

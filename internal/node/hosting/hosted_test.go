@@ -76,11 +76,11 @@ func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
 			t.Fatal(err)
 		}
 		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
+		var last uint64
 		for _, outage := range []time.Duration{0, time.Hour, 0} {
 			time.Sleep(outage)
-			asked, answer := make(chan struct{}), make(chan struct{})
+			answer := make(chan struct{})
 			h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), FetchLayout: func(context.Context) (*api.Layout, error) {
-				close(asked)
 				<-answer
 				return layout, nil
 			}}, layout)
@@ -94,16 +94,11 @@ func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
 			close(answer)
 			after := applied()
 			h.Close()
-			select {
-			case <-asked:
-				if outage == 0 || after == before {
-					t.Errorf("after an outage of %v it has asked, and was at entry %d before the answer and at %d after it", outage, before, after)
-				}
-			default:
-				if outage > 0 {
-					t.Errorf("after an outage of %v it has not asked", outage)
-				}
+			// Raft begins a term with an entry of its own.
+			if waited := before == last+1; waited != (outage > 0) || after <= last+1 {
+				t.Errorf("after an outage of %v at entry %d, it was at %d before the answer and at %d after it", outage, last, before, after)
 			}
+			last = after
 		}
 	})
 }

@@ -56,7 +56,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 			return false
 		}
 		if len(old) == state.StepRows || len(old) > 0 && tx.ShouldYield() {
-			log.ScheduledMs = tx.Aging()
+			log.ScheduledMs = tx.RetentionClock()
 			return false
 		}
 		old = append(old, tx.Copy(change))
@@ -66,7 +66,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 	if foreign := tx.ScanAcross(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1), take); foreign != nil {
 		// The other half's changes are in the same order of age, so the next trim can go on from this one.
 		if value, _ := tx.Get(foreign); take(foreign, value) {
-			log.ScheduledMs = tx.Aging()
+			log.ScheduledMs = tx.RetentionClock()
 		}
 	}
 	for _, change := range old {

@@ -72,7 +72,10 @@ func (tx *Tx) NextDue(agenda Table) int64 {
 	if agenda == Deadlines {
 		return tx.nextDeadline()
 	}
-	return *tx.agendaStart(agenda) + (tx.Now - tx.agendaNow(agenda))
+	if agenda == Chores { // They also wait until the settings are known to have been current at that time.
+		return tx.head.ChoresFromMs + (tx.Now - tx.Aging())
+	}
+	return *tx.agendaStart(agenda)
 }
 
 // RunDue handles due rows, oldest first, until they have touched budget rows. It is one phase of the entry.

@@ -82,8 +82,9 @@ func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady 
 // was written while it trailed would grow older by the jump. This one gains only what has surely passed.
 func (tx *Tx) Aging() int64 { return tx.head.AgingMs }
 
-// RetentionClock is the aging clock for the retentions that are settings of the cluster, and for chores. It is held
-// while the settings may be out of date, since nothing would bring back what a raised retention was meant to keep.
+// RetentionClock is the aging clock for the retentions that are settings of the cluster, and for chores. It goes only as far as
+// the settings are known to have been current, since nothing would bring back what a raised retention was meant to keep.
+// A chore that has more to do schedules itself for this time.
 func (tx *Tx) RetentionClock() int64 {
 	if tx.RetentionHeld() {
 		return *tx.head.RetentionHeldAtMs
@@ -91,22 +92,26 @@ func (tx *Tx) RetentionClock() int64 {
 	return tx.Aging()
 }
 
-// RetentionHeld tells whether the RetentionClock stands still.
+// RetentionHeld tells whether the RetentionClock is behind the aging clock.
 func (tx *Tx) RetentionHeld() bool { return tx.head.RetentionHeldAtMs != nil }
 
 // RetentionClockBefore is as of the entry before the present one. No reader has seen a later time.
 func (tx *Tx) RetentionClockBefore() int64 { return tx.retentionClockBefore }
 
-// HoldRetention comes right after Begin. It keeps the RetentionClock where the last entry has left it, or lets it catch up.
-func (tx *Tx) HoldRetention(held bool) {
+// HoldRetention comes right after Begin. It lets the RetentionClock advance to the log time at which the settings were last known
+// to be current, where 0 stands for always. The aging clock has gained no more since then than log time has.
+func (tx *Tx) HoldRetention(knownUntilMs int64) {
 	tx.head.RetentionHeldAtMs = nil
-	if held {
-		tx.head.RetentionHeldAtMs = new(tx.retentionClockBefore)
+	if knownUntilMs != 0 && knownUntilMs < tx.Now {
+		tx.head.RetentionHeldAtMs = new(max(tx.retentionClockBefore, tx.Aging()-(tx.Now-knownUntilMs), 1))
 	}
 }
 
-// heldPauseMs is how long a removal is put off at least while the RetentionClock is held.
-const heldPauseMs = 10_000
+// A removal that waits for the RetentionClock is put off for as long as it is overdue, within these bounds.
+const (
+	minHeldPauseMs = 1000
+	maxHeldPauseMs = 10_000
+)
 
 // Aged is the first time on the aging clock at which what is written now is surely of some age.
 func (tx *Tx) Aged(ms int64) int64 { return tx.Aging() + ms + 1 }
@@ -119,7 +124,7 @@ func (tx *Tx) KeptUntil(since, retentionMs int64) int64 {
 	case until <= tx.RetentionClock():
 		return 0
 	case tx.RetentionHeld():
-		return max(until, tx.Aged(heldPauseMs))
+		return max(until, tx.Aged(min(max(tx.Aging()-until, minHeldPauseMs), maxHeldPauseMs)))
 	}
 	return until
 }

@@ -62,7 +62,7 @@ func (s *stream) planTrim(tx *state.Tx) {
 	var due int64
 	switch age := s.maxAge(tx); {
 	case s.Stored < s.First:
-		due = tx.Aging()
+		due = tx.RetentionClock()
 	case s.First == s.End:
 		return
 	case s.MaxBytes > 0 && s.TotalBytes-s.FirstBytesBefore > s.MaxBytes:
@@ -114,9 +114,9 @@ func DefaultChanged(tx *state.Tx, earlierMs int64) {
 	if earlierMs > 0 {
 		defaults.DroppedBeforeMs = max(defaults.DroppedBeforeMs, tx.RetentionClockBefore()-earlierMs)
 	}
-	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.Aging())
+	tx.Reschedule(state.Chores, defaultsKey, defaults.ScheduledMs, tx.RetentionClock())
 	defaults.SweepFrom = state.Key{byte(Heads)}
-	defaults.ScheduledMs = tx.Aging()
+	defaults.ScheduledMs = tx.RetentionClock()
 	tx.Save(defaultsKey, &defaults)
 }
 
@@ -137,7 +137,7 @@ func Sweep(tx *state.Tx, at int64) int {
 	})
 	defaults.SweepFrom, defaults.ScheduledMs = next, 0
 	if next != nil {
-		defaults.ScheduledMs = tx.Aging()
+		defaults.ScheduledMs = tx.RetentionClock()
 	}
 	tx.Reschedule(state.Chores, defaultsKey, 0, defaults.ScheduledMs)
 	tx.Save(defaultsKey, &defaults)

@@ -378,7 +378,7 @@ func (r *run) sweepChildren(how sweep, lastTicket uint64, from state.Key) (rows 
 	})
 	if next != nil {
 		chore := tx.Key(Children).Name(r.id).Uint(uint64(how)).Uint(lastTicket).Bytes(next...).In(next.Slot())
-		tx.Reschedule(state.Chores, chore, 0, tx.Aging())
+		tx.Reschedule(state.Chores, chore, 0, tx.RetentionClock())
 	}
 	return rows
 }
