@@ -47,6 +47,7 @@ waits too, and a read from a time may begin too early. Records, runs and schedul
 
 A second reader showed that a signal won a `WaitUntil` after the true deadline, whether it came before the wait or during it. Such a signal now keeps the ceiling and the aging clock,
 as a record does. If the deadline lies between the two clocks, the wait is decided only once they agree, and it looks every 5 s. That holds up the wait if the later clock was the wrong one,
-but no rule can know that sooner. `TestASignalWinsOnlyIfItCameBeforeTheTrueDeadline` fails without this. A time-out that counts from the start of its wait may still end late, and let a signal win meanwhile.
+but no rule can know that sooner. `TestASignalWinsOnlyIfItCameBeforeTheTrueDeadline` fails without this. For a time-out that counts from the start of its wait, see [W4](bug-W4-ttl-beside-a-fast-clock.md).
 
-Nothing showed why a run stood still at `Run.Now`. The leader now logs a warning: `TestALeaderSaysThatItsClocksDisagree`. The run's own description still does not say.
+Nothing showed why a run stood still at `Run.Now`. The leader now logs a warning: `TestALeaderSaysThatItsClocksDisagree`. The run's description says so too, as it does of an undecided wait: `TestARunThatWaitsToBeToldTheTimeSaysSo`.
+Lists of failing runs leave such a run out.

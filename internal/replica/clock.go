@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ type clock struct {
 	offset  stamp
 	reached int64   // what a majority's clocks have reached
 	nearby  []int64 // for each reading from reached up: the most that a right clock shows, if that one is right
+	second  int64   // the same for the latest reading that is well below the ceiling
 	agedTo  int64   // the monotonic time up to which they allow for drift
 	own     int64   // this node's wall clock, when offset.ceiling was measured
 	heard   bool    // reached and offset.ceiling were measured in this term
@@ -110,18 +112,24 @@ func (c *clock) stamp(wall, now int64) stamp {
 	// The monotonic clock stands still while a machine sleeps, and the ceiling must not. So it follows a jump
 	// of the wall clock, until the next round. An error that the last round has outvoted is left out.
 	ceiling := now + c.offset.ceiling
-	ceiling = max(ceiling, min(wall, ceiling+wall-now-c.own))
+	jump := wall - now - c.own
+	ceiling = max(ceiling, min(wall, ceiling+jump))
 	c.told = max(c.told, c.last.time, now+c.offset.time)
-	return stamp{time: c.told, steady: now + c.offset.steady, lag: c.lag(), ceiling: ceiling}
+	lag := c.lag()
+	if jump > 2*maxSkew { // Any of the readings may have been right before it, and be out of date now.
+		lag = max(lag, ceiling-c.told)
+	}
+	return stamp{time: c.told, steady: now + c.offset.steady, lag: lag, ceiling: ceiling}
 }
 
 // lag is how far log time may trail the true time. If a bare majority's clocks
-// disagree, the earliest is believed, or a fast one would hold timers up for as
+// disagree, the latest is left out, or a fast one would hold timers up for as
 // long as it is wrong. But any that is behind log time itself is surely slow.
+// So if the true time is beyond the lag, it is close to the ceiling.
 func (c *clock) lag() int64 {
 	latest := c.offset.ceiling
 	if i, _ := slices.BinarySearch(c.nearby, c.offset.time); i < len(c.nearby) {
-		latest = min(latest, c.nearby[i])
+		latest = min(latest, max(c.nearby[i], c.second))
 	}
 	return max(latest-c.offset.time, 0)
 }
@@ -198,9 +206,13 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	furthest := round.earliest[len(round.earliest)-majority:] // the majority whose clocks are furthest on
 	c.reached = furthest[0]
 	c.offset.ceiling, c.own = round.latest[majority-1], round.own
-	c.nearby = c.nearby[:0]
+	c.nearby, c.second = c.nearby[:0], math.MinInt64
 	for _, earliest := range furthest {
-		c.nearby = append(c.nearby, earliest+r.host.Mono().Microseconds()-round.asked+maxSkew)
+		most := earliest + r.host.Mono().Microseconds() - round.asked + maxSkew
+		c.nearby = append(c.nearby, most)
+		if earliest < c.offset.ceiling-2*maxSkew {
+			c.second = most
+		}
 	}
 	c.offset.time = max(c.offset.time, c.reached)
 	c.heard = true

@@ -237,3 +237,16 @@ func TestADriftingLeaderEndsNoTimerAndNoLeaseEarly(t *testing.T) {
 		}
 	}
 }
+
+// A view takes Time plus Lag for the true time once the ceiling has proved wrong. So the right clock must not lie between the two.
+func TestLagCoversARightClockBetweenASlowAndAFastOne(t *testing.T) {
+	g := newGroup(t, 1, 5)
+	g.write(1)
+	g.unseenOutage(2 * time.Hour)
+	g.Node(1).Skew, g.Node(2).Skew = -time.Hour, time.Hour
+	g.start(1, 2, 3)
+	at, made := g.stamp()
+	if short := virtual.Epoch.Add(made).Sub(time.UnixMicro(at.Time + at.Lag)); short > time.Microsecond {
+		t.Errorf("the lag ends %v before the true time", short)
+	}
+}

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -11,7 +13,8 @@ type Time struct {
 	// Steady never advances faster than real time. Leases are counted on it, since their holders
 	// count on clocks of their own.
 	Steady int64
-	// Lag is how far Now may trail the true time, and so may yet jump with no time passing.
+	// Lag is how far Now may trail the true time, and so may yet jump with no time passing. If the true time is later
+	// than that, it is within toleranceMs of Ceiling.
 	Lag int64
 	// Ceiling is no earlier than the true time. It lies beyond Lag while clocks disagree and no
 	// majority can tell which is wrong.
@@ -44,6 +47,9 @@ func (t Time) Delay(ms int64) (at int64, doubt *viewpb.Doubt) {
 	at = t.After(ms)
 	if surely := t.latest() + ms + 1; surely > at {
 		doubt = &viewpb.Doubt{SteadyMs: t.LeaseEnd(ms), LogMs: surely}
+		if t.Uncertain() {
+			doubt.EarlyLogMs, doubt.BeganSteadyMs = t.Now+t.Lag+ms+1, t.Steady
+		}
 	}
 	return at, doubt
 }
@@ -62,13 +68,39 @@ func (tx *Tx) NoLaterThan(uncertainUpTo, aging int64) int64 {
 	return min(uncertainUpTo, tx.head.CeilingMs-(tx.Aging()-aging))
 }
 
-// Proven is the log time at which a doubt ends, or 0 for none. It moves if log time jumps, but once
+// Proven is the log time at which a doubt ends, or at which to look at it again, or 0 for none. It moves if log time jumps, but once
 // it has come it stays so.
-func (t Time) Proven(doubt *viewpb.Doubt) int64 {
+func (tx *Tx) Proven(doubt *viewpb.Doubt) int64 {
 	if doubt == nil {
 		return 0
 	}
-	return min(doubt.LogMs, t.FromSteady(doubt.SteadyMs))
+	at := min(doubt.LogMs, tx.FromSteady(doubt.SteadyMs))
+	if doubt.EarlyLogMs == 0 {
+		return at
+	}
+	// The steady clock may have missed an outage. But once the clocks agree, counting back on it bounds the true time at which
+	// the delay began. If that is before what the latest clock showed then, that clock was wrong, and the other reading holds.
+	for _, agreed := range tx.head.Agreements {
+		if agreed.SteadyMs > doubt.BeganSteadyMs {
+			end := agreed.CeilingMs + doubt.SteadyMs - agreed.SteadyMs
+			if end < doubt.LogMs-toleranceMs {
+				end = min(end, doubt.EarlyLogMs)
+			}
+			return min(at, end)
+		}
+	}
+	return min(at, max(doubt.EarlyLogMs, tx.Now+toleranceMs))
+}
+
+// maxAgreements bounds Head.agreements. A doubt whose own has been dropped goes by a later one, which may prove less.
+const maxAgreements = 8
+
+// noteAgreement must see the last entry's clocks in the head.
+func (tx *Tx) noteAgreement(at Time) {
+	if before := (Time{Now: tx.head.NowMs, Ceiling: tx.head.CeilingMs - 1}); before.Uncertain() && !at.Uncertain() {
+		kept := tx.head.Agreements[max(len(tx.head.Agreements)+1-maxAgreements, 0):]
+		tx.head.Agreements = append(slices.Clone(kept), &viewpb.Agreement{SteadyMs: at.Steady, CeilingMs: at.latest() + 1})
+	}
 }
 
 // LeaseEnd is the first steady time by which a lease that begins now has surely run out.

@@ -81,6 +81,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 		now := at.Now + at.Lag
 		tx.passOver(uint64(max(now-tx.head.NowMs, 1))*1000, 0, now)
 	}
+	tx.noteAgreement(at)
 	tx.age(at)
 	tx.gapMs = at.Now - tx.head.NowMs
 	tx.head.NowMs, tx.head.SteadyMs, tx.head.Format = at.Now, at.Steady, at.Format

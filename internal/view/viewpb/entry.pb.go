@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -95,7 +95,7 @@ type Entry struct {
 	Claiming []uint64 `protobuf:"varint,9,rep,packed,name=claiming,proto3" json:"claiming,omitempty"`
 	// The leader's Head.refused. A replica with fewer has applied something that its group did not.
 	Refused uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
-	// If the entry's log time is later than this, the leader may have missed a change of the settings. 0 stands for never.
+	// The leader may have missed changes of the settings after this log time, so their retentions count no further. 0 stands for never.
 	SettingsKnownUntilMs int64 `protobuf:"varint,10,opt,name=settings_known_until_ms,json=settingsKnownUntilMs,proto3" json:"settings_known_until_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -394,6 +394,8 @@ type Head struct {
 	// The aging clock, and a time that was surely after the last entry.
 	AgingMs   int64 `protobuf:"varint,12,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
 	CeilingMs int64 `protobuf:"varint,13,opt,name=ceiling_ms,json=ceilingMs,proto3" json:"ceiling_ms,omitempty"`
+	// The last few, oldest first.
+	Agreements []*Agreement `protobuf:"bytes,72,rep,name=agreements,proto3" json:"agreements,omitempty"`
 	// Set while the settings may be out of date: the time on the aging clock up to which the retentions in them count.
 	RetentionHeldAtMs *int64 `protobuf:"varint,71,opt,name=retention_held_at_ms,json=retentionHeldAtMs,proto3,oneof" json:"retention_held_at_ms,omitempty"`
 	// A run's removal that is scheduled up to this time on the aging clock may be from before a raise of the retention.
@@ -525,6 +527,13 @@ func (x *Head) GetCeilingMs() int64 {
 		return x.CeilingMs
 	}
 	return 0
+}
+
+func (x *Head) GetAgreements() []*Agreement {
+	if x != nil {
+		return x.Agreements
+	}
+	return nil
 }
 
 func (x *Head) GetRetentionHeldAtMs() int64 {
@@ -698,9 +707,13 @@ func (x *LateFlow) GetRefilledAtMs() int64 {
 // Doubt goes with a delay that began while clocks disagreed. Either of its times proves that the
 // delay has run its length.
 type Doubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SteadyMs      int64                  `protobuf:"varint,1,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
-	LogMs         int64                  `protobuf:"varint,2,opt,name=log_ms,json=logMs,proto3" json:"log_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SteadyMs int64                  `protobuf:"varint,1,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	LogMs    int64                  `protobuf:"varint,2,opt,name=log_ms,json=logMs,proto3" json:"log_ms,omitempty"`
+	// Set if the clocks were far apart: the log time at which the delay ends if the latest clock was wrong.
+	EarlyLogMs int64 `protobuf:"varint,3,opt,name=early_log_ms,json=earlyLogMs,proto3" json:"early_log_ms,omitempty"`
+	// With that: the steady time at which it began.
+	BeganSteadyMs int64 `protobuf:"varint,4,opt,name=began_steady_ms,json=beganSteadyMs,proto3" json:"began_steady_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +762,73 @@ func (x *Doubt) GetLogMs() int64 {
 	return 0
 }
 
+func (x *Doubt) GetEarlyLogMs() int64 {
+	if x != nil {
+		return x.EarlyLogMs
+	}
+	return 0
+}
+
+func (x *Doubt) GetBeganSteadyMs() int64 {
+	if x != nil {
+		return x.BeganSteadyMs
+	}
+	return 0
+}
+
+// Agreement is the first entry at which the clocks agreed again.
+type Agreement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SteadyMs      int64                  `protobuf:"varint,1,opt,name=steady_ms,json=steadyMs,proto3" json:"steady_ms,omitempty"`
+	CeilingMs     int64                  `protobuf:"varint,2,opt,name=ceiling_ms,json=ceilingMs,proto3" json:"ceiling_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Agreement) Reset() {
+	*x = Agreement{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Agreement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Agreement) ProtoMessage() {}
+
+func (x *Agreement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
+func (*Agreement) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Agreement) GetSteadyMs() int64 {
+	if x != nil {
+		return x.SteadyMs
+	}
+	return 0
+}
+
+func (x *Agreement) GetCeilingMs() int64 {
+	if x != nil {
+		return x.CeilingMs
+	}
+	return 0
+}
+
 type Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	DoneBelow     uint64                 `protobuf:"varint,1,opt,name=done_below,json=doneBelow,proto3" json:"done_below,omitempty"`
@@ -761,7 +841,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +853,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +866,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -830,7 +910,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +922,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +935,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -897,7 +977,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +989,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1002,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -992,7 +1072,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1084,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1097,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1102,7 +1182,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\x85\a\n" +
+	"restoredMs\"\xbe\a\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1114,7 +1194,10 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\tsteady_ms\x18\a \x01(\x03R\bsteadyMs\x12\x19\n" +
 	"\baging_ms\x18\f \x01(\x03R\aagingMs\x12\x1d\n" +
 	"\n" +
-	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x124\n" +
+	"ceiling_ms\x18\r \x01(\x03R\tceilingMs\x127\n" +
+	"\n" +
+	"agreements\x18H \x03(\v2\x17.keelson.view.AgreementR\n" +
+	"agreements\x124\n" +
 	"\x14retention_held_at_ms\x18G \x01(\x03H\x00R\x11retentionHeldAtMs\x88\x01\x01\x125\n" +
 	"\x17early_removals_until_ms\x18F \x01(\x03R\x14earlyRemovalsUntilMs\x12\x1d\n" +
 	"\n" +
@@ -1141,10 +1224,17 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\bLateFlow\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x06R\x04flow\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12$\n" +
-	"\x0erefilled_at_ms\x18\x03 \x01(\x03R\frefilledAtMs\";\n" +
+	"\x0erefilled_at_ms\x18\x03 \x01(\x03R\frefilledAtMs\"\x85\x01\n" +
 	"\x05Doubt\x12\x1b\n" +
 	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x15\n" +
-	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\"\x89\x01\n" +
+	"\x06log_ms\x18\x02 \x01(\x03R\x05logMs\x12 \n" +
+	"\fearly_log_ms\x18\x03 \x01(\x03R\n" +
+	"earlyLogMs\x12&\n" +
+	"\x0fbegan_steady_ms\x18\x04 \x01(\x03R\rbeganSteadyMs\"G\n" +
+	"\tAgreement\x12\x1b\n" +
+	"\tsteady_ms\x18\x01 \x01(\x03R\bsteadyMs\x12\x1d\n" +
+	"\n" +
+	"ceiling_ms\x18\x02 \x01(\x03R\tceilingMs\"\x89\x01\n" +
 	"\aSession\x12\x1d\n" +
 	"\n" +
 	"done_below\x18\x01 \x01(\x04R\tdoneBelow\x12\x18\n" +
@@ -1196,7 +1286,7 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
@@ -1205,25 +1295,27 @@ var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(*Head)(nil),              // 4: keelson.view.Head
 	(*LateFlow)(nil),          // 5: keelson.view.LateFlow
 	(*Doubt)(nil),             // 6: keelson.view.Doubt
-	(*Session)(nil),           // 7: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 8: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 9: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 10: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 11: keelson.v1.Settings
+	(*Agreement)(nil),         // 7: keelson.view.Agreement
+	(*Session)(nil),           // 8: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 9: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 10: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 11: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 12: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
 	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
 	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	11, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	12, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	5,  // 4: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	0,  // 5: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	9,  // 6: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 4: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	5,  // 5: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	0,  // 6: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	10, // 7: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -1238,7 +1330,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

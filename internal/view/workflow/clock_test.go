@@ -156,3 +156,41 @@ func TestASignalThatIsInTimeByEveryClockWinsAtOnce(t *testing.T) {
 	c.send(keyed(h.id(), "second"))
 	want(t, "the signal that was awaited", h.await("1").GetStep().GetEvent().GetSignalKey(), "second")
 }
+
+// All nodes lose power during a wait, and two come back with clocks a day apart. The outage was a day long, or took no time.
+func TestASignalLosesToATimeoutThatRanOutDuringAnOutage(t *testing.T) {
+	for name, jump := range map[string]int64{"the later clock was fast": 0, "the earlier clock was slow": day} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			wait := signalUntil(0)
+			wait.Step.Wait.UntilMs, wait.Step.Wait.ForMs = nil, new(int64(10*minute))
+			h.step("0", wait)
+			c.term++
+			c.at.Ceiling = c.at.Now + day
+			c.send(keyed(h.id(), "first"))
+			want(t, "it has guessed", h.await("0").GetStep().Event != nil, false)
+			want(t, "its description says why", strings.Contains(c.describe(h.id()).Failure.GetMessage(), "clocks"), true)
+			c.at.Now, c.at.Ceiling = c.at.Now+jump, 0
+			c.pass(5000)
+			event := h.await("0").GetStep().GetEvent()
+			if timedOut := event.GetFailure().GetKind() == api.Failure_KIND_TIMEOUT; timedOut != (jump > 0) || !timedOut && event.GetSignalKey() != "first" {
+				t.Fatalf("the wait has ended with %v", event)
+			}
+		})
+	}
+}
+
+func TestARunThatWaitsToBeToldTheTimeSaysSo(t *testing.T) {
+	c, _, h := story(t)
+	now := func() { h.step("0", &api.Command{Step: &api.Step{Name: "now", Kind: api.StepKind_STEP_KIND_VALUE}}) }
+	says := func() bool { return strings.Contains(c.describe(h.id()).Failure.GetMessage(), "to be told the time") }
+	c.at.Ceiling = c.at.Now + day
+	now()
+	want(t, "while it waits", says(), true)
+	c.at.Ceiling = 0
+	now()
+	c.at.Ceiling = c.at.Now + day
+	c.pass(1)
+	c.send(keyed(h.id(), "first"))
+	want(t, "after it has been told", says(), false)
+}

@@ -55,6 +55,9 @@ func (r *run) info(w workers) *api.RunInfo {
 	if info.Failure == nil && r.Losses.GetCrashes() > 0 {
 		info.Failure = r.crashFailure("it is tried again with fewer other runs beside it")
 	}
+	if info.Failure == nil {
+		info.Failure = r.clockTrouble()
+	}
 	if r.ended() {
 		info.Result, info.Failure = r.Ending.Result, r.Ending.Failure
 	}

@@ -95,7 +95,7 @@ func (r *run) nextReader() string {
 // It passes over a wait whose deadline may really be over, which decideWait will look at.
 func (r *run) endWait(s *api.Signal) (read bool) {
 	for _, o := range r.Open {
-		if o.Step.Signal == s.Name && hasFixedDeadline(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
+		if o.Step.Signal == s.Name && r.goesByWallClocks(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
 			o.UndecidedUntilMs = r.tx.Now + uncertainPauseMs
 		}
 	}

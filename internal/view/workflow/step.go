@@ -41,8 +41,12 @@ func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *
 	if r.isTooEarly(step.Place) || r.pauseIfPastLostStep(step.Place) || r.pauseIfKeyInDoubt(cmd) || r.pauseIfCallInDoubt(step) {
 		return tooEarly, nil
 	}
-	if readsTime(step) && tx.Uncertain() {
-		return tooEarly, nil // Code acts on the time that it is given, so it waits until the clocks agree.
+	if readsTime(step) {
+		if tx.Uncertain() {
+			load(tx, r.id).noteAwaitsTime() // The changes to r are only for a step that is taken.
+			return tooEarly, nil            // Code acts on the time that it is given, so it waits until the clocks agree.
+		}
+		r.AwaitsTimeUnder = 0
 	}
 	if err := r.checkJoin(step); err != nil {
 		return nil, err

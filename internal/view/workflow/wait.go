@@ -25,6 +25,9 @@ func (r *run) wait(step *api.Step) *api.Event {
 	o.Step.WakeAtMs = deadline
 	o.Doubt = doubt
 	o.Relative = wait.Signal != "" && wait.ForMs != nil
+	if o.Relative {
+		o.BeganInTerm = r.tx.Term()
+	}
 	if r.Trace != nil {
 		o.BeganMs = r.tx.Now
 	}
@@ -33,7 +36,7 @@ func (r *run) wait(step *api.Step) *api.Event {
 	signal := r.oldestSignal(wait.Signal)
 	end := r.childsEnd(wait.ChildRunId, wait.ChildUid)
 	switch {
-	case hasFixedDeadline(o) && signal.GetUncertainUpToMs() != 0:
+	case r.goesByWallClocks(o) && signal.GetUncertainUpToMs() != 0:
 		if event := r.decideWait(o); event != nil || o.UndecidedUntilMs != 0 {
 			return event
 		}
@@ -52,16 +55,23 @@ func (r *run) wait(step *api.Step) *api.Event {
 	return nil
 }
 
-// hasFixedDeadline tells whether an open step waits for a signal until a time of day, after which the signal must lose.
-func hasFixedDeadline(o *pb.Open) bool {
-	return o.Step.Signal != "" && o.Step.ChildRunId == "" && o.Step.WakeAtMs != 0 && !o.Relative && o.Doubt == nil
+// goesByWallClocks tells whether an open step waits for a signal until a deadline of which only wall clocks can say that it has not
+// come. That is a time of day, or a time-out that began under another leader, since the steady clock may have missed an outage.
+func (r *run) goesByWallClocks(o *pb.Open) bool {
+	if o.Step.Signal == "" || o.Step.ChildRunId != "" || o.Step.WakeAtMs == 0 {
+		return false
+	}
+	if o.Relative {
+		return o.BeganInTerm != r.tx.Term()
+	}
+	return o.Doubt == nil
 }
 
-// decideWait is for a wait with a fixed deadline whose signal may have come while log time was far behind. The signal wins if it was
+// decideWait is for a wait that goes by wall clocks, whose signal may have come while log time was far behind. The signal wins if it was
 // surely in time. Otherwise the wait is undecided until the clocks agree, since a fast clock looks just like a slow one until then.
 // It gives the event if the signal has won. A wait that is not left undecided has no signal, or its deadline has come.
 func (r *run) decideWait(o *pb.Open) *api.Event {
-	tx, signal, deadline := r.tx, r.oldestSignal(o.Step.Signal), o.Step.WakeAtMs
+	tx, signal, deadline := r.tx, r.oldestSignal(o.Step.Signal), max(o.Step.WakeAtMs, r.tx.Proven(o.Doubt))
 	o.UndecidedUntilMs = 0
 	switch {
 	case signal.Arrival == nil:
@@ -185,4 +195,28 @@ func (r *run) fireTimers() {
 		}
 		r.addNews()
 	}
+}
+
+func (r *run) noteAwaitsTime() {
+	if r.AwaitsTimeUnder != r.Lease {
+		r.AwaitsTimeUnder = r.Lease
+		r.save()
+	}
+}
+
+// clockTrouble says what the run cannot do until the clocks agree, or is nil.
+func (r *run) clockTrouble() *api.Failure {
+	var what string
+	switch {
+	case !r.tx.Uncertain():
+		return nil
+	case r.Lease != 0 && r.AwaitsTimeUnder == r.Lease:
+		what = "to be told the time"
+	case slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.UndecidedUntilMs != 0 }):
+		what = "to learn whether a signal came before its deadline"
+	default:
+		return nil
+	}
+	return failure(api.Failure_KIND_REFUSED, "the run waits "+what+", since the clocks of its partition's nodes disagree: "+
+		"set the wrong one, or bring back a node that is away")
 }

@@ -73,6 +73,8 @@ type Run struct {
 	// The end of a delayed start, or of a blocked run's back-off.
 	WakeAtMs  int64         `protobuf:"varint,25,opt,name=wake_at_ms,json=wakeAtMs,proto3" json:"wake_at_ms,omitempty"`
 	WakeDoubt *viewpb.Doubt `protobuf:"bytes,34,opt,name=wake_doubt,json=wakeDoubt,proto3" json:"wake_doubt,omitempty"`
+	// The lease under which it has asked for the time while clocks disagreed, until it has been told.
+	AwaitsTimeUnder uint64 `protobuf:"varint,172,opt,name=awaits_time_under,json=awaitsTimeUnder,proto3" json:"awaits_time_under,omitempty"`
 	// At most one for each branch.
 	KeptTimeouts []*KeptTimeout `protobuf:"bytes,130,rep,name=kept_timeouts,json=keptTimeouts,proto3" json:"kept_timeouts,omitempty"`
 	// How many back-offs it has had since a worker last got it any further. It is blocked while this is not 0.
@@ -381,6 +383,13 @@ func (x *Run) GetWakeDoubt() *viewpb.Doubt {
 		return x.WakeDoubt
 	}
 	return nil
+}
+
+func (x *Run) GetAwaitsTimeUnder() uint64 {
+	if x != nil {
+		return x.AwaitsTimeUnder
+	}
+	return 0
 }
 
 func (x *Run) GetKeptTimeouts() []*KeptTimeout {
@@ -1308,6 +1317,8 @@ type Open struct {
 	Refusal *api.Error `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// About the step's wake_at_ms.
 	Doubt *viewpb.Doubt `protobuf:"bytes,5,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// For a wait with a time-out that counts from its start.
+	BeganInTerm uint64 `protobuf:"varint,172,opt,name=began_in_term,json=beganInTerm,proto3" json:"began_in_term,omitempty"`
 	// For Event.began_ms.
 	BeganMs int64 `protobuf:"varint,10,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`
 	// Of a remote step: the slot that it went to.
@@ -1404,6 +1415,13 @@ func (x *Open) GetDoubt() *viewpb.Doubt {
 		return x.Doubt
 	}
 	return nil
+}
+
+func (x *Open) GetBeganInTerm() uint64 {
+	if x != nil {
+		return x.BeganInTerm
+	}
+	return 0
 }
 
 func (x *Open) GetBeganMs() int64 {
@@ -2093,7 +2111,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x8a\x15\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xb7\x15\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2130,7 +2148,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"wake_at_ms\x18\x19 \x01(\x03R\bwakeAtMs\x122\n" +
 	"\n" +
-	"wake_doubt\x18\" \x01(\v2\x13.keelson.view.DoubtR\twakeDoubt\x12H\n" +
+	"wake_doubt\x18\" \x01(\v2\x13.keelson.view.DoubtR\twakeDoubt\x12+\n" +
+	"\x11awaits_time_under\x18\xac\x01 \x01(\x04R\x0fawaitsTimeUnder\x12H\n" +
 	"\rkept_timeouts\x18\x82\x01 \x03(\v2\".keelson.view.workflow.KeptTimeoutR\fkeptTimeouts\x12\x16\n" +
 	"\x06blocks\x18\x1a \x01(\rR\x06blocks\x12\x19\n" +
 	"\btried_by\x18F \x03(\x06R\atriedBy\x12\x18\n" +
@@ -2219,14 +2238,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xb5\x04\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xda\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
 	"\x0ereserved_bytes\x18\x03 \x01(\rR\rreservedBytes\x12!\n" +
 	"\fneeded_bytes\x18\t \x01(\rR\vneededBytes\x12+\n" +
 	"\arefusal\x18\x04 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12)\n" +
-	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x19\n" +
+	"\x05doubt\x18\x05 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12#\n" +
+	"\rbegan_in_term\x18\xac\x01 \x01(\x04R\vbeganInTerm\x12\x19\n" +
 	"\bbegan_ms\x18\n" +
 	" \x01(\x03R\abeganMs\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\rR\x04site\x12\x14\n" +

@@ -53,6 +53,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsTimeUnder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitsTimeUnder))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.InputVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputVersion))
 		i--
@@ -1414,6 +1421,13 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeganInTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganInTerm))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.WasLost {
 		i--
 		if m.WasLost {
@@ -2464,6 +2478,9 @@ func (m *Run) SizeVT() (n int) {
 	if m.InputVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputVersion))
 	}
+	if m.AwaitsTimeUnder != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitsTimeUnder))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2782,6 +2799,9 @@ func (m *Open) SizeVT() (n int) {
 	}
 	if m.WasLost {
 		n += 3
+	}
+	if m.BeganInTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganInTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4964,6 +4984,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsTimeUnder", wireType)
+			}
+			m.AwaitsTimeUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitsTimeUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6823,6 +6862,25 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasLost = bool(v != 0)
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganInTerm", wireType)
+			}
+			m.BeganInTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganInTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10165,6 +10223,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsTimeUnder", wireType)
+			}
+			m.AwaitsTimeUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitsTimeUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12042,6 +12119,25 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasLost = bool(v != 0)
+		case 172:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganInTerm", wireType)
+			}
+			m.BeganInTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganInTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
