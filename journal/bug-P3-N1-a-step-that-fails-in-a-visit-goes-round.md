@@ -21,6 +21,9 @@ One more relative was mended in the review: in Go, code that panicked after it h
 
 `TestAStepOverALimitFailsThoughItsDataIsInAnotherPartition`, `TestAWorkerClosesItsOwnVisit`, `TestTheNextHolderHearsOfAFinalRefusal`, `TestAFailedAttemptOnABusyKeyCountsWhicheverPartitionHasTheKey` and `busy-elsewhere.test.ts`.
 
+`TestAStepEndsTheSameWayWhereverItsDataIs` plays every conformance story that has a commit, in both SDKs, with its data in other partitions than its runs, with a busy key that each commit reads, and with both.
+One story has each way in which a commit can end. At `83aab9c` seven of those plays hang. With the fixes they found nothing new.
+
 ## Cost
 
 Each such failure costs one more command at the site, and keeps its run in memory for up to 10 s if the site is down. `Step` has one more field.

@@ -60,9 +60,16 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func play(t *testing.T, file string, own, other client) {
+func play(t *testing.T, file string, own, other client) { playText(t, readStory(t, file), own, other) }
+
+// readStory gives each paragraph one line.
+func readStory(t *testing.T, file string) string {
 	text, err := os.ReadFile(file)
 	check(t, err)
+	return regexp.MustCompile(`\n[ \t]+`).ReplaceAllString(string(text), " ")
+}
+
+func playText(t *testing.T, story string, own, other client) {
 	var worker call
 	rest := func() {
 		if worker.id != 0 {
@@ -71,7 +78,7 @@ func play(t *testing.T, file string, own, other client) {
 		}
 	}
 	known := captures{}
-	for text := range strings.Lines(regexp.MustCompile(`\n[ \t]+`).ReplaceAllString(string(text), " ")) {
+	for text := range strings.Lines(story) {
 		parts := paragraph.FindStringSubmatch(strings.TrimSpace(text))
 		asked, request, repeat, expected := own, known.fill(parts[2]), parts[3] == "~", cmp.Or(parts[4], `"*"`)
 		if parts[1] != "" {

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"math"
+	"strings"
 	"sync"
 
 	"keelson.dev/keelson"
@@ -285,7 +286,7 @@ func apply(tx *keelson.Tx, r request) (answer, error) {
 func send(w keelson.Writer, r request) (answer, error) {
 	switch r.Op {
 	case "put":
-		return now(nil, texts.WithTTL(r.Ms.duration()).PutTx(w, r.Key, r.Value))
+		return now(nil, texts.WithTTL(r.Ms.duration()).PutTx(w, r.Key, strings.Repeat(r.Value, max(r.Count, 1))))
 	case "delete":
 		return now(nil, texts.DeleteTx(w, r.Key))
 	case "add":
