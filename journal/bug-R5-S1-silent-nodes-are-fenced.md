@@ -17,7 +17,7 @@ A fenced replica takes no part in Raft, serves nothing, reports no log in a roll
 ### A vouch
 
 1. A vouched replica resumes in a new **era**: its term leaps to a multiple of 2²¹ that is above all it has heard of, and no less than that many times the Unix time in seconds.
-   A lone voter does not leap, since it has no peer to leave behind.
+   A lone voter begins no era, since it has no peer to leave behind. Its term only rises by 4,096, which tells the views of the vouch.
 2. The claim of its [incarnation](bug-K1-folder-left-behind.md) names the members that have not answered since the vouch, nor for two seconds. All the others save that before it resumes.
 3. A member that has applied nothing of the present era sends the position of its last committed entry with each message. A leader whose log contradicts that counts none of its answers.
 4. Once the leader has committed an entry of a later era, it tells each member that is named, or that it contradicts, to be rebuilt. One that it contradicts keeps its folder as `diverged-…`.
@@ -67,6 +67,7 @@ One that knows has checked its own state by 3, before it sent anything with the 
 ## What is assumed
 
 - Two vouches that know nothing of each other get their eras from the clock. If the second machine's clock is behind the first vouch, and only a silent node knows that era, its log could still win.
+  [R5b](bug-R5b-a-vouch-counts-as-a-loss.md#two-vouches-that-know-nothing-of-each-other) says why nothing else can order them.
 - If one replica is quarantined, one is open and the third returns in the moment before the open one hears of the refusal, those two can apply the entry. Both are then fenced with their folders kept, and the group waits for an operator.
 
 ## Review
@@ -75,12 +76,12 @@ A second reader played 120 fresh seeds of the return after a vouch, 80 of vouche
 
 1. **A vouch for an old disk gave versions and fencing tokens out again.** The first entry of an era now takes the counter on by one for each microsecond since the last entry that was kept, and a watch from a
    position in between is told so. That also covers the leap of an earlier vouch that is given up. `TestNoVersionOrTokenIsGivenTwiceAfterAVouchForAnOldDisk` failed without it, and
-   `TestAVouchThatLosesNothingBreaksNoPromise` has every promise checked across it. A lone voter begins no era, and so does not leap. A recovery from the silent node covers a leap of up to eleven days.
+   `TestAVouchThatLosesNothingBreaksNoPromise` has every promise checked across it. A recovery from the silent node covers a leap of up to eleven days.
 2. **So did a forced refusal.** In seed 720028 a watcher took its position from the silent node, and then missed the write that got the same version. A refused item now takes the counter on by ten million.
    `TestNoVersionIsGivenTwiceAfterARefusal` failed without it. That watcher is not told if it has seen the refused write itself.
 3. **A power cut after a vouch could stop the group for ever**, with all its nodes up. The silent node had applied a table that was given up, took a member for removed, and so never saved its claim.
    A replica without a leader now saves any claim. `TestAGroupGoesOnAfterAPowerCutWithASilentNodeWhoseTableWasGivenUp` failed without it.
-4. **R5b is open: a vouch does not hold runs as a recovery does** ([P2](bug-P2-two-calls-share-a-key-after-a-loss.md)), and it raises no stream's epoch. Calling `Leap` for `passOver` in `Tx.Begin` mends the open test. But no replica can tell
+4. **A vouch did not hold runs as a recovery does**, and raised no stream's epoch. That is [R5b](bug-R5b-a-vouch-counts-as-a-loss.md).
    whether a vouch lost anything, so runs are then paused after every vouch, and the simulator's vouch for current disks failed at its first seed, on a run that never ended.
 
 The fence of a split's new half had no test. It holds, and `TestAChildThatWasForkedWithoutARefusalIsRebuilt` fails without it. A replica that restarts in a resting group served again within a second, in virtual time.

@@ -82,7 +82,7 @@ func (g *globals) clusterVouch() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return s.print(done, "")
+			return s.print(done, "%s", afterVouch)
 		})
 	cmd.Long = `After a reboot, a replica waits to hear from its peers, because its disk might be an old copy.
 Vouching tells the node at --addr that it is not. If that is wrong, acknowledged writes may be lost.

@@ -19,6 +19,11 @@ Every acknowledged write was synced by a majority of its group, and so by at lea
 The silent nodes stay in the cluster. If they come back, their replicas of those groups are rebuilt. Otherwise they are replaced as usual.
 `
 
+// afterVouch is true even of a vouch that has lost nothing, since no replica can tell.
+const afterVouch = `Nothing shows whether a vouch has lost writes, so the partitions go on as after a recovery. Runs that were under way are
+paused before a call whose idempotency key is in doubt. If the disks were current, run "keelson workflow release" in each
+namespace. Otherwise read its help first. A read of a stream from an offset may now need the epoch that goes with it.`
+
 // describeStandstill says in one sentence what is awaited.
 func describeStandstill(w *api.Standstill) string {
 	return fmt.Sprintf("%s cannot go on after a reboot without hearing from %s %s, which may hold newer writes: "+
@@ -60,7 +65,7 @@ func (s *session) vouchAll(without []uint, force bool) error {
 	if err := s.awaitStatus("not every group has a leader yet", allLed); err != nil {
 		return err
 	}
-	return s.print(vouched, "%s went on, each with a leader.", counted(len(vouched.Groups), "group"))
+	return s.print(vouched, "%s went on, each with a leader.\n%s", counted(len(vouched.Groups), "group"), afterVouch)
 }
 
 func (s *session) explainVouchAll() error {
@@ -80,5 +85,5 @@ func (s *session) explainVouchAll() error {
 	}
 	_ = t.Flush() // into memory
 	return s.print(w, "%s%s\nNothing has been changed. To go on, run:\n  keelson cluster vouch --all --without %s --force",
-		text.String(), vouchRisk, joinIDs(w.Silent, ","))
+		text.String(), vouchRisk+afterVouch+"\n", joinIDs(w.Silent, ","))
 }

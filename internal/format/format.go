@@ -58,3 +58,12 @@ func Build() (version, commit string) {
 	}
 	return info.Main.Version, commit
 }
+
+// LoneVouchTerms is how many terms a vouch for a lone voter passes over. It begins no era, since that would
+// void the tables of a group which has grown from an old copy of its disk, and those are how it learns that it has strayed.
+const LoneVouchTerms = 1 << 12
+
+// VouchedBetween tells from the terms of two entries in a row whether a vouch may have given up others between them.
+func VouchedBetween(earlier, later uint64) bool {
+	return later>>EraBits > earlier>>EraBits || later >= earlier+LoneVouchTerms
+}

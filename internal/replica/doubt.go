@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -181,7 +182,9 @@ func (r *Replica) highestTerm() uint64 {
 func (r *Replica) resume() {
 	d, hard := r.doubt, r.log.HardState()
 	d.resumed, d.term = true, r.highestTerm()
-	if d.vouched && !r.isLoneVoter() { // A lone voter has no peer to leave behind.
+	if d.vouched && r.isLoneVoter() { // It has no peer to leave behind, but its Machine must learn of the vouch.
+		d.term += format.LoneVouchTerms
+	} else if d.vouched {
 		d.term = r.nextEra(d.term)
 	}
 	maps.DeleteFunc(d.reports, func(node NodeID, _ report) bool { return r.isGivenUp(node) })

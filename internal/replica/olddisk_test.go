@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
@@ -240,8 +241,12 @@ func TestGroupOfOneThatHasLostWritesWaitsForAnOperator(t *testing.T) {
 		g.requireWaiting(1, "vouch")
 	}
 	g.history, g.acked = g.history[:5], 5
+	before := g.status(1).Term
 	g.procs[1].Do(g.procs[1].r.Vouch)
 	g.write(1)
+	if after := g.status(1).Term; !format.VouchedBetween(before, after) {
+		t.Errorf("the terms %d and %d do not tell the machine of the vouch, so it would give out its lost numbers again", before, after)
+	}
 }
 
 // After a power cut all wait for node 3's longer log, and then its disk dies.

@@ -41,7 +41,7 @@ func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
 	}
 }
 
-// keepReleasing is an operator who resumes the runs whose idempotency keys the recovery has put in doubt.
+// keepReleasing is an operator who resumes the runs whose idempotency keys a recovery or a vouch has put in doubt.
 func (t *task) keepReleasing() {
 	for ended := map[*run]bool{}; ; t.sleep(100 * time.Millisecond) {
 		for _, r := range t.c.runs.all {

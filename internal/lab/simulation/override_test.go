@@ -88,6 +88,7 @@ func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) {
 			n.onReplicas(id, (*partition.Partition).Vouch)
 		}
 		return func() {
+			n.clients[firstUserID].spawn((*task).keepReleasing)
 			n.runWhile(func() string {
 				for _, p := range n.layout.DataPartitions() {
 					if n.groups[p.Id].committed == 0 {
@@ -148,7 +149,7 @@ func TestANodeThatWasSilentAtARefusalBreaksNoPromise(t *testing.T) {
 	})
 }
 
-// All lose power under load, and the others go on without one node. Their disks are current, so the leaps must cost nothing but time.
+// All lose power under load, and the others go on without one node. Their disks are current, so the leaps must cost nothing but time and an operator's release.
 func TestAVouchThatLosesNothingBreaksNoPromise(t *testing.T) {
 	for seed := *first; seed < *first+*overrides; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
@@ -157,6 +158,7 @@ func TestAVouchThatLosesNothingBreaksNoPromise(t *testing.T) {
 		err := c.play(func() {
 			c.runWhile(c.unwell)
 			c.startLoad()
+			c.clients[firstUserID].spawn((*task).keepReleasing)
 			n := newNemesis(c)
 			for range 2 {
 				n.Run(n.upTo(3 * time.Second))

@@ -75,11 +75,11 @@ func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.applying = true
 	tx.meter.beginEntry()
-	if term>>format.EraBits > tx.head.Term>>format.EraBits {
+	if format.VouchedBetween(tx.head.Term, term) {
 		// A vouch may have given up entries since the last one here. They gave out less than a number for each microsecond,
 		// even if they include the leap of an earlier vouch.
 		now := at.Now + at.Lag
-		tx.passOver(uint64(max(now-tx.head.NowMs, 1))*1000, 0, now)
+		tx.Leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, now)
 	}
 	tx.noteAgreement(at)
 	tx.age(at)
@@ -166,12 +166,6 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 //
 // If the cluster was restored, the lost entries may include the one that raised the counter to restoredMs.
 func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
-	tx.passOver(by, restoredMs, nowMs)
-	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, max(nowMs, tx.head.NowMs)
-}
-
-// passOver is the part of a Leap that costs nothing if no entry was lost.
-func (tx *Tx) passOver(by uint64, restoredMs, nowMs int64) {
 	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	tx.head.Counter = max(tx.head.Counter, uint64(restoredMs)*1000)
 	if now := uint64(nowMs) * 1000; nowMs > tx.head.NowMs && now > tx.head.Counter {
@@ -179,9 +173,10 @@ func (tx *Tx) passOver(by uint64, restoredMs, nowMs int64) {
 	}
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
+	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, max(nowMs, tx.head.NowMs)
 }
 
-// LastLoss rises with each restore, and each recovery of this partition. It is 0 if there has been none.
+// LastLoss rises with each restore, and each recovery of this partition or vouch for it. It is 0 if there has been none.
 // Numbers that Next gave before the loss are not above it, and all later ones are.
 func (tx *Tx) LastLoss() uint64 { return tx.head.LastLoss }
 

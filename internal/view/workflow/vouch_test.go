@@ -1,5 +1,3 @@
-//go:build open
-
 package workflow_test
 
 import (
@@ -11,6 +9,11 @@ import (
 
 // A vouch for an old disk loses a signal and the call that followed it. The run reads another signal, and its call has the lost one's key.
 func TestACallIsHeldAfterAVouchThatLostItsRunsSteps(t *testing.T) {
+	t.Run("for a group", func(t *testing.T) { playVouchForAnOldDisk(t, 1<<format.EraBits) })
+	t.Run("for a lone voter", func(t *testing.T) { playVouchForAnOldDisk(t, format.LoneVouchTerms) })
+}
+
+func playVouchForAnOldDisk(t *testing.T, terms uint64) {
 	c, w, _ := story(t)
 	w.giveUp()
 	oldDisk := c.copyOf(home)
@@ -21,7 +24,7 @@ func TestACallIsHeldAfterAVouchThatLostItsRunsSteps(t *testing.T) {
 		return h.step("1", opening("charge")).RetryNow
 	}
 	want(t, "the first call may begin", charge("1"), true)
-	c.term = 1 << format.EraBits
+	c.term += terms
 	c.partitions[home].store, c.partitions[home].machine = oldDisk, view.New(oldDisk)
 	c.pass(1000)
 	want(t, "another call may begin under its key", charge("2"), false)
