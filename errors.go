@@ -67,6 +67,8 @@ type Error struct {
 	OutcomeUnknown bool
 	// Offset is a stream's end after a conflict, or after ErrTruncated its first offset kept, or that to which a recovery has taken it back.
 	Offset uint64
+	// Epoch goes with Offset after ErrTruncated: see [ReadOptions].
+	Epoch uint64
 
 	cause error
 	// misuse is set if the error matches errMisuse.
@@ -93,7 +95,9 @@ func publicError(err error) error {
 	if code == api.Code_CODE_MOVED { // where slots live is no concern of the caller's
 		code = api.Code_CODE_UNAVAILABLE
 	}
-	return &Error{Code: code.Name(), Message: refusal.Message, OutcomeUnknown: refusal.OutcomeUnknown, Offset: refusal.Offset, cause: err}
+	return &Error{
+		Code: code.Name(), Message: refusal.Message, OutcomeUnknown: refusal.OutcomeUnknown, Offset: refusal.Offset, Epoch: refusal.Epoch, cause: err,
+	}
 }
 
 // Error is the message, with the code and whether the request may have applied.

@@ -280,11 +280,11 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		}
 	}
 	for {
-		epoch := r.epoch.Load()
-		for record, err := range unprefixed.records(ctx, m.client, stream, []ReadOptions{{Offset: new(r.next.Load())}}, true, &epoch) {
+		from := ReadOptions{Epoch: new(r.epoch.Load()), Offset: new(r.next.Load())}
+		for record, err := range unprefixed.Follow(ctx, m.client, stream, from) {
 			// To go back, as after a recovery, skips nothing.
 			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || gone.Offset < r.next.Load()) {
-				r.moveTo(gone.Offset, driver.Refusal(gone.cause).GetEpoch())
+				r.moveTo(gone.Offset, gone.Epoch)
 				break
 			}
 			if err == nil {
@@ -303,7 +303,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 			if err := m.handle(ctx, record); err != nil {
 				return err
 			}
-			r.moveTo(record.Offset+1, epoch)
+			r.moveTo(record.Offset+1, record.Epoch)
 		}
 	}
 }

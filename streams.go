@@ -22,8 +22,10 @@ type Record[T any] struct {
 	// Stream is without the handle's prefix.
 	Stream string
 	Offset uint64
-	Time   time.Time
-	Value  T
+	// Epoch rises when offsets may be given out again, as after a recovery. Keep it with the offset, for [ReadOptions].
+	Epoch uint64
+	Time  time.Time
+	Value T
 }
 
 // Append adds all of the values or none, and returns the offset of the first.
@@ -58,7 +60,7 @@ func (st Streams[T]) append(stream string, end *uint64, values []T) (w write) {
 	return write{effect: &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: st.prefix + stream, Records: records, IfEnd: end}}}}
 }
 
-// End returns the offset that the stream's next record will get.
+// End returns the offset that the stream's next record will get. To read from there, use [Streams.Describe], which also gives the epoch.
 func (st Streams[T]) End(ctx context.Context, c *Client, stream string, options ...GetOptions) (uint64, error) {
 	opts, err := optionsOf(options)
 	if err != nil {
@@ -76,6 +78,10 @@ func (st Streams[T]) EndTx(tx *Tx, stream string) (uint64, error) {
 type ReadOptions struct {
 	// Offset fails with ErrTruncated if it is no longer kept. Set it with new(uint64(0)), or &offset.
 	Offset *uint64
+	// Epoch is that of the Record, StreamInfo or Error which Offset comes from. A recovery, a restore or a vouch can lose records and
+	// give their offsets out again. An Offset that may then skip new records fails with ErrTruncated. Without its epoch,
+	// that is any beyond where the stream ended at the time.
+	Epoch *uint64
 	// Since begins at the first record that is not older. Set this or Offset, and not both.
 	Since time.Time
 	// Stale is as in [GetOptions].
@@ -84,7 +90,7 @@ type ReadOptions struct {
 
 // Read yields a stream's records in order, until it has caught up. An error is the last thing yielded.
 func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, options, false, nil)
+	return st.records(ctx, c, stream, options, false)
 }
 
 // Follow is Read, but then waits for new records until ctx ends. It fetches more only when the loop
@@ -92,13 +98,10 @@ func (st Streams[T]) Read(ctx context.Context, c *Client, stream string, options
 //
 // If a recovery loses records that it has yielded, it fails with ErrTruncated, and the error's Offset is where the new ones begin.
 func (st Streams[T]) Follow(ctx context.Context, c *Client, stream string, options ...ReadOptions) iter.Seq2[Record[T], error] {
-	return st.records(ctx, c, stream, options, true, nil)
+	return st.records(ctx, c, stream, options, true)
 }
 
-// records begins in an epoch, if it is given one, and sets that to the epoch of each record before it yields the record.
-func (st Streams[T]) records(
-	ctx context.Context, c *Client, stream string, options []ReadOptions, follow bool, epoch *uint64,
-) iter.Seq2[Record[T], error] {
+func (st Streams[T]) records(ctx context.Context, c *Client, stream string, options []ReadOptions, follow bool) iter.Seq2[Record[T], error] {
 	opts, err := optionsOf(options)
 	if err != nil {
 		return failing[Record[T]](err)
@@ -107,8 +110,8 @@ func (st Streams[T]) records(
 		return failing[Record[T]](invalidf("a read can begin at an offset or at a time, but both are given"))
 	}
 	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage}
-	if epoch != nil {
-		read.Epoch = new(*epoch)
+	if opts.Epoch != nil {
+		read.Epoch = new(*opts.Epoch)
 	}
 	if !opts.Since.IsZero() {
 		read.From = &api.Read_TimeMs{TimeMs: opts.Since.UnixMilli()}
@@ -121,11 +124,8 @@ func (st Streams[T]) records(
 				yield(Record[T]{}, publicError(err))
 				return
 			}
-			if epoch != nil {
-				*epoch = page.Epoch
-			}
 			for _, raw := range page.Records {
-				record := Record[T]{Stream: stream, Offset: raw.Offset, Time: timeOf(raw.TimeMs)}
+				record := Record[T]{Stream: stream, Offset: raw.Offset, Epoch: page.Epoch, Time: timeOf(raw.TimeMs)}
 				if record.Value, err = decode[T](c.sealer, raw.Data); err != nil {
 					err = fmt.Errorf("stream %q, offset %d: %w", read.Stream, raw.Offset, err)
 				}
@@ -153,6 +153,8 @@ func (st Streams[T]) Retain(ctx context.Context, c *Client, stream string, keep 
 type StreamInfo struct {
 	// End is the offset that the next record will get.
 	First, End uint64
+	// Epoch goes with those offsets: see [ReadOptions].
+	Epoch uint64
 	// Bytes is the size of the records that are kept.
 	Bytes     uint64
 	Retention Retention
@@ -162,6 +164,6 @@ type StreamInfo struct {
 func (st Streams[T]) Describe(ctx context.Context, c *Client, stream string) (StreamInfo, error) {
 	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: st.prefix + stream}}})
 	info := reply.GetStream()
-	return StreamInfo{First: info.GetFirstOffset(), End: info.GetEnd(), Bytes: info.GetBytes(),
+	return StreamInfo{First: info.GetFirstOffset(), End: info.GetEnd(), Epoch: info.GetEpoch(), Bytes: info.GetBytes(),
 		Retention: Retention{time.Duration(info.GetMaxAgeMs()) * time.Millisecond, info.GetMaxBytes()}}, err
 }

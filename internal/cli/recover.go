@@ -25,7 +25,7 @@ const lostData = `
 Whatever a partition acknowledged after the time of its heir may be lost. If anything was:
   - keys go back to older values, and watches that saw newer ones are told to read again
   - streams lose their last records and give out those offsets again; consumer groups go back by themselves,
-    and running readers are told, but an offset that you keep elsewhere may miss new records
+    and other readers are told to; from now on, give the epoch with any offset that you keep elsewhere
   - pushed jobs are gone, acknowledged ones come back, and a leased one may get a second holder
   - runs lose their start or their last steps, and signals and sent effects that had arrived are gone
   - a run that lives in another partition goes on from steps whose effects here are gone, and is seldom paused

@@ -43,7 +43,7 @@ func (g *globals) streamAppend() *cobra.Command {
 
 func (g *globals) streamRead() *cobra.Command {
 	var (
-		offset        uint64
+		offset, epoch uint64
 		since         string
 		follow, stale bool
 		limit         int
@@ -61,12 +61,16 @@ func (g *globals) streamRead() *cobra.Command {
 			} else if s.cmd.Flags().Changed("offset") {
 				read.From = &api.Read_Offset{Offset: offset}
 			}
+			if s.cmd.Flags().Changed("epoch") {
+				read.Epoch = &epoch
+			}
 			if !follow {
 				defer s.paced()()
 			}
 			return s.printRecords(read, stale, follow, limit)
 		})
 	cmd.Flags().Uint64Var(&offset, "offset", 0, "begin here (default: at the first record kept)")
+	cmd.Flags().Uint64Var(&epoch, "epoch", 0, "the epoch that --offset is from, which it may need after a recovery, a restore or a vouch")
 	cmd.Flags().StringVar(&since, "since", "", "begin at a time (2027-01-04T16:00:00Z) or an age (10m)")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "wait for new records")
 	cmd.Flags().BoolVar(&stale, "stale", false, "let a follower answer")

@@ -67,7 +67,7 @@ func resumeAfter(q *api.Query, reply *api.Reply) {
 	case *api.Reply_Changes:
 		q.GetChanges().After = new(kind.Changes.Position)
 	case *api.Reply_Read:
-		q.GetRead().From = &api.Read_Offset{Offset: kind.Read.NextOffset}
+		q.GetRead().From, q.GetRead().Epoch = &api.Read_Offset{Offset: kind.Read.NextOffset}, new(kind.Read.Epoch)
 	case *api.Reply_ListDead:
 		q.GetListDead().After = kind.ListDead.After
 	case *api.Reply_ListLeased:

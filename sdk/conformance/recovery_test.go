@@ -3,6 +3,7 @@ package conformance
 import (
 	"fmt"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -68,7 +69,23 @@ func TestReadersSkipNoRecordThatIsAppendedAfterARecovery(t *testing.T) {
 	})
 
 	write("first", "second", "third")
+	described, err := output("stream", "describe", stream, "--json")
+	check(t, err)
+	epoch := parse(t, described).(object)["epoch"].(string)
+	if out, err := output("stream", "read", stream, "--offset", "3"); err == nil {
+		t.Errorf("the command line has read from an offset without an epoch: %s", out)
+	}
+	if out, err := output("stream", "read", stream, "--offset", "3", "--epoch", epoch); err != nil || !strings.Contains(out, "third") {
+		t.Errorf("with the epoch, the command line has read %q: %v", out, err)
+	}
 	for sdk := range sdks {
+		for _, kept := range []string{`"offset": 3`, `"offset": 3, "epoch": 0`} {
+			l := users[sdk].begin(`read {"name": %q, %s}`, stream, kept).await()
+			if failure, _ := l.Error.(object); failure["code"] != "truncated" || fmt.Sprint(failure["offset"]) != "1" {
+				t.Errorf("a read in %s from %s has ended with %+v", sdk, kept, l)
+			}
+		}
+		users[sdk].begin(`read {"name": %q, "offset": 3, "epoch": %s}`, stream, epoch).want(`["3 third"]`)
 		staying[sdk].want(fmt.Sprintf(`["%[1]s kept", "%[1]s lost", "%[1]s lost", "%[1]s first"]`, stream))
 		consume(sdk, "leaves", 1).want(fmt.Sprintf(`["%s first"]`, stream))
 		// Nothing tells when it had begun to read. If that was only after the loss, it has missed nothing.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"strings"
 
 	"keelson.dev/keelson/api"
@@ -78,7 +79,8 @@ func (t *task) readStream(stream string, from uint64, consistency api.Consistenc
 	if consistency == api.Consistency_CONSISTENCY_LINEARIZABLE {
 		floor = c.streams.ends[stream]
 	}
-	read := &api.Read{Stream: stream, From: &api.Read_Offset{Offset: from}, Limit: 1 + c.Rand.Uint32N(30)}
+	// No record that a client has seen is ever given up here, so its offsets must be good in every epoch. sawRecord checks that.
+	read := &api.Read{Stream: stream, From: &api.Read_Offset{Offset: from}, Epoch: new(uint64(math.MaxUint64)), Limit: 1 + c.Rand.Uint32N(30)}
 	page := t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Read{Read: read}}).GetRead()
 	c.require(page.End >= floor, streamOrder, "client %d found that %s ends at %d, after it had reached %d", t.id, stream, page.End, floor)
 	c.require(page.NextOffset == from+uint64(len(page.Records)) && (len(page.Records) > 0 || from >= page.End), streamOrder,

@@ -149,6 +149,15 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 		err.Offset, err.Epoch = end, tx.LastLoss()
 		return 0, err
 	}
+	if q.Epoch == nil && tx.LastLoss() != 0 {
+		// The offset may be of any epoch. From the first record kept, a reader skips none that it could still get.
+		if safe := max(s.endOfEpoch(0), s.search(tx, bound)); offset > safe {
+			err := api.Errorf(api.Code_CODE_TRUNCATED, "a recovery, a restore or a vouch may have cut the stream %q, so offset %d needs the epoch that "+
+				"came with it: give the epoch %d if the offset is from after the last of those, and otherwise go back to offset %d", s.name, offset, tx.LastLoss(), safe)
+			err.Offset, err.Epoch = safe, tx.LastLoss()
+			return 0, err
+		}
+	}
 	if offset >= s.First && s.reaches(tx, offset, bound) {
 		return offset, nil
 	}

@@ -25,7 +25,7 @@ type request struct {
 	UID, IfRunning, IfEnded                                   string
 	Values                                                    []string
 	IfValue                                                   *string
-	IfVersion, IfEnd, Offset                                  *uint64
+	IfVersion, IfEnd, Offset, Epoch                           *uint64
 	Min, Max                                                  *int64
 	By                                                        int64
 	Count, Target, Edition, Fails, MaxAttempts, Priority      int

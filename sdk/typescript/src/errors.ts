@@ -17,6 +17,8 @@ export class KeelsonError extends Error {
   readonly outcomeUnknown: boolean;
   /** A stream's end after a conflict, or its first offset kept after `"truncated"`. */
   readonly offset: number;
+  /** Goes with `offset` after `"truncated"`. */
+  readonly epoch: number;
   readonly #refusal: Refusal;
 
   /** @internal */
@@ -26,6 +28,7 @@ export class KeelsonError extends Error {
     this.code = code;
     this.outcomeUnknown = refusal.outcomeUnknown;
     this.offset = Number(refusal.offset);
+    this.epoch = Number(refusal.epoch);
     this.#refusal = refusal;
   }
 

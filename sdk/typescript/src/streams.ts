@@ -14,6 +14,8 @@ export interface StreamRecord<T> {
   stream: string;
   /** Counts from 0, without gaps. */
   offset: number;
+  /** Rises when offsets may be given out again, as after a recovery. Keep it with the offset, for `StreamReadOptions`. */
+  epoch: number;
   /** When it was appended, by the cluster's clock. */
   time: Date;
   /** What was appended. */
@@ -30,6 +32,12 @@ export interface AppendOptions extends WriteOptions {
 export interface StreamReadOptions extends ReadOptions {
   /** At this offset. If that is no longer kept, the loop fails with `"truncated"`. */
   offset?: number;
+  /**
+   * That of the record, description or error which `offset` comes from. A recovery, a restore or a vouch can lose records and
+   * give their offsets out again. An offset that may then skip new records fails with `"truncated"`. Without its epoch,
+   * that is any beyond where the stream ended at the time.
+   */
+  epoch?: number;
   /** At the first record that is not older than this. Give this or `offset`, and not both. */
   since?: Date;
 }
@@ -48,6 +56,8 @@ export interface StreamInfo extends Required<Retention> {
   first: number;
   /** The offset that the next record will get. */
   end: number;
+  /** Goes with those offsets: see `StreamReadOptions`. */
+  epoch: number;
   /** The size of the records kept. */
   bytes: number;
 }
@@ -155,8 +165,8 @@ export class Streams<T> {
   /** Says how much of a stream there is. */
   async describe(client: Client, stream: string, { signal }: RequestOptions = {}): Promise<StreamInfo> {
     const kind = { case: "describeStream", value: { stream: fullName(this.#prefix, stream) } } as const;
-    const { firstOffset, end, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
-    return { first: Number(firstOffset), end: Number(end), bytes: Number(bytes), maxAgeMs: Number(maxAgeMs), maxBytes: Number(maxBytes) };
+    const { firstOffset, end, epoch, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
+    return { first: Number(firstOffset), end: Number(end), epoch: Number(epoch), bytes: Number(bytes), maxAgeMs: Number(maxAgeMs), maxBytes: Number(maxBytes) };
   }
 
   /** It begins in the epoch of `seen`, if that has one, and keeps there the epoch of the record that it yields. */
@@ -171,6 +181,7 @@ export class Streams<T> {
     if (options.since && options.offset !== undefined) throw invalid("a read can begin at an offset or at a time, but both are given");
     if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };
     else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
+    if (options.epoch !== undefined) seen.epoch = whole("the epoch", options.epoch);
     for (const stream = this.#short(name); ;) {
       const kind = { case: "read", value: { stream: name, from, limit: MAX_PAGE, epoch: seen.epoch } } as const;
       // It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
@@ -182,6 +193,7 @@ export class Streams<T> {
         yield {
           stream,
           offset: Number(offset),
+          epoch: Number(epoch),
           time: new Date(Number(timeMs)),
           value: decode(this.#codec, client.sealer.open(data), "a record of", name),
         };

@@ -30,7 +30,7 @@ interface Request
   extends
     Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid", string>,
-    Record<"id" | "ifVersion" | "ifEnd" | "offset" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
+    Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions & { secret?: string };
@@ -75,7 +75,7 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
     }
     case "read":
     case "follow":
-      return collect(records[r.op](client, r.name, { offset: r.offset, signal }), showRecord, r.count);
+      return collect(records[r.op](client, r.name, { offset: r.offset, epoch: r.epoch, signal }), showRecord, r.count);
     case "retain":
       return records.retain(client, r.name, { maxAgeMs: r.ms });
     case "group":

@@ -60,7 +60,8 @@ export function stream(page) {
 
 function recordsFrom(page, stream, first) {
   const load = async (offset = first) => {
-    const { records, nextOffset, end } = await page.call("Streams/Read", { stream, offset, limit: pageSize });
+    const { epoch = 0 } = await page.call("Streams/Describe", { stream }); // It shows what has these offsets now.
+    const { records, nextOffset, end } = await page.call("Streams/Read", { stream, offset, epoch, limit: pageSize });
     return { items: records, next: num(nextOffset) < num(end) && nextOffset };
   };
   return h("section.card",
@@ -78,7 +79,7 @@ function tail(page, stream) {
     const info = await page.call("Streams/Describe", { stream });
     const offset = Math.max(next, num(info.firstOffset), num(info.end) - pageSize);
     patch(foot, body.rows.length === 0 && offset === num(info.end) && empty("No records yet. New ones appear here."));
-    const { records = [] } = await page.call("Streams/Read", { stream, offset, limit: pageSize, waitMs: 20_000 });
+    const { records = [] } = await page.call("Streams/Read", { stream, offset, epoch: info.epoch ?? 0, limit: pageSize, waitMs: 20_000 });
     if (paused || records.length === 0) return next;
     if (offset > next) body.replaceChildren(); // so that what is shown has no gap
     body.prepend(...records.map((record) => row(recordColumns, record)).reverse());

@@ -1,0 +1,47 @@
+package view_test
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+)
+
+// The reader had come to offset 7 in the lost history. Its request is the same as that of one which has read the new records.
+func TestAReaderThatSendsNoEpochSkipsNoRecordAfterARecovery(t *testing.T) {
+	p := newPartition(t)
+	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 2)}))
+	p.Machine.Leap(1000, 0, 0)
+	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 8)}))
+	reply, _ := p.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: 7}}))
+	if records := reply.GetRead().GetRecords(); len(records) > 0 {
+		t.Errorf("it is given %d of the 8 new records, and no error", len(records))
+	}
+}
+
+func TestAReaderThatSendsNoEpochIsToldHowToGoOn(t *testing.T) {
+	p := newPartition(t)
+	read := func(offset uint64, epoch *uint64) *api.Reply {
+		reply, _ := p.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: offset}, Epoch: epoch}))
+		return reply
+	}
+	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 2)}))
+	p.Leap(1000, 0, 0)
+	if reply := read(7, nil); reply.Error.GetCode() != api.Code_CODE_TRUNCATED {
+		t.Errorf("before the first new record it gets %v, and would wait for offset 7", reply)
+	}
+	p.do(effect(&api.Append{Stream: "s", Records: [][]byte{{1}, {1}, {1}, {1}, {1}, {1}, {1}, {1}}}))
+	refusal := read(7, nil).Error
+	if back := read(refusal.GetOffset(), nil); len(back.GetRead().GetRecords()) != 8 {
+		t.Errorf("from the offset of %v it gets %v", refusal, back)
+	}
+	if on := read(7, &refusal.Epoch); len(on.GetRead().GetRecords()) != 3 {
+		t.Errorf("with the epoch of %v it gets %v", refusal, on)
+	}
+
+	// Once the cut is no longer kept, the two refusals must not send a reader back and forth.
+	p.do(effect(&api.Retain{Stream: "s", MaxBytes: 5}))
+	refusal = read(7, nil).Error
+	if back := read(refusal.GetOffset(), nil); len(back.GetRead().GetRecords()) != 5 {
+		t.Errorf("from the offset of %v it gets %v", refusal, back)
+	}
+}
