@@ -47,6 +47,8 @@ func (e *Effect) Describe() (kind, name string) {
 		return "end_lease", k.EndLease.GetQueue()
 	case *Effect_Control:
 		return "control", k.Control.GetRunId()
+	case *Effect_ReleaseRuns:
+		return "release_runs", ""
 	case *Effect_Fork:
 		return "fork", k.Fork.GetRunId()
 	case *Effect_Schedule:

@@ -151,6 +151,8 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		k.uid(kind.Control.Uid)
 		k.require(kind.Control.Action >= Control_ACTION_CANCEL && kind.Control.Action <= Control_ACTION_RESUME,
 			"the action must be cancel, terminate, pause or resume")
+	case *Effect_ReleaseRuns:
+		k.optionalName("workflow", kind.ReleaseRuns.Workflow)
 	case *Effect_Fork:
 		k.name("run id", kind.Fork.RunId)
 		k.name("new run id", kind.Fork.NewRunId)

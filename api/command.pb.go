@@ -483,6 +483,7 @@ type Effect struct {
 	//	*Effect_Redrive
 	//	*Effect_EndLease
 	//	*Effect_Control
+	//	*Effect_ReleaseRuns
 	//	*Effect_Fork
 	//	*Effect_Schedule
 	//	*Effect_SetLimit
@@ -717,6 +718,15 @@ func (x *Effect) GetControl() *Control {
 	return nil
 }
 
+func (x *Effect) GetReleaseRuns() *ReleaseRuns {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_ReleaseRuns); ok {
+			return x.ReleaseRuns
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetFork() *Fork {
 	if x != nil {
 		if x, ok := x.Kind.(*Effect_Fork); ok {
@@ -833,6 +843,10 @@ type Effect_Control struct {
 	Control *Control `protobuf:"bytes,19,opt,name=control,proto3,oneof"`
 }
 
+type Effect_ReleaseRuns struct {
+	ReleaseRuns *ReleaseRuns `protobuf:"bytes,150,opt,name=release_runs,json=releaseRuns,proto3,oneof"`
+}
+
 type Effect_Fork struct {
 	Fork *Fork `protobuf:"bytes,20,opt,name=fork,proto3,oneof"`
 }
@@ -888,6 +902,8 @@ func (*Effect_EndLease) isEffect_Kind() {}
 
 func (*Effect_Control) isEffect_Kind() {}
 
+func (*Effect_ReleaseRuns) isEffect_Kind() {}
+
 func (*Effect_Fork) isEffect_Kind() {}
 
 func (*Effect_Schedule) isEffect_Kind() {}
@@ -913,6 +929,7 @@ type Result struct {
 	//	*Result_SyncGroup
 	//	*Result_Redrive
 	//	*Result_SetLimit
+	//	*Result_ReleaseRuns
 	Kind          isResult_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1081,6 +1098,15 @@ func (x *Result) GetSetLimit() *SetLimitResult {
 	return nil
 }
 
+func (x *Result) GetReleaseRuns() *ReleaseRunsResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Result_ReleaseRuns); ok {
+			return x.ReleaseRuns
+		}
+	}
+	return nil
+}
+
 type isResult_Kind interface {
 	isResult_Kind()
 }
@@ -1141,6 +1167,10 @@ type Result_SetLimit struct {
 	SetLimit *SetLimitResult `protobuf:"bytes,22,opt,name=set_limit,json=setLimit,proto3,oneof"`
 }
 
+type Result_ReleaseRuns struct {
+	ReleaseRuns *ReleaseRunsResult `protobuf:"bytes,150,opt,name=release_runs,json=releaseRuns,proto3,oneof"`
+}
+
 func (*Result_Put) isResult_Kind() {}
 
 func (*Result_Delete) isResult_Kind() {}
@@ -1168,6 +1198,8 @@ func (*Result_SyncGroup) isResult_Kind() {}
 func (*Result_Redrive) isResult_Kind() {}
 
 func (*Result_SetLimit) isResult_Kind() {}
+
+func (*Result_ReleaseRuns) isResult_Kind() {}
 
 // Step records an outcome in a run's history, or with wait or retry leaves the step open.
 type Step struct {
@@ -2560,7 +2592,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.keelson.v1.KeyConditionH\x00R\x03key\x125\n" +
 	"\x06stream\x18\x02 \x01(\v2\x1b.keelson.v1.StreamConditionH\x00R\x06stream\x122\n" +
 	"\x05lease\x18\x03 \x01(\v2\x1a.keelson.v1.LeaseConditionH\x00R\x05leaseB\x06\n" +
-	"\x04kind\"\xd1\b\n" +
+	"\x04kind\"\x90\t\n" +
 	"\x06Effect\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x12#\n" +
@@ -2584,11 +2616,12 @@ const file_api_command_proto_rawDesc = "" +
 	"sync_group\x18\x11 \x01(\v2\x15.keelson.v1.SyncGroupH\x00R\tsyncGroup\x12/\n" +
 	"\aredrive\x18\x12 \x01(\v2\x13.keelson.v1.RedriveH\x00R\aredrive\x123\n" +
 	"\tend_lease\x18( \x01(\v2\x14.keelson.v1.EndLeaseH\x00R\bendLease\x12/\n" +
-	"\acontrol\x18\x13 \x01(\v2\x13.keelson.v1.ControlH\x00R\acontrol\x12&\n" +
+	"\acontrol\x18\x13 \x01(\v2\x13.keelson.v1.ControlH\x00R\acontrol\x12=\n" +
+	"\frelease_runs\x18\x96\x01 \x01(\v2\x17.keelson.v1.ReleaseRunsH\x00R\vreleaseRuns\x12&\n" +
 	"\x04fork\x18\x14 \x01(\v2\x10.keelson.v1.ForkH\x00R\x04fork\x122\n" +
 	"\bschedule\x18\x15 \x01(\v2\x14.keelson.v1.ScheduleH\x00R\bschedule\x120\n" +
 	"\tset_limit\x18\x16 \x01(\v2\x11.keelson.v1.LimitH\x00R\bsetLimitB\x06\n" +
-	"\x04kind\"\xdb\x05\n" +
+	"\x04kind\"\xa0\x06\n" +
 	"\x06Result\x12)\n" +
 	"\x03put\x18\x01 \x01(\v2\x15.keelson.v1.PutResultH\x00R\x03put\x122\n" +
 	"\x06delete\x18\x02 \x01(\v2\x18.keelson.v1.DeleteResultH\x00R\x06delete\x12)\n" +
@@ -2605,7 +2638,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"sync_group\x18\x11 \x01(\v2\x1b.keelson.v1.SyncGroupResultH\x00R\tsyncGroup\x125\n" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
-	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimitB\x06\n" +
+	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimit\x12C\n" +
+	"\frelease_runs\x18\x96\x01 \x01(\v2\x1d.keelson.v1.ReleaseRunsResultH\x00R\vreleaseRunsB\x06\n" +
 	"\x04kind\"\xce\x04\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
@@ -2789,72 +2823,74 @@ var file_api_command_proto_goTypes = []any{
 	(*Redrive)(nil),             // 34: keelson.v1.Redrive
 	(*EndLease)(nil),            // 35: keelson.v1.EndLease
 	(*Control)(nil),             // 36: keelson.v1.Control
-	(*Fork)(nil),                // 37: keelson.v1.Fork
-	(*Schedule)(nil),            // 38: keelson.v1.Schedule
-	(*Limit)(nil),               // 39: keelson.v1.Limit
-	(*PutResult)(nil),           // 40: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 41: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 42: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 43: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 44: keelson.v1.PushResult
-	(*PopResult)(nil),           // 45: keelson.v1.PopResult
-	(*StartResult)(nil),         // 46: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 47: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 48: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 49: keelson.v1.RenewResult
-	(*ProbationResult)(nil),     // 50: keelson.v1.ProbationResult
-	(*SyncGroupResult)(nil),     // 51: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 52: keelson.v1.RedriveResult
-	(*SetLimitResult)(nil),      // 53: keelson.v1.SetLimitResult
-	(*Hold)(nil),                // 54: keelson.v1.Hold
-	(*Place)(nil),               // 55: keelson.v1.Place
-	(StepKind)(0),               // 56: keelson.v1.StepKind
-	(*Failure)(nil),             // 57: keelson.v1.Failure
-	(*Wait)(nil),                // 58: keelson.v1.Wait
-	(*Retry)(nil),               // 59: keelson.v1.Retry
-	(*Get)(nil),                 // 60: keelson.v1.Get
-	(*Scan)(nil),                // 61: keelson.v1.Scan
-	(*Changes)(nil),             // 62: keelson.v1.Changes
-	(*Read)(nil),                // 63: keelson.v1.Read
-	(*AwaitStep)(nil),           // 64: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 65: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 66: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 67: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 68: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 69: keelson.v1.ListDead
-	(*ListLeased)(nil),          // 70: keelson.v1.ListLeased
-	(*History)(nil),             // 71: keelson.v1.History
-	(*ListRuns)(nil),            // 72: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 73: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 74: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 75: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 76: keelson.v1.ListGroups
-	(*CountRuns)(nil),           // 77: keelson.v1.CountRuns
-	(*ListLimits)(nil),          // 78: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 79: keelson.v1.ListUsage
-	(*Error)(nil),               // 80: keelson.v1.Error
-	(*StepOutcome)(nil),         // 81: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 82: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 83: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 84: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 85: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 86: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 87: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 88: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 89: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 90: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 91: keelson.v1.ListLeasedResult
-	(*HistoryResult)(nil),       // 92: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 93: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 94: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 95: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 96: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 97: keelson.v1.ListGroupsResult
-	(*CountRunsResult)(nil),     // 98: keelson.v1.CountRunsResult
-	(*ListLimitsResult)(nil),    // 99: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 100: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 101: keelson.v1.Grant
-	(*Layout)(nil),              // 102: keelson.v1.Layout
+	(*ReleaseRuns)(nil),         // 37: keelson.v1.ReleaseRuns
+	(*Fork)(nil),                // 38: keelson.v1.Fork
+	(*Schedule)(nil),            // 39: keelson.v1.Schedule
+	(*Limit)(nil),               // 40: keelson.v1.Limit
+	(*PutResult)(nil),           // 41: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 42: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 43: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 44: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 45: keelson.v1.PushResult
+	(*PopResult)(nil),           // 46: keelson.v1.PopResult
+	(*StartResult)(nil),         // 47: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 48: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 49: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 50: keelson.v1.RenewResult
+	(*ProbationResult)(nil),     // 51: keelson.v1.ProbationResult
+	(*SyncGroupResult)(nil),     // 52: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 53: keelson.v1.RedriveResult
+	(*SetLimitResult)(nil),      // 54: keelson.v1.SetLimitResult
+	(*ReleaseRunsResult)(nil),   // 55: keelson.v1.ReleaseRunsResult
+	(*Hold)(nil),                // 56: keelson.v1.Hold
+	(*Place)(nil),               // 57: keelson.v1.Place
+	(StepKind)(0),               // 58: keelson.v1.StepKind
+	(*Failure)(nil),             // 59: keelson.v1.Failure
+	(*Wait)(nil),                // 60: keelson.v1.Wait
+	(*Retry)(nil),               // 61: keelson.v1.Retry
+	(*Get)(nil),                 // 62: keelson.v1.Get
+	(*Scan)(nil),                // 63: keelson.v1.Scan
+	(*Changes)(nil),             // 64: keelson.v1.Changes
+	(*Read)(nil),                // 65: keelson.v1.Read
+	(*AwaitStep)(nil),           // 66: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 67: keelson.v1.DescribeRun
+	(*DescribeQueue)(nil),       // 68: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 69: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 70: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 71: keelson.v1.ListDead
+	(*ListLeased)(nil),          // 72: keelson.v1.ListLeased
+	(*History)(nil),             // 73: keelson.v1.History
+	(*ListRuns)(nil),            // 74: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 75: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 76: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 77: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 78: keelson.v1.ListGroups
+	(*CountRuns)(nil),           // 79: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 80: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 81: keelson.v1.ListUsage
+	(*Error)(nil),               // 82: keelson.v1.Error
+	(*StepOutcome)(nil),         // 83: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 84: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 85: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 86: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 87: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 88: keelson.v1.RunInfo
+	(*QueueInfo)(nil),           // 89: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 90: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 91: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 92: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 93: keelson.v1.ListLeasedResult
+	(*HistoryResult)(nil),       // 94: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 95: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 96: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 97: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 98: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 99: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 100: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 101: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 102: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 103: keelson.v1.Grant
+	(*Layout)(nil),              // 104: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,   // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2886,83 +2922,85 @@ var file_api_command_proto_depIdxs = []int32{
 	34,  // 26: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
 	35,  // 27: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
 	36,  // 28: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	37,  // 29: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	38,  // 30: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	39,  // 31: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
-	40,  // 32: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	41,  // 33: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	42,  // 34: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	43,  // 35: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	44,  // 36: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	45,  // 37: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	46,  // 38: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	47,  // 39: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	48,  // 40: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	49,  // 41: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	50,  // 42: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
-	51,  // 43: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	52,  // 44: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	53,  // 45: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
-	54,  // 46: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	55,  // 47: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	56,  // 48: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	57,  // 49: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,   // 50: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	58,  // 51: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	59,  // 52: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	30,  // 53: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	0,   // 54: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,   // 55: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	60,  // 56: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	61,  // 57: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	62,  // 58: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	63,  // 59: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	64,  // 60: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	65,  // 61: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	66,  // 62: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	67,  // 63: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	68,  // 64: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	69,  // 65: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	70,  // 66: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
-	71,  // 67: keelson.v1.Query.history:type_name -> keelson.v1.History
-	72,  // 68: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	73,  // 69: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	74,  // 70: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	75,  // 71: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	76,  // 72: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	77,  // 73: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	78,  // 74: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	79,  // 75: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	80,  // 76: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,   // 77: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	81,  // 78: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	82,  // 79: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	83,  // 80: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	84,  // 81: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	85,  // 82: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	86,  // 83: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	87,  // 84: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	88,  // 85: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	89,  // 86: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	90,  // 87: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	91,  // 88: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
-	92,  // 89: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	93,  // 90: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	94,  // 91: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	95,  // 92: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	96,  // 93: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	97,  // 94: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	98,  // 95: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	99,  // 96: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	100, // 97: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	101, // 98: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	102, // 99: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	101, // 100: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	37,  // 29: keelson.v1.Effect.release_runs:type_name -> keelson.v1.ReleaseRuns
+	38,  // 30: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	39,  // 31: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	40,  // 32: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
+	41,  // 33: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	42,  // 34: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	43,  // 35: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	44,  // 36: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	45,  // 37: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	46,  // 38: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	47,  // 39: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	48,  // 40: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	49,  // 41: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	50,  // 42: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	51,  // 43: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
+	52,  // 44: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	53,  // 45: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	54,  // 46: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
+	55,  // 47: keelson.v1.Result.release_runs:type_name -> keelson.v1.ReleaseRunsResult
+	56,  // 48: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	57,  // 49: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	58,  // 50: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	59,  // 51: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,   // 52: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	60,  // 53: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	61,  // 54: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	30,  // 55: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	0,   // 56: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,   // 57: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	62,  // 58: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	63,  // 59: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	64,  // 60: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	65,  // 61: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	66,  // 62: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	67,  // 63: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	68,  // 64: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	69,  // 65: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	70,  // 66: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	71,  // 67: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	72,  // 68: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
+	73,  // 69: keelson.v1.Query.history:type_name -> keelson.v1.History
+	74,  // 70: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	75,  // 71: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	76,  // 72: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	77,  // 73: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	78,  // 74: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	79,  // 75: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	80,  // 76: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	81,  // 77: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	82,  // 78: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,   // 79: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	83,  // 80: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	84,  // 81: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	85,  // 82: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	86,  // 83: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	87,  // 84: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	88,  // 85: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	89,  // 86: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	90,  // 87: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	91,  // 88: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	92,  // 89: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	93,  // 90: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
+	94,  // 91: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	95,  // 92: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	96,  // 93: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	97,  // 94: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	98,  // 95: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	99,  // 96: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	100, // 97: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	101, // 98: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	102, // 99: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	103, // 100: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	104, // 101: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	103, // 102: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3006,6 +3044,7 @@ func file_api_command_proto_init() {
 		(*Effect_Redrive)(nil),
 		(*Effect_EndLease)(nil),
 		(*Effect_Control)(nil),
+		(*Effect_ReleaseRuns)(nil),
 		(*Effect_Fork)(nil),
 		(*Effect_Schedule)(nil),
 		(*Effect_SetLimit)(nil),
@@ -3025,6 +3064,7 @@ func file_api_command_proto_init() {
 		(*Result_SyncGroup)(nil),
 		(*Result_Redrive)(nil),
 		(*Result_SetLimit)(nil),
+		(*Result_ReleaseRuns)(nil),
 	}
 	file_api_command_proto_msgTypes[6].OneofWrappers = []any{
 		(*Query_Get)(nil),

@@ -965,6 +965,98 @@ func (x *Control) GetUid() string {
 	return ""
 }
 
+// ReleaseRuns says that no more runs are to be paused because a restore, a recovery or a vouch up to now has put their
+// idempotency keys in doubt. It is for the partition that has the command's slot. Runs that are paused already stay so.
+type ReleaseRuns struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all workflows of the namespace.
+	Workflow      string `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRuns) Reset() {
+	*x = ReleaseRuns{}
+	mi := &file_api_runs_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRuns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRuns) ProtoMessage() {}
+
+func (x *ReleaseRuns) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRuns.ProtoReflect.Descriptor instead.
+func (*ReleaseRuns) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReleaseRuns) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+type ReleaseRunsResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where the partition's slots end, and so where to send the next.
+	SlotEnd       uint32 `protobuf:"varint,1,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRunsResult) Reset() {
+	*x = ReleaseRunsResult{}
+	mi := &file_api_runs_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRunsResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRunsResult) ProtoMessage() {}
+
+func (x *ReleaseRunsResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRunsResult.ProtoReflect.Descriptor instead.
+func (*ReleaseRunsResult) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReleaseRunsResult) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
 // Fork starts a new run with a stopped run's input and its history before one step of the main line.
 // If it copies effects, it takes them over: a paused source is terminated, and no other fork may copy one.
 type Fork struct {
@@ -979,7 +1071,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1083,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1096,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{9}
+	return file_api_runs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fork) GetRunId() string {
@@ -1042,7 +1134,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1146,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1159,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10}
+	return file_api_runs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Schedule) GetName() string {
@@ -1109,7 +1201,7 @@ type ListSchedules struct {
 
 func (x *ListSchedules) Reset() {
 	*x = ListSchedules{}
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1213,7 @@ func (x *ListSchedules) String() string {
 func (*ListSchedules) ProtoMessage() {}
 
 func (x *ListSchedules) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1226,7 @@ func (x *ListSchedules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedules.ProtoReflect.Descriptor instead.
 func (*ListSchedules) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{11}
+	return file_api_runs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListSchedules) GetAfter() string {
@@ -1163,7 +1255,7 @@ type ListSchedulesResult struct {
 
 func (x *ListSchedulesResult) Reset() {
 	*x = ListSchedulesResult{}
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1267,7 @@ func (x *ListSchedulesResult) String() string {
 func (*ListSchedulesResult) ProtoMessage() {}
 
 func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1280,7 @@ func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12}
+	return file_api_runs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListSchedulesResult) GetSchedules() []*ListSchedulesResult_Entry {
@@ -1237,7 +1329,7 @@ type OpenStep struct {
 
 func (x *OpenStep) Reset() {
 	*x = OpenStep{}
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1341,7 @@ func (x *OpenStep) String() string {
 func (*OpenStep) ProtoMessage() {}
 
 func (x *OpenStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1354,7 @@ func (x *OpenStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStep.ProtoReflect.Descriptor instead.
 func (*OpenStep) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{13}
+	return file_api_runs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenStep) GetPlace() *Place {
@@ -1392,7 +1484,7 @@ type RunInfo struct {
 
 func (x *RunInfo) Reset() {
 	*x = RunInfo{}
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1496,7 @@ func (x *RunInfo) String() string {
 func (*RunInfo) ProtoMessage() {}
 
 func (x *RunInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1509,7 @@ func (x *RunInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInfo.ProtoReflect.Descriptor instead.
 func (*RunInfo) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{14}
+	return file_api_runs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunInfo) GetRunId() string {
@@ -1622,7 +1714,7 @@ type DescribeRun struct {
 
 func (x *DescribeRun) Reset() {
 	*x = DescribeRun{}
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1726,7 @@ func (x *DescribeRun) String() string {
 func (*DescribeRun) ProtoMessage() {}
 
 func (x *DescribeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1739,7 @@ func (x *DescribeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRun.ProtoReflect.Descriptor instead.
 func (*DescribeRun) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{15}
+	return file_api_runs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DescribeRun) GetRunId() string {
@@ -1685,7 +1777,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1789,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1802,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{16}
+	return file_api_runs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListRuns) GetWorkflow() string {
@@ -1789,7 +1881,7 @@ type ListRunsResult struct {
 
 func (x *ListRunsResult) Reset() {
 	*x = ListRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1893,7 @@ func (x *ListRunsResult) String() string {
 func (*ListRunsResult) ProtoMessage() {}
 
 func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1906,7 @@ func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResult.ProtoReflect.Descriptor instead.
 func (*ListRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{17}
+	return file_api_runs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRunsResult) GetRuns() []*RunInfo {
@@ -1850,7 +1942,7 @@ type CountRuns struct {
 
 func (x *CountRuns) Reset() {
 	*x = CountRuns{}
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1954,7 @@ func (x *CountRuns) String() string {
 func (*CountRuns) ProtoMessage() {}
 
 func (x *CountRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1967,7 @@ func (x *CountRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRuns.ProtoReflect.Descriptor instead.
 func (*CountRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{18}
+	return file_api_runs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountRuns) GetAfter() string {
@@ -1904,7 +1996,7 @@ type CountRunsResult struct {
 
 func (x *CountRunsResult) Reset() {
 	*x = CountRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2008,7 @@ func (x *CountRunsResult) String() string {
 func (*CountRunsResult) ProtoMessage() {}
 
 func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2021,7 @@ func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult.ProtoReflect.Descriptor instead.
 func (*CountRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{19}
+	return file_api_runs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountRunsResult) GetWorkflows() []*CountRunsResult_Entry {
@@ -1963,7 +2055,7 @@ type ListSchedulesResult_Entry struct {
 
 func (x *ListSchedulesResult_Entry) Reset() {
 	*x = ListSchedulesResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2067,7 @@ func (x *ListSchedulesResult_Entry) String() string {
 func (*ListSchedulesResult_Entry) ProtoMessage() {}
 
 func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2080,7 @@ func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *ListSchedulesResult_Entry) GetSchedule() *Schedule {
@@ -2026,7 +2118,7 @@ type CountRunsResult_Entry struct {
 
 func (x *CountRunsResult_Entry) Reset() {
 	*x = CountRunsResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[21]
+	mi := &file_api_runs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2130,7 @@ func (x *CountRunsResult_Entry) String() string {
 func (*CountRunsResult_Entry) ProtoMessage() {}
 
 func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[21]
+	mi := &file_api_runs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2143,7 @@ func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult_Entry.ProtoReflect.Descriptor instead.
 func (*CountRunsResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{19, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *CountRunsResult_Entry) GetWorkflow() string {
@@ -2184,7 +2276,11 @@ const file_api_runs_proto_rawDesc = "" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
 	"\x10ACTION_TERMINATE\x10\x02\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x03\x12\x11\n" +
-	"\rACTION_RESUME\x10\x04\"X\n" +
+	"\rACTION_RESUME\x10\x04\")\n" +
+	"\vReleaseRuns\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\".\n" +
+	"\x11ReleaseRunsResult\x12\x19\n" +
+	"\bslot_end\x18\x01 \x01(\rR\aslotEnd\"X\n" +
 	"\x04Fork\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1c\n" +
 	"\n" +
@@ -2331,7 +2427,7 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 }
 
 var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
@@ -2347,20 +2443,22 @@ var file_api_runs_proto_goTypes = []any{
 	(*Signal)(nil),                    // 11: keelson.v1.Signal
 	(*SignalResult)(nil),              // 12: keelson.v1.SignalResult
 	(*Control)(nil),                   // 13: keelson.v1.Control
-	(*Fork)(nil),                      // 14: keelson.v1.Fork
-	(*Schedule)(nil),                  // 15: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 16: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 17: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 18: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 19: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 20: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 21: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 22: keelson.v1.ListRunsResult
-	(*CountRuns)(nil),                 // 23: keelson.v1.CountRuns
-	(*CountRunsResult)(nil),           // 24: keelson.v1.CountRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 25: keelson.v1.ListSchedulesResult.Entry
-	(*CountRunsResult_Entry)(nil),     // 26: keelson.v1.CountRunsResult.Entry
-	(*Limit)(nil),                     // 27: keelson.v1.Limit
+	(*ReleaseRuns)(nil),               // 14: keelson.v1.ReleaseRuns
+	(*ReleaseRunsResult)(nil),         // 15: keelson.v1.ReleaseRunsResult
+	(*Fork)(nil),                      // 16: keelson.v1.Fork
+	(*Schedule)(nil),                  // 17: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 18: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 19: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 20: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 21: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 22: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 23: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 24: keelson.v1.ListRunsResult
+	(*CountRuns)(nil),                 // 25: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 26: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 27: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 28: keelson.v1.CountRunsResult.Entry
+	(*Limit)(nil),                     // 29: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
@@ -2369,18 +2467,18 @@ var file_api_runs_proto_depIdxs = []int32{
 	2,  // 3: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
 	9,  // 4: keelson.v1.Signal.start:type_name -> keelson.v1.Start
 	4,  // 5: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	25, // 6: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	27, // 6: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
 	5,  // 7: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
 	1,  // 8: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
 	0,  // 9: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
 	6,  // 10: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	18, // 11: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	20, // 11: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
 	8,  // 12: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	27, // 13: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	29, // 13: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
 	0,  // 14: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	19, // 15: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	26, // 16: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	15, // 17: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	21, // 15: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	28, // 16: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	17, // 17: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -2400,7 +2498,7 @@ func file_api_runs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

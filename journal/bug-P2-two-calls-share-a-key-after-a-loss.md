@@ -18,8 +18,8 @@ Both SDKs already open a call before its code starts if the activation asks for 
 
 **Test.** `TestAfterARestoreNoCallSilentlyGetsAnothersKeyAndABookingIsChargedOnce` in `sdk/conformance` checks both properties in both SDKs, with real processes. `doubt_test.go` covers each kind of step after a recovery.
 
-**Cost.** Availability: after a restore, or a recovery even if it lost nothing, most runs that were under way and make calls wait for an operator. A run is paused only when it comes to its call, which may be weeks later, so
-the command may be needed more than once. Until then each of its calls costs one more command. There are new fields in a run's row and in the partition's head.
+**Cost.** Availability: after a restore, or a recovery even if it lost nothing, most runs that were under way and make calls wait for an operator.
+Until the release, each of its calls costs one more command. There are new fields in a run's row and in the partition's head.
 
 **Relatives.** A commit, a pop, a wait that times out, `Now`, `Rand`, a child's result and an earlier call's result all count as steps that may end otherwise.
 
@@ -27,11 +27,11 @@ the command may be needed more than once. Until then each of its calls costs one
 with a start, for a step that its site had lost, a message that is delivered again, a request that is sent again, a schedule's repeated time, and the child of a released run. `started_again_test.go` failed for each.
 
 Now a `Repetition` goes wherever an origin does: in messages, visits, jobs and starts that wait. A request, a message or a schedule's time has one if it is not younger than its partition's last loss. A commit that is repeated
-may have read other data, so the run that it starts is held even before its first call. A released run passes the doubt on until it continues as new. Without that bound, a run that lives for ever would have all of its children held for ever.
+may have read other data, so the run that it starts is held even before its first call. A run that is resumed by itself passes the doubt on.
 
 This costs a time in each message that can start a run, and more runs wait for a release, among them those whose start was first sent during the outage.
-A request's age comes from its client's clock. If that is ahead by more than the outage lasted, the request is taken for new, and if it is behind, new runs are held for that long after the loss.
+A request's age comes from its client's clock. If that is behind, new runs are held for that long after the loss.
 
 **A later review** started runs a minute after a recovery of both partitions, and with no recovery: by a commit, from the outbox, as a child, by a push and by a signal, at home and elsewhere. None of the 28 was held.
-But the doubt never leaves a chain of runs in which each starts the next, since every one of them is held, released, and passes it on. Ten of ten were held, the last nine days after the recovery.
-That is the known issue P2b (`TestAChainOfRunsIsNotHeldForEverAfterOneRecovery`). A sound bound needs to know how long the lost history was, and none was tried.
+But the doubt never left a chain of runs in which each starts the next, since every one of them was held, released, and passed it on. Ten of ten were held, the last nine days after the recovery.
+That is [P2b](bug-P2b-a-release-stands-for-its-loss.md).

@@ -11,7 +11,8 @@ Taking a job for a run finished it, which made the next job of its key ready.
 ## Fix
 
 A job with an order key leaves a small row behind, which keeps its place in the key's list. Its run vacates the place where it returns its permits: when it ends, or if the job turns out to be a repeat or a dead letter.
-The place stays through a continue-as-new, and passes to a fork that takes the run over. The rare run that lives in another partition vacates it by a message.
+The place stays through a continue-as-new, and passes to a fork that takes the run over.
+The run always lives in the slot of the place, so no recovery or split can part them.
 
 ## Test
 
@@ -21,7 +22,7 @@ The place stays through a continue-as-new, and passes to a fork that takes the r
 ## Cost
 
 A run that is paused or blocked holds up its key's later jobs. Jobs, runs and the relay's messages have new fields.
-If a route is too long for a run id to carry, its runs live elsewhere, and a recovery that loses such a run or its message leaves the key's later jobs waiting.
+If a run id cannot carry the route, because that is too long or has a closing brace, the run's id has a route of 32 binary digits that is worked out to have the same slot.
 
 ## Relatives
 
@@ -29,4 +30,5 @@ If a route is too long for a run id to carry, its runs live elsewhere, and a rec
 
 ## Review
 
-A second reader reproduced the key that a recovery strands, with a route of 512 bytes. It is not mended: `TestAnOrderKeyGoesOnAfterARecoveryHasLostItsRun` is expected to fail.
+At first such a run had a hash for its id, and lived anywhere. A second reader had a recovery lose it, and the key's later jobs waited for ever.
+`TestAnOrderKeyGoesOnAfterARecoveryHasLostItsRun` fails with the hash. Its first form searched for a run in another partition, which there no longer is, so it now loses the run wherever that lives, for 24 keys.

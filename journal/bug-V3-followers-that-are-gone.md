@@ -22,9 +22,11 @@ Format: a new kind of notice. It is sent for each child that outlives its parent
 
 ## Relatives
 
-The source of a fork leaves its children in the same way. After a recovery, an ended run sends its notices again. One that has continued as new cannot, so a notice that the recovery has lost costs the child one place.
+The source of a fork leaves its children in the same way. After a recovery, an ended run sends its notices again. One that has continued as new cannot, so the child asks.
 
 ## Review
 
 A second reader had a recovery of the child's partition lose the notices of 64 parents that had continued as new. The next wait for that child was refused, with a clear error.
-That is a known issue (`TestAChildGetsBackThePlacesOfFollowersWhoseNoticesARecoveryHasLost`).
+Now a child whose list is full calls the roll of the followers that it has not heard from since the last loss. Each answers with a follow or an unfollow, and does not count until then.
+So for a moment a child may take more than 64 followers, up to twice as many, and it keeps those. That costs a new kind of notice, and two fields for each follower.
+`TestAChildGetsBackThePlacesOfFollowersWhoseNoticesARecoveryHasLost` fails without it, and `TestFollowersThatAnswerARollCallCountAgainAndHearOfTheEnd` checks those that do still wait.

@@ -176,7 +176,8 @@ func (g *globals) streamInfo() *cobra.Command {
 			}
 			info := reply.GetStream()
 			return s.printFields(info, field{"first offset", info.FirstOffset}, field{"end", info.End}, field{"bytes", info.Bytes},
-				field{"max age", unlessZero(time.Duration(info.MaxAgeMs) * time.Millisecond)}, field{"max bytes", unlessZero(info.MaxBytes)})
+				field{"max age", unlessZero(time.Duration(info.MaxAgeMs) * time.Millisecond)}, field{"max bytes", unlessZero(info.MaxBytes)},
+				field{"epoch", unlessZero(info.Epoch)})
 		})
 }
 

@@ -149,9 +149,13 @@ func (g *globals) controlVerb(name, short string, action api.Control_Action) *co
 
 func (g *globals) workflowRelease() *cobra.Command {
 	var workflow string
-	cmd := g.verb("release", cobra.NoArgs, "Resume all runs whose idempotency keys a restore or a recovery has put in doubt",
+	cmd := g.verb("release", cobra.NoArgs, "Resume all runs whose idempotency keys a restore, a recovery or a vouch has put in doubt",
 		"  keelson workflow release --workflow booking",
 		func(s *session, _ []string) error {
+			// This comes first, so that no run is paused behind the list.
+			if err := s.ReleaseRuns(s.ctx, s.namespace, workflow); err != nil {
+				return err
+			}
 			released := 0
 			list := &api.ListRuns{Workflow: workflow, Status: api.RunStatus_RUN_STATUS_PAUSED, Limit: api.MaxPage}
 			for run, err := range s.Runs(s.ctx, s.namespace, list) {
@@ -167,14 +171,16 @@ func (g *globals) workflowRelease() *cobra.Command {
 					return fmt.Errorf("after %s had been released: %w", counted(released, "run"), err)
 				}
 			}
-			return s.print(&api.Empty{}, "released %s", counted(released, "run"))
+			return s.print(&api.Empty{}, "released %s, and no more will be paused over the losses so far", counted(released, "run"))
 		})
-	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore or a recovery has put in doubt.
+	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore, a recovery or a vouch has put in doubt.
 
 Such a run is paused before a call, since it may have taken another path than the one that was lost. Once it is
 released, its calls have the keys that they had then. That is right for a workflow in which a call of one name always
 asks for the same thing, such as the one charge of a booking. It is wrong for one that charges for each signal,
-unless the signals have come again in their old order. Runs that are paused for other reasons stay so.`
+unless the signals have come again in their old order. Runs that are paused for other reasons stay so.
+
+The release also covers the runs that have yet to come to such a call, or to start. It covers no later loss.`
 	cmd.Flags().StringVar(&workflow, "workflow", "", "only runs of this workflow")
 	return cmd
 }

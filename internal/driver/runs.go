@@ -130,3 +130,17 @@ func (d *Driver) schedules(namespace string, list *api.ListSchedules) lister[sch
 			return reply.GetListSchedules().GetSchedules(), reply.GetListSchedules(), err
 		})
 }
+
+// ReleaseRuns tells each partition that no more runs of a workflow, or with "" of any, are to be paused over the losses so far.
+// Each says where its slots end, so a split on the way leaves none out.
+func (d *Driver) ReleaseRuns(ctx context.Context, namespace, workflow string) error {
+	release := &api.Effect{Kind: &api.Effect_ReleaseRuns{ReleaseRuns: &api.ReleaseRuns{Workflow: workflow}}}
+	for s := spanOf(namespace, ""); s.slot < s.end; {
+		reply, err := d.Do(ctx, &api.Command{Namespace: namespace, Slot: s.slot, Effects: []*api.Effect{release}})
+		if err != nil {
+			return err
+		}
+		s.slot = reply.Results[0].GetReleaseRuns().GetSlotEnd()
+	}
+	return nil
+}

@@ -89,6 +89,7 @@ func (s *script) pop(queue string) *api.Job {
 }
 
 func (s *script) queues() {
+	s.do(`release_runs {workflow: "other"}`)
 	s.do(`set_limit {scope {queue: "limited"} concurrency: 1 rate: 1000 burst: 5}`)
 	s.do(`set_limit {scope {workflow: "other" each_key: true} concurrency: 2}`)
 	for range 2 {

@@ -57,7 +57,7 @@ var kindNeeds = map[api.Right]string{
 		list_dead list_leased list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
 	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step`,
-	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control fork set_limit`,
+	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control release_runs fork set_limit`,
 }
 
 func lookUp[K comparable](t *testing.T, table map[K]string, name string) (need K) {

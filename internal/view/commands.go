@@ -155,6 +155,9 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 		return err
 	case *api.Effect_Control:
 		return workflow.Control(tx, kind.Control)
+	case *api.Effect_ReleaseRuns:
+		result.Kind = &api.Result_ReleaseRuns{ReleaseRuns: workflow.ReleaseRuns(tx, kind.ReleaseRuns)}
+		return nil
 	case *api.Effect_Fork:
 		return workflow.Fork(tx, kind.Fork)
 	case *api.Effect_Schedule:

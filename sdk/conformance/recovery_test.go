@@ -69,7 +69,7 @@ func TestReadersSkipNoRecordThatIsAppendedAfterARecovery(t *testing.T) {
 	})
 
 	write("first", "second", "third")
-	described, err := output("stream", "describe", stream, "--json")
+	described, err := output("stream", "info", stream, "--json")
 	check(t, err)
 	epoch := parse(t, described).(object)["epoch"].(string)
 	if out, err := output("stream", "read", stream, "--offset", "3"); err == nil {

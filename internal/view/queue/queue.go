@@ -117,7 +117,7 @@ type Taken struct {
 	// Place is set if the job has an order key. The next job with that key waits until the taker calls Vacate.
 	Place *viewpb.OrderPlace
 	// Repetition tells whether a lost history may have had the job.
-	Repetition viewpb.Repetition
+	Repetition *viewpb.Repetition
 }
 
 // Take pops and acks ready jobs in one go: up to n, and as many as fit in tx.Room.
@@ -125,7 +125,7 @@ func Take(tx *state.Tx, queue string, n int) []Taken {
 	jobs := make([]Taken, 0, n)
 	for j := range takeReady(tx, queue, "", n, new(obstacles)) {
 		taken := Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits, nil, j.Repetition}
-		taken.Repetition = max(taken.Repetition, state.RepeatedIf(j.number <= tx.LastLoss()))
+		taken.Repetition = state.Either(taken.Repetition, tx.RepeatedIf(j.number <= tx.LastLoss()))
 		if j.OrderKey == "" {
 			j.finish(tx)
 		} else {

@@ -67,7 +67,7 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		return reply
 	}
 	tx.Origin = binary.BigEndian.AppendUint64(append(tx.Scratch(len(id.Session)+8), id.Session...), id.Number)
-	tx.Repetition = tx.RepetitionAt(id.FirstSentMs)
+	tx.Repetition = tx.RepetitionAt(earliestSending(tx, id))
 	reply := oncePerKey(tx, cmd, run)
 	if reply == nil {
 		return nil
@@ -84,6 +84,15 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	c.changed = true
 	return reply
+}
+
+// earliestSending is when a request may first have been sent. If its client's clock is plainly ahead, only the retry window bounds that.
+func earliestSending(tx *state.Tx, id *api.RequestId) int64 {
+	const toleranceMs = 1000
+	if id.FirstSentMs > tx.Now+tx.Lag+toleranceMs {
+		return tx.Now - windowMs
+	}
+	return id.FirstSentMs
 }
 
 // HasAnswer tells whether Once would answer without running the command.

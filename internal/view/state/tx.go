@@ -9,6 +9,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 
 	"keelson.dev/keelson/api"
@@ -25,7 +26,7 @@ type Tx struct {
 	// It is valid until the next Enter.
 	Origin []byte
 	// Repetition goes with Origin, and is valid as long.
-	Repetition viewpb.Repetition
+	Repetition *viewpb.Repetition
 	// Trace is the span that the request was sent for, or nil. It is valid as long.
 	Trace *api.Trace
 	// Room is what is left of the present command's reply, for all of its pops together. See also Page.
@@ -103,7 +104,7 @@ func (tx *Tx) End() []Topic {
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
 	tx.Room, tx.Lone = NewPage(api.MaxPage), false
-	tx.Repetition = viewpb.Repetition_REPETITION_NONE
+	tx.Repetition = nil
 	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()
@@ -180,17 +181,28 @@ func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
 // Numbers that Next gave before the loss are not above it, and all later ones are.
 func (tx *Tx) LastLoss() uint64 { return tx.head.LastLoss }
 
+// LastLossMs is the time of the LastLoss.
+func (tx *Tx) LastLossMs() int64 { return tx.head.LastLossMs }
+
 // RepetitionAt is for a request that has existed since a time. If that is before the last loss, the lost history may have had it.
-func (tx *Tx) RepetitionAt(ms int64) viewpb.Repetition {
-	return RepeatedIf(tx.head.LastLoss != 0 && ms <= tx.head.LastLossMs)
+func (tx *Tx) RepetitionAt(ms int64) *viewpb.Repetition {
+	return tx.RepeatedIf(tx.head.LastLoss != 0 && ms <= tx.head.LastLossMs)
 }
 
-// RepeatedIf is for a request whose content is fixed.
-func RepeatedIf(maybe bool) viewpb.Repetition {
-	if maybe {
-		return viewpb.Repetition_REPETITION_SAME
+// RepeatedIf is for a request whose content is fixed, and which the entries that this partition has last lost may have had.
+func (tx *Tx) RepeatedIf(maybe bool) *viewpb.Repetition {
+	if !maybe {
+		return nil
 	}
-	return viewpb.Repetition_REPETITION_NONE
+	return &viewpb.Repetition{LossMs: tx.head.LastLossMs}
+}
+
+// Either is the Repetition of a request that has two reasons for one.
+func Either(a, b *viewpb.Repetition) *viewpb.Repetition {
+	if a == nil || b == nil {
+		return cmp.Or(a, b)
+	}
+	return &viewpb.Repetition{LossMs: max(a.LossMs, b.LossMs), MayDiffer: a.MayDiffer || b.MayDiffer}
 }
 
 // Lost tells whether a number is one that a Leap has passed over.

@@ -22,59 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Repetition says whether a history that a restore or a recovery has lost may have had the same request.
-// A run that the request starts then has the idempotency keys of one that is lost.
-type Repetition int32
-
-const (
-	Repetition_REPETITION_NONE Repetition = 0
-	// It may have had this very request.
-	Repetition_REPETITION_SAME Repetition = 1
-	// It may have had one with the same origin and another content.
-	Repetition_REPETITION_MAY_DIFFER Repetition = 2
-)
-
-// Enum value maps for Repetition.
-var (
-	Repetition_name = map[int32]string{
-		0: "REPETITION_NONE",
-		1: "REPETITION_SAME",
-		2: "REPETITION_MAY_DIFFER",
-	}
-	Repetition_value = map[string]int32{
-		"REPETITION_NONE":       0,
-		"REPETITION_SAME":       1,
-		"REPETITION_MAY_DIFFER": 2,
-	}
-)
-
-func (x Repetition) Enum() *Repetition {
-	p := new(Repetition)
-	*p = x
-	return p
-}
-
-func (x Repetition) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Repetition) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_view_viewpb_queues_proto_enumTypes[0].Descriptor()
-}
-
-func (Repetition) Type() protoreflect.EnumType {
-	return &file_internal_view_viewpb_queues_proto_enumTypes[0]
-}
-
-func (x Repetition) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Repetition.Descriptor instead.
-func (Repetition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{0}
-}
-
 type JobRow_State int32
 
 const (
@@ -127,11 +74,11 @@ func (x JobRow_State) String() string {
 }
 
 func (JobRow_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_view_viewpb_queues_proto_enumTypes[1].Descriptor()
+	return file_internal_view_viewpb_queues_proto_enumTypes[0].Descriptor()
 }
 
 func (JobRow_State) Type() protoreflect.EnumType {
-	return &file_internal_view_viewpb_queues_proto_enumTypes[1]
+	return &file_internal_view_viewpb_queues_proto_enumTypes[0]
 }
 
 func (x JobRow_State) Number() protoreflect.EnumNumber {
@@ -153,11 +100,11 @@ type JobRow struct {
 	PayloadBytes uint32 `protobuf:"varint,5,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	PushedAtMs   int64  `protobuf:"varint,6,opt,name=pushed_at_ms,json=pushedAtMs,proto3" json:"pushed_at_ms,omitempty"`
 	// The request that pushed it.
-	Origin      []byte     `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
-	Repetition  Repetition `protobuf:"varint,124,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
-	RunId       string     `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	FairnessKey string     `protobuf:"bytes,9,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
-	Priority    uint32     `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
+	Origin      []byte      `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
+	Repetition  *Repetition `protobuf:"bytes,124,opt,name=repetition,proto3" json:"repetition,omitempty"`
+	RunId       string      `protobuf:"bytes,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	FairnessKey string      `protobuf:"bytes,9,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
+	Priority    uint32      `protobuf:"varint,10,opt,name=priority,proto3" json:"priority,omitempty"`
 	// A pop that names its route may take it.
 	ByRoute bool `protobuf:"varint,11,opt,name=by_route,json=byRoute,proto3" json:"by_route,omitempty"`
 	// While ready: its places in the queue's line and in its route's.
@@ -272,11 +219,11 @@ func (x *JobRow) GetOrigin() []byte {
 	return nil
 }
 
-func (x *JobRow) GetRepetition() Repetition {
+func (x *JobRow) GetRepetition() *Repetition {
 	if x != nil {
 		return x.Repetition
 	}
-	return Repetition_REPETITION_NONE
+	return nil
 }
 
 func (x *JobRow) GetRunId() string {
@@ -564,6 +511,63 @@ func (x *QueueCounts) GetHeld() int64 {
 	return 0
 }
 
+// Repetition says that a history that a restore or a recovery has lost may have had the same request.
+// A run that the request starts then has the idempotency keys of one that is lost.
+// It is unset if none can have, and is never changed in place.
+type Repetition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time of the latest such loss. An operator's release covers the losses before it.
+	LossMs int64 `protobuf:"varint,1,opt,name=loss_ms,json=lossMs,proto3" json:"loss_ms,omitempty"`
+	// The lost request may have had the same origin and another content.
+	MayDiffer     bool `protobuf:"varint,2,opt,name=may_differ,json=mayDiffer,proto3" json:"may_differ,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repetition) Reset() {
+	*x = Repetition{}
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repetition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repetition) ProtoMessage() {}
+
+func (x *Repetition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repetition.ProtoReflect.Descriptor instead.
+func (*Repetition) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Repetition) GetLossMs() int64 {
+	if x != nil {
+		return x.LossMs
+	}
+	return 0
+}
+
+func (x *Repetition) GetMayDiffer() bool {
+	if x != nil {
+		return x.MayDiffer
+	}
+	return false
+}
+
 var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
@@ -579,7 +583,7 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"pushedAtMs\x12\x16\n" +
 	"\x06origin\x18\a \x01(\fR\x06origin\x128\n" +
 	"\n" +
-	"repetition\x18| \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12\x15\n" +
 	"\x06run_id\x18\b \x01(\tR\x05runId\x12!\n" +
 	"\ffairness_key\x18\t \x01(\tR\vfairnessKey\x12\x1a\n" +
@@ -628,12 +632,12 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
 	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x03R\x04held*Q\n" +
+	"\x04held\x18\x05 \x01(\x03R\x04held\"D\n" +
 	"\n" +
-	"Repetition\x12\x13\n" +
-	"\x0fREPETITION_NONE\x10\x00\x12\x13\n" +
-	"\x0fREPETITION_SAME\x10\x01\x12\x19\n" +
-	"\x15REPETITION_MAY_DIFFER\x10\x02B*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"Repetition\x12\x17\n" +
+	"\aloss_ms\x18\x01 \x01(\x03R\x06lossMs\x12\x1d\n" +
+	"\n" +
+	"may_differ\x18\x02 \x01(\bR\tmayDifferB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_queues_proto_rawDescOnce sync.Once
@@ -647,22 +651,22 @@ func file_internal_view_viewpb_queues_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_queues_proto_rawDescData
 }
 
-var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_view_viewpb_queues_proto_goTypes = []any{
-	(Repetition)(0),         // 0: keelson.view.Repetition
-	(JobRow_State)(0),       // 1: keelson.view.JobRow.State
-	(*JobRow)(nil),          // 2: keelson.view.JobRow
-	(*OrderPlace)(nil),      // 3: keelson.view.OrderPlace
-	(*QueueCounts)(nil),     // 4: keelson.view.QueueCounts
+	(JobRow_State)(0),       // 0: keelson.view.JobRow.State
+	(*JobRow)(nil),          // 1: keelson.view.JobRow
+	(*OrderPlace)(nil),      // 2: keelson.view.OrderPlace
+	(*QueueCounts)(nil),     // 3: keelson.view.QueueCounts
+	(*Repetition)(nil),      // 4: keelson.view.Repetition
 	(*Doubt)(nil),           // 5: keelson.view.Doubt
 	(*Permit)(nil),          // 6: keelson.view.Permit
 	(*api.Trace)(nil),       // 7: keelson.v1.Trace
 	(*api.Undelivered)(nil), // 8: keelson.v1.Undelivered
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
-	1, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
-	0, // 1: keelson.view.JobRow.repetition:type_name -> keelson.view.Repetition
+	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
+	4, // 1: keelson.view.JobRow.repetition:type_name -> keelson.view.Repetition
 	5, // 2: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
 	6, // 3: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
 	7, // 4: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
@@ -686,8 +690,8 @@ func file_internal_view_viewpb_queues_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_queues_proto_rawDesc), len(file_internal_view_viewpb_queues_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

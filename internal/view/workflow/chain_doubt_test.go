@@ -1,34 +1,91 @@
-//go:build open
-
 package workflow_test
 
 import (
 	"fmt"
 	"testing"
+
+	"keelson.dev/keelson/api"
 )
 
-// Each run makes a call and starts the next, a day later. The lost history was far too short to have had the later ones.
+// releaseRuns is the part of `keelson workflow release` that stands.
+func (c *cluster) releaseRuns(workflow string) {
+	c.t.Helper()
+	for slot := uint32(0); slot < api.Slots; {
+		reply := c.ok(c.try(&api.Command{Slot: slot, Effects: effects(&api.ReleaseRuns{Workflow: workflow})}))
+		slot = reply.Results[0].GetReleaseRuns().SlotEnd
+	}
+}
+
+// Each run makes a call and starts the next in another partition, a day later. Only an operator can say that none of them need be held.
 func TestAChainOfRunsIsNotHeldForEverAfterOneRecovery(t *testing.T) {
-	c, w, h := afterLoss(t)
-	held := 0
 	const days = 10
-	for day := range days {
-		h.step("0", commit("read"))
-		h.step("1", opening("charge"))
-		if c.describe(h.id()).HasKeyInDoubt() {
-			held++
-			c.ok(h.handBack())
-			c.control(h.id(), resume)
-			h = w.take()
-		}
-		h.step("1", call("charge", ""))
-		h.step("2", commit("next", startOf(in(home, fmt.Sprint("day-", day)))))
-		h.finish("")
-		c.pass(24 * 60 * minute)
-		w = c.worker(home, longLease)
-		h = w.take()
+	for name, test := range map[string]struct {
+		workflow string
+		held     int
+	}{
+		"all are released":             {"", 1},
+		"its workflow is released":     {flow, 1},
+		"another workflow is released": {"other", days},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := afterLoss(t)
+			held := 0
+			for day := range days {
+				h.step("0", commit("read"))
+				h.step("1", opening("charge"))
+				if c.describe(h.id()).HasKeyInDoubt() {
+					if held++; held == 1 {
+						c.releaseRuns(test.workflow)
+					}
+					c.ok(h.handBack())
+					c.control(h.id(), resume)
+					h = w.take()
+				}
+				h.step("1", call("charge", ""))
+				next := []int{site, third, home}[day%3]
+				h.step("2", sending(commit("next"), startOf(in(next, fmt.Sprint("day-", day)))))
+				h.finish("")
+				c.settle()
+				c.pass(24 * 60 * minute)
+				w = c.worker(next, longLease)
+				h = w.take()
+			}
+			want(t, "runs that were held", held, test.held)
+		})
 	}
-	if held == days {
-		t.Errorf("all %d runs were held, the last of them %d days after the recovery", days, days-1)
-	}
+}
+
+func TestAReleaseCoversARunThatHasYetToComeToItsCall(t *testing.T) {
+	c, _, h := afterLoss(t)
+	h.step("0", commit("read"))
+	c.releaseRuns("")
+	want(t, "the call may begin", h.step("1", opening("charge")).RetryNow, true)
+}
+
+func TestAReleaseOfOneWorkflowDoesNotCoverTheOthersThatItStarts(t *testing.T) {
+	c, _, h := afterLoss(t)
+	c.releaseRuns(flow)
+	h.step("0", commit("read"))
+	h.step("1", commit("open", &api.Start{RunId: in(home, "account"), Workflow: "other"}))
+	c.wantKeyInDoubt(h.id(), false)
+	w := c.worker(home, longLease)
+	claim := w.command(&api.Claim{Lease: w.lease, Limit: 1, Sources: []*api.Claim_Source{{Workflow: "other"}}})
+	account := &held{c: c, Activation: c.ok(c.try(claim)).Results[0].GetClaim().Runs[0]}
+	account.step("0", commit("read"))
+	account.step("1", opening("charge"))
+	c.wantKeyInDoubt(account.id(), true)
+}
+
+func TestAReleaseCoversNoLaterLoss(t *testing.T) {
+	c, w, h := afterLoss(t)
+	c.releaseRuns("")
+	h.step("0", commit("read"))
+	w.giveUp()
+	c.pass(second)
+	c.survivor(home)()
+	h = c.worker(home, longLease).take()
+	h.step("1", child(in(site, "kid")))
+	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
+	h.step("2", opening("charge"))
+	c.wantKeyInDoubt(h.id(), true)
 }

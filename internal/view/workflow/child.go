@@ -26,7 +26,7 @@ func sendNotice(tx *state.Tx, messages ...*pb.Message) {
 		message := messages[0]
 		notice := message.GetNotice()
 		to := notice.RunId
-		if notice.GetEnded() != nil || notice.GetSearch() != nil {
+		if notice.GetEnded() != nil || notice.GetSearch() != nil || notice.GetRollCall() {
 			to = notice.Follower.RunId
 		}
 		if notice.GetStart() != nil {
@@ -63,6 +63,8 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 			f.Gone = true
 			r.save()
 		}
+	case *pb.Notice_RollCall:
+		further = append(further, load(tx, notice.Follower.RunId).answerRollCall(notice.RunId, notice.Follower))
 	case *pb.Notice_Cancel:
 		r := load(tx, notice.RunId).latest()
 		if !r.endDecided() && r.obeys(notice) {
@@ -133,6 +135,7 @@ func (r *run) addFollower(follower *pb.Follower) {
 		sendNotice(r.tx, endMessage(r.id, follower, r.Ending.Result, r.Ending.Failure))
 		return
 	}
+	follower.LossMark = lossMark(r.tx)
 	// A follower that asks again, or has continued as new, takes the place of its former self.
 	i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool {
 		return f.RunId == follower.RunId && (f.Ticket == follower.Ticket || !bytes.Equal(f.Incarnation, follower.Incarnation))
@@ -143,6 +146,9 @@ func (r *run) addFollower(follower *pb.Follower) {
 	case r.makeRoomForFollower():
 		r.Followers = append(r.Followers, follower)
 	default:
+		if len(r.outbox) > 0 { // A roll call has begun.
+			r.save()
+		}
 		refuseFollower(r.tx, r.id, follower,
 			api.Errorf(api.Code_CODE_TOO_LARGE, "%d runs already wait for run %q, which is the limit", api.MaxFollowers, r.id))
 		return
@@ -154,15 +160,57 @@ func (r *run) addFollower(follower *pb.Follower) {
 // makeRoomForFollower reports false if too many wait. One that is gone keeps its entry until the room is needed, since its
 // fork may look for the run by that. The parent's always stays, but then does not count.
 func (r *run) makeRoomForFollower() bool {
-	parent := r.parent()
-	if len(r.Followers) < api.MaxFollowers || len(r.Followers) == api.MaxFollowers && parent.GetGone() {
-		return true
+	if r.waitingFollowers() >= api.MaxFollowers {
+		r.callRoll()
 	}
-	i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool { return f.Gone && f != parent })
-	if i >= 0 {
+	if r.waitingFollowers() >= api.MaxFollowers {
+		return false
+	}
+	parent, room := r.parent(), api.MaxFollowers
+	if parent.GetGone() {
+		room++
+	}
+	for len(r.Followers) >= room {
+		i := slices.IndexFunc(r.Followers, func(f *pb.Follower) bool { return f.Gone && f != parent })
+		if i < 0 {
+			break
+		}
 		r.Followers = slices.Delete(r.Followers, i, i+1)
 	}
-	return i >= 0
+	return len(r.Followers) < room+api.MaxFollowers // Only a roll call lets it pass the room.
+}
+
+func (r *run) waitingFollowers() (n int) {
+	for _, f := range r.Followers {
+		if !f.Gone && !f.Asked {
+			n++
+		}
+	}
+	return n
+}
+
+// lossMark changes whenever a notice to this partition, or the run that should send one, may have been lost.
+func lossMark(tx *state.Tx) uint64 { return tx.LastLoss() + tx.Config().Recovered }
+
+// callRoll asks the followers from before a loss whether they still wait. One that has continued as new cannot say so unasked.
+func (r *run) callRoll() {
+	for _, f := range r.Followers {
+		if !f.Gone && f.LossMark != lossMark(r.tx) {
+			f.LossMark, f.Asked = lossMark(r.tx), true
+			asked := &pb.Follower{RunId: f.RunId, Ticket: f.Ticket, ChildUid: f.ChildUid}
+			r.outbox = append(r.outbox, noticeMessage(&pb.Notice{RunId: r.id, Follower: asked, Kind: &pb.Notice_RollCall{RollCall: true}}, nil))
+		}
+	}
+}
+
+func (r *run) answerRollCall(id string, asked *pb.Follower) *pb.Message {
+	child := r.child(id, asked.ChildUid)
+	if child.GetTicket() != asked.Ticket || child.End != nil || r.ended() {
+		return r.unfollowMessage(id, &pb.Child{Ticket: asked.Ticket})
+	}
+	notice := followNotice(id, child)
+	notice.Follower = r.asFollower(asked.ChildUid, child.Ticket)
+	return noticeMessage(notice, nil)
 }
 
 // tellFollowers sends a run's end to those who wait for it. If the copies of its result would be too much for one item,

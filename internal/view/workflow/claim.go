@@ -207,7 +207,7 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	start := state.Borrow[api.Start](c.tx)
 	*start = api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, InputDigest: job.InputDigest, FairnessKey: job.FairnessKey}
 	if start.RunId == "" {
-		start.RunId = usableID("{"+job.Route+"}/job-"+strconv.FormatUint(job.Number, 10), job.Route)
+		start.RunId = jobRunID(c.tx.Namespace, job)
 	}
 	notice := func() *pb.Notice {
 		return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place, Repetition: job.Repetition}
@@ -227,6 +227,16 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 	r.Permits, r.OrderPlace = job.Permits, job.Place
 	r.inheritDoubt(job.Repetition)
 	c.give(r, source)
+}
+
+// jobRunID names the run of a job that has no run id. One that keeps a place lives in the place's slot, so that neither can be lost alone.
+func jobRunID(namespace string, job queue.Taken) string {
+	rest := "}/job-" + strconv.FormatUint(job.Number, 10)
+	id := usableID("{"+job.Route+rest, job.Route)
+	if job.Place != nil && api.NameSlot(namespace, id) != job.Place.Slot {
+		return "{" + routeIn(namespace, job.Place.Slot) + rest
+	}
+	return id
 }
 
 // give adds a run to the claim, unless the worker is too old for it, or it has yet to begin and lacks a permit.
@@ -253,6 +263,7 @@ func (c *claim) give(r *run, source *api.Claim_Source) {
 	r.Wanted, r.Begun, r.FromBacklog = false, true, false
 	r.adoptVersion(source.Version)
 	r.forgetAnswers()
+	r.obeyRelease()
 	r.save()
 	hold.RunId, hold.Epoch = r.id, r.Epoch
 	c.result.Runs = append(c.result.Runs, activation)

@@ -64,22 +64,42 @@ func TestARunIsToldThatTheEffectsOfAStepWhichIsRecordedAsFailedAreBack(t *testin
 	c.wantPausedOver(h.id(), "go on past the step")
 }
 
-// Nothing can keep both attempts from having effects, so at least nobody must miss it.
+// The second attempt was applied before the recovery, so both have effects. At least nobody must miss that.
 func TestARunIsPausedIfItsStepHasEffectsAtTwoSites(t *testing.T) {
-	for name, play := range map[string]func(c *cluster, again, recoverSite func()){
-		"the second is recorded first": func(c *cluster, again, recoverSite func()) { again(); c.settle(); recoverSite(); c.hearOfRecovery() },
-		"the first is recorded first": func(c *cluster, again, recoverSite func()) {
+	c, h, _, _, recoverSite := refusedButInDeposedLog(t)
+	h.try("0", commit("remote", add(in(third, "n"))))
+	c.settle()
+	recoverSite()
+	c.hearOfRecovery()
+	c.settle()
+	c.wantPausedOver(h.id(), "go on past the step")
+}
+
+func TestAStepThatGoesElsewhereAfterARecoveryWaitsForItsFormerSite(t *testing.T) {
+	for name, p := range map[string]int{"to a third partition": third, "to its home": home} {
+		second := in(p, "n")
+		t.Run(name+", and the first attempt is back", func(t *testing.T) {
+			c, h, first, _, recoverSite := refusedButInDeposedLog(t)
 			recoverSite()
 			c.hearOfRecovery()
-			again()
-			c.carry(site, home)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, h, _, _, recoverSite := refusedButInDeposedLog(t)
-			play(c, func() { h.try("0", commit("remote", add(in(third, "n")))) }, recoverSite)
+			h.try("0", commit("remote", add(second)))
+			c.carry(home, third)
 			c.settle()
-			c.wantPausedOver(h.id(), "go on past the step")
+			want(t, "the effects of both attempts", c.value(first)+"/"+c.value(second), "1/")
+			c.wantHistory(h.id(), "0:remote")
+			c.wantStatus(h.id(), running)
+		})
+		t.Run(name+", and the refusal stands", func(t *testing.T) {
+			c, h, first, _, _ := refusedButInDeposedLog(t)
+			c.survivor(site)()
+			h.step("0", commit("remote", add(second)))
+			c.settle()
+			want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+			h.step("0", commit("remote", add(second)))
+			c.settle()
+			want(t, "the effects of both attempts", c.value(first)+"/"+c.value(second), "/1")
+			c.wantHistory(h.id(), "0:remote")
+			c.wantStatus(h.id(), running)
 		})
 	}
 }

@@ -18,6 +18,9 @@ import (
 // A run that is started after the loss is in the same doubt if the lost history may have had its start, since its keys come from the
 // start's origin. So a viewpb.Repetition goes wherever an origin does.
 //
+// Nothing bounds how far a lost history had come, so the doubt passes from run to run without end. Only an operator ends it,
+// by a release, which stands for all losses so far.
+//
 // Workers need no rule of their own. They are asked to open each call before its code starts, and the opening is what pauses the run.
 
 // repeatsLostSteps tells whether a lost history may have used keys that the run has yet to use.
@@ -38,22 +41,57 @@ func (r *run) noteOutcome(event *api.Event) {
 
 // pauseIfKeyInDoubt looks at a step that is about to be taken. The caller answers as after pauseIfPastLostStep.
 func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
+	r.obeyRelease()
 	if !r.MayHaveDiverged || !usesKeys(cmd) {
 		return false
 	}
-	why := failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: step %q and those after it get the keys that they had before a restore or a recovery, "+
+	why := failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: step %q and those after it get the keys that they had before a restore, a recovery or a vouch, "+
 		"but the run may have taken another path since, as by reading another signal: resume it if the service has "+
 		"no other request under those keys, and otherwise fork it from this step, which gives it new ones", api.KeyInDoubt, cmd.Step.Name))
 	why.Causes = []*api.Cause{{Code: api.KeyInDoubtCode}}
 	r.pause(why)
+	r.DoubtMs, r.Released = r.latestLossMs(), true
 	r.endDoubt() // Whoever resumes the run has decided.
-	r.Released = true
 	r.save()
 	return true
 }
 
 func (r *run) endDoubt() {
 	r.LossSeen, r.StartedAgain, r.MayHaveDiverged = r.tx.LastLoss(), false, false
+}
+
+// latestLossMs is the time of the latest loss that has put the run in doubt.
+func (r *run) latestLossMs() int64 {
+	if r.LossSeen < r.tx.LastLoss() {
+		return max(r.DoubtMs, r.tx.LastLossMs())
+	}
+	return r.DoubtMs
+}
+
+func releaseKey(tx *state.Tx, workflow string) state.Key {
+	return tx.Key(releases).Name(workflow).In(state.WholePartition)
+}
+
+// ReleaseRuns keeps this partition's runs from being paused over the losses so far. Both halves of a split inherit that.
+func ReleaseRuns(tx *state.Tx, release *api.ReleaseRuns) *api.ReleaseRunsResult {
+	tx.Save(releaseKey(tx, release.Workflow), &pb.Release{LossSeen: tx.LastLoss(), UpToMs: max(tx.Now+tx.Lag, tx.LastLossMs())})
+	return &api.ReleaseRunsResult{SlotEnd: tx.Config().SlotEnd}
+}
+
+// obeyRelease ends a doubt that an operator has decided. A release of one workflow says nothing of the runs that this one starts.
+func (r *run) obeyRelease() {
+	covers := func(workflow string) bool {
+		var release pb.Release
+		return r.tx.Load(releaseKey(r.tx, workflow), &release) && release.LossSeen == r.tx.LastLoss() && r.latestLossMs() <= release.UpToMs
+	}
+	switch inDoubt := r.repeatsLostSteps(); {
+	case (inDoubt || r.Released) && covers(""):
+		r.DoubtMs, r.Released = 0, false
+		r.endDoubt()
+	case inDoubt && covers(r.Workflow):
+		r.DoubtMs, r.Released = r.latestLossMs(), true
+		r.endDoubt()
+	}
 }
 
 // usesKeys tells whether a step is about to make a call, or to start a run whose keys come from this one's.
@@ -73,15 +111,17 @@ func (r *run) childStart(start *api.Start) *pb.Notice {
 }
 
 // repetition is that of a step of this run. A commit may have read other data than before, and so may start a run with another input.
-func (r *run) repetition(kind api.StepKind, place *api.Place) viewpb.Repetition {
-	if r.openAt(place).GetWasLost() || r.repeatsLostSteps() && kind != api.StepKind_STEP_KIND_CHILD {
-		return viewpb.Repetition_REPETITION_MAY_DIFFER
+func (r *run) repetition(kind api.StepKind, place *api.Place) (repetition *viewpb.Repetition) {
+	if inDoubt := r.repeatsLostSteps(); inDoubt || r.Released {
+		repetition = &viewpb.Repetition{LossMs: r.latestLossMs(), MayDiffer: inDoubt && kind != api.StepKind_STEP_KIND_CHILD}
 	}
-	return state.RepeatedIf(r.repeatsLostSteps() || r.Released)
+	if ms := r.openAt(place).GetLostAtMs(); ms != 0 {
+		return state.Either(repetition, &viewpb.Repetition{LossMs: ms, MayDiffer: true})
+	}
+	return repetition
 }
 
 // inheritDoubt is for a run that has just started.
-func (r *run) inheritDoubt(start viewpb.Repetition) {
-	r.StartedAgain = start != viewpb.Repetition_REPETITION_NONE
-	r.MayHaveDiverged = start == viewpb.Repetition_REPETITION_MAY_DIFFER
+func (r *run) inheritDoubt(start *viewpb.Repetition) {
+	r.StartedAgain, r.MayHaveDiverged, r.DoubtMs = start != nil, start.GetMayDiffer(), start.GetLossMs()
 }

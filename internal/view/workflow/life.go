@@ -130,7 +130,7 @@ func (r *run) continueAsNew() {
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
-	r.Predecessors, r.Released = nil, false
+	r.Predecessors = nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next = 0, 0

@@ -1,6 +1,8 @@
 package workflow_test
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +34,7 @@ func TestARunKeepsItsJobsPlaceAmongThoseWithOneOrderKey(t *testing.T) {
 	want(t, "the run after a terminate", w.take().id(), in(home, "third"))
 }
 
-// No run id can carry this route, so the runs live anywhere.
+// No run id can carry this route, so the runs have another.
 func TestARunInAnotherPartitionKeepsItsJobsPlaceToo(t *testing.T) {
 	c := newCluster(t)
 	key := strings.Repeat("k", api.MaxNameBytes)
@@ -52,5 +54,41 @@ func TestARunInAnotherPartitionKeepsItsJobsPlaceToo(t *testing.T) {
 		want(t, "runs at once", len(runs), 1)
 		want(t, "its job", runs[0].Input[0], i)
 		runs[0].finish("")
+	}
+}
+
+// No run id can carry these routes. The partition of a job's run loses the entries in which that began.
+func TestAnOrderKeyGoesOnAfterARecoveryHasLostItsRun(t *testing.T) {
+	partitions := []int{home, site, third}
+	for i := range 24 {
+		c, key := newCluster(t), fmt.Sprintf("%0*d", api.MaxNameBytes, i)
+		if i%2 == 0 {
+			key = fmt.Sprint("closing}", i)
+		}
+		for range 2 {
+			c.do(&api.Push{Queue: jobs, OrderKey: key})
+		}
+		next := func() *held {
+			t.Helper()
+			for range 3 {
+				c.settle()
+				for _, p := range partitions {
+					if runs := c.worker(p, longLease).claim(1); len(runs) > 0 {
+						return runs[0]
+					}
+				}
+			}
+			t.Fatal("the key's jobs wait, though none of its runs is left")
+			return nil
+		}
+		var recoveries []func()
+		for _, p := range partitions {
+			recoveries = append(recoveries, c.survivor(p))
+		}
+		slot := api.NameSlot(namespace, next().id())
+		recoveries[slices.Index(partitions, owner(slot))]()
+		c.pass(2 * longLease)
+		next()
+		want(t, "the run's slot", slot, api.RouteSlot(namespace, key)) // So no split can part them either.
 	}
 }

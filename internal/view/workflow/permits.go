@@ -1,6 +1,10 @@
 package workflow
 
 import (
+	"fmt"
+	"math/bits"
+
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
@@ -28,7 +32,7 @@ func (r *run) settlePermits() {
 	}
 }
 
-// vacate lets the next job with an order key go ahead, if there is a place. That lies in the run's own slot unless usableID has given a hash.
+// vacate lets the next job with an order key go ahead, if there is a place. That lies in the run's own slot.
 func vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 	switch {
 	case place == nil:
@@ -37,6 +41,26 @@ func vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 	default:
 		post(tx, place.Slot, &pb.Message{Kind: &pb.Message_Vacated{Vacated: place}})
 	}
+}
+
+// routeIn makes up a route of 32 binary digits that has a given slot. A CRC is linear, so each digit flips fixed bits of the slot,
+// and Gaussian elimination finds those to set. The CRC's polynomial is irreducible, so 32 digits reach every slot.
+func routeIn(namespace string, slot uint32) string {
+	type change struct{ digits, slotBits uint32 }
+	route := func(digits uint32) string { return fmt.Sprintf("%032b", digits) }
+	zero := api.RouteSlot(namespace, route(0))
+	var basis [33]change // by the length of slotBits
+	reduce := func(c change) change {
+		for b := basis[bits.Len32(c.slotBits)]; b.slotBits != 0; b = basis[bits.Len32(c.slotBits)] {
+			c = change{c.digits ^ b.digits, c.slotBits ^ b.slotBits}
+		}
+		return c
+	}
+	for i := range 32 {
+		c := reduce(change{1 << i, api.RouteSlot(namespace, route(1<<i)) ^ zero})
+		basis[bits.Len32(c.slotBits)] = c
+	}
+	return route(reduce(change{0, slot ^ zero}).digits)
 }
 
 // Offer gives a run the permit that it asked for, and tells whether it still wanted that.

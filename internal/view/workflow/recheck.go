@@ -28,6 +28,7 @@ import (
 //     refusal, it has since sent another attempt or recorded a failure, and the old request must not succeed as well.
 //   - So it does with the next request for a place that it had refused. Its heir may be a deposed leader, in whose log the
 //     refused request has succeeded. That outcome is then ahead of the skip, and home records it in place of another attempt.
+//     If that next request is for another site, home first sends it to this one, to be skipped.
 //   - If such a request, or a visit that the site still has, is that of a step which home has recorded as a success,
 //     then its effects are lost, and the run is paused.
 //   - So it is if the worker goes on from a step that was closed as lost. It was told of a success, and may have made a call
@@ -161,7 +162,7 @@ func takeAskForProbe(tx *state.Tx, ended *pb.Visit) {
 
 // mustSkip tells whether the site may have answered a request in its lost entries, or may have a success of an earlier one on its way.
 func mustSkip(tx *state.Tx, request *pb.Request) bool {
-	return tx.RecoveredSince(request.Recovered) ||
+	return request.Skip || tx.RecoveredSince(request.Recovered) ||
 		request.RefusedUnder != nil && tx.InheritedMessages() && tx.RecoveredSince(*request.RefusedUnder)
 }
 
@@ -188,6 +189,35 @@ func (r *run) takeSkip(skip *pb.Outcome) {
 func (r *run) noteRefusal(o *pb.Open) {
 	if r.refusalAt(o.Step.Place) < 0 {
 		r.RefusedPlaces = append(r.RefusedPlaces, &pb.RefusedPlace{Place: o.Step.Place, Recovered: o.Recovered})
+	}
+	refused := r.RefusedPlaces[r.refusalAt(o.Step.Place)]
+	if !slices.Contains(refused.Sites, o.Site) && len(refused.Sites) < maxRefusingSites {
+		refused.Sites = append(refused.Sites, o.Site)
+	}
+}
+
+// maxRefusingSites bounds a run's row, which may have a refusal in each of hundreds of branches.
+const maxRefusingSites = 16
+
+// formerSite gives another site than this one that has refused a request for a place, if there has been a recovery since.
+func (r *run) formerSite(place *api.Place, site uint32) (former uint32, found bool) {
+	if i := r.refusalAt(place); i >= 0 && r.RefusedPlaces[i].Recovered < r.tx.Config().Recovered {
+		for _, former := range r.RefusedPlaces[i].Sites {
+			if former != site {
+				return former, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// clearSite notes that no success can come any more from the site of an open step.
+func (r *run) clearSite(o *pb.Open) {
+	if i := r.refusalAt(o.Step.Place); i >= 0 {
+		refused := r.RefusedPlaces[i]
+		if refused.Sites = slices.DeleteFunc(refused.Sites, func(site uint32) bool { return site == o.Site }); len(refused.Sites) == 0 {
+			r.forgetRefusal(o.Step.Place)
+		}
 	}
 }
 
@@ -242,8 +272,8 @@ func (r *run) giveUpOn(probe *pb.Probe) {
 
 // closeAsLost frees the place of a remote step for another attempt. doubtful says that it may have had its effects all the same.
 func (r *run) closeAsLost(o *pb.Open, doubtful bool) {
-	r.forgetRefusal(o.Step.Place) // What has closed the step came behind all that its site had for it.
-	o.Step.Remote, o.ReservedBytes, o.LostUnder, o.WasLost = false, 0, r.Epoch, true
+	r.clearSite(o) // What has closed the step came behind all that its site had for it.
+	o.Step.Remote, o.ReservedBytes, o.LostUnder, o.LostAtMs = false, 0, r.Epoch, r.tx.Now
 	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
 	r.addNews()
 	// If the worker has finished the run, the end was only waiting for this step, and is taken back.

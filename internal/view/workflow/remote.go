@@ -31,7 +31,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 		panic(err)
 	}
 	tx.Origin, tx.Trace = message.Origin, message.Trace
-	tx.Repetition = max(message.Repetition, tx.RepetitionAt(message.SentMs))
+	tx.Repetition = state.Either(message.Repetition, tx.RepetitionAt(message.SentMs))
 	switch kind := message.Kind.(type) {
 	case *pb.Message_Request:
 		serveRequest(tx, kind.Request, execute)
@@ -40,7 +40,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 	case *pb.Message_Sent:
 		applySent(tx, kind.Sent, execute)
 	case *pb.Message_Notice:
-		kind.Notice.Repetition = max(kind.Notice.Repetition, tx.Repetition)
+		kind.Notice.Repetition = state.Either(kind.Notice.Repetition, tx.Repetition)
 		sendNotice(tx, takeNotice(tx, kind.Notice, message.Origin)...)
 	case *pb.Message_Probe:
 		passProbe(tx, kind.Probe, execute)

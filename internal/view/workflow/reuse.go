@@ -198,7 +198,7 @@ func (r *run) begin(next *pb.PendingStart) {
 		r.retire()
 	}
 	r.start(next.Start, origin)
-	r.inheritDoubt(max(next.Repetition, state.RepeatedIf(next.LossSeen < r.tx.LastLoss())))
+	r.inheritDoubt(state.Either(next.Repetition, r.tx.RepeatedIf(next.LossSeen < r.tx.LastLoss())))
 	r.catchUp(next)
 }
 

@@ -25,5 +25,6 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},
 	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
 	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
+	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
 	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},
 })

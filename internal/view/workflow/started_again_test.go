@@ -58,6 +58,13 @@ func TestARunIsHeldIfTheLostHistoryMayHaveHadItsStart(t *testing.T) {
 			recoverSite()
 			c.ok(c.try(cmd))
 		},
+		"a request that is sent again by a client whose clock is ahead": func(c *cluster, _ *held, recoverSite func()) {
+			cmd := &api.Command{Effects: effects(startOf(id))}
+			c.prepare(cmd)
+			cmd.Id.FirstSentMs += 60 * minute
+			recoverSite()
+			c.ok(c.try(cmd))
+		},
 		"a push that is sent again": func(c *cluster, _ *held, recoverSite func()) {
 			cmd := &api.Command{Effects: effects(&api.Push{Queue: jobs, RunId: id})}
 			c.prepare(cmd)
@@ -105,7 +112,7 @@ func TestARunIsHeldIfTheLostHistoryMayHaveHadItsStart(t *testing.T) {
 	}
 }
 
-// Whoever releases a run cannot know what the runs that it starts are going to read.
+// Whoever resumes one run cannot know what the runs that it starts are going to read.
 func TestTheChildOfAReleasedRunIsHeldOnceItHasLearnedSomething(t *testing.T) {
 	c, w, h := afterLoss(t)
 	h.step("0", commit("read"))
@@ -119,8 +126,13 @@ func TestTheChildOfAReleasedRunIsHeldOnceItHasLearnedSomething(t *testing.T) {
 	want(t, "held at once", c.isHeld(site, false), false)
 
 	h.continueAsNew("")
-	w.take().step("0", child(in(site, "third")))
-	want(t, "held in the next generation", c.isHeld(site, true), false)
+	h = w.take()
+	h.step("0", child(in(site, "third")))
+	want(t, "held in the next generation", c.isHeld(site, true), true)
+
+	c.releaseRuns("")
+	h.step("1", child(in(site, "fourth")))
+	want(t, "held once all runs are released", c.isHeld(site, true), false)
 }
 
 func TestWhatIsFirstStartedAfterALossIsNotHeld(t *testing.T) {

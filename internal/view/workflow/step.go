@@ -228,6 +228,10 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 		Room: uint32(min(r.room(step)-eventBytes(step), api.MaxCommandBytes)),
 	}
 	site := api.RouteSlot(tx.Namespace, cmp.Or(step.OpenAt, route))
+	if former, found := r.formerSite(step.Place, site); found && (step.OpenAt != "" || route != "") {
+		request.Skip = true
+		return r.sendRequest(former, request), nil
+	}
 	if step.OpenAt != "" || route != "" && !tx.Owns(site) {
 		return r.sendRequest(site, request), nil
 	}

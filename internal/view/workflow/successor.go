@@ -32,6 +32,7 @@ func (r *run) latest() *run {
 func (r *run) catchUp(next *pb.PendingStart) {
 	r.Trace, r.PreviousUid = next.Trace, cmp.Or(next.PreviousUid, r.PreviousUid)
 	if next.Parent != nil {
+		next.Parent.LossMark = lossMark(r.tx)
 		r.IsChild, r.Followers = true, []*pb.Follower{next.Parent}
 	}
 	if next.Meanwhile != nil {

@@ -57,6 +57,7 @@ const (
 	PastRuns                                          // run id, uid
 	Endings                                           // run id, a number
 	OldSignalKeys                                     // tape's number, the two halves of a key's hash
+	releases                                          // workflow, or none for all
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong

@@ -40,8 +40,8 @@ type Message struct {
 	// Goes with the origin.
 	Trace *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
 	// So do these. A message that was sent before its receiver's last loss may have been taken in the lost history too.
-	Repetition    viewpb.Repetition `protobuf:"varint,124,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
-	SentMs        int64             `protobuf:"varint,125,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
+	Repetition    *viewpb.Repetition `protobuf:"bytes,124,opt,name=repetition,proto3" json:"repetition,omitempty"`
+	SentMs        int64              `protobuf:"varint,125,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,11 +151,11 @@ func (x *Message) GetTrace() *api.Trace {
 	return nil
 }
 
-func (x *Message) GetRepetition() viewpb.Repetition {
+func (x *Message) GetRepetition() *viewpb.Repetition {
 	if x != nil {
 		return x.Repetition
 	}
-	return viewpb.Repetition(0)
+	return nil
 }
 
 func (x *Message) GetSentMs() int64 {
@@ -220,7 +220,9 @@ type Request struct {
 	// Home's counter, which tells this request from the others for its place.
 	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// If a site has refused an earlier request for this place: the recovered of the first such.
-	RefusedUnder  *uint64 `protobuf:"varint,30,opt,name=refused_under,json=refusedUnder,proto3,oneof" json:"refused_under,omitempty"`
+	RefusedUnder *uint64 `protobuf:"varint,30,opt,name=refused_under,json=refusedUnder,proto3,oneof" json:"refused_under,omitempty"`
+	// It is meant for another site, and this one is only to skip it, behind any success that a recovery has brought back.
+	Skip          bool `protobuf:"varint,31,opt,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +304,13 @@ func (x *Request) GetRefusedUnder() uint64 {
 		return *x.RefusedUnder
 	}
 	return 0
+}
+
+func (x *Request) GetSkip() bool {
+	if x != nil {
+		return x.Skip
+	}
+	return false
 }
 
 // Outcome answers a Request.
@@ -423,8 +432,8 @@ type Visit struct {
 	// The partition's counter when the visit began.
 	Began uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
 	// The number of the request that began it.
-	Request       uint64            `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
-	Repetition    viewpb.Repetition `protobuf:"varint,124,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
+	Request       uint64             `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
+	Repetition    *viewpb.Repetition `protobuf:"bytes,124,opt,name=repetition,proto3" json:"repetition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,11 +510,11 @@ func (x *Visit) GetRequest() uint64 {
 	return 0
 }
 
-func (x *Visit) GetRepetition() viewpb.Repetition {
+func (x *Visit) GetRepetition() *viewpb.Repetition {
 	if x != nil {
 		return x.Repetition
 	}
-	return viewpb.Repetition(0)
+	return nil
 }
 
 // Notice passes between a run and one that follows it, such as its parent.
@@ -523,6 +532,7 @@ type Notice struct {
 	//	*Notice_Ended
 	//	*Notice_Search
 	//	*Notice_Unfollow
+	//	*Notice_RollCall
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With a search: the uid of the run that is followed. With a follow: that uid, if a search has told it.
 	Uid string `protobuf:"bytes,10,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -535,7 +545,7 @@ type Notice struct {
 	// With a cancel: the follower's predecessors, whose children it may cancel too.
 	Predecessors [][]byte `protobuf:"bytes,60,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	// With a start.
-	Repetition    viewpb.Repetition `protobuf:"varint,70,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
+	Repetition    *viewpb.Repetition `protobuf:"bytes,70,opt,name=repetition,proto3" json:"repetition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +655,15 @@ func (x *Notice) GetUnfollow() bool {
 	return false
 }
 
+func (x *Notice) GetRollCall() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_RollCall); ok {
+			return x.RollCall
+		}
+	}
+	return false
+}
+
 func (x *Notice) GetUid() string {
 	if x != nil {
 		return x.Uid
@@ -680,11 +699,11 @@ func (x *Notice) GetPredecessors() [][]byte {
 	return nil
 }
 
-func (x *Notice) GetRepetition() viewpb.Repetition {
+func (x *Notice) GetRepetition() *viewpb.Repetition {
 	if x != nil {
 		return x.Repetition
 	}
-	return viewpb.Repetition(0)
+	return nil
 }
 
 type isNotice_Kind interface {
@@ -718,6 +737,11 @@ type Notice_Unfollow struct {
 	Unfollow bool `protobuf:"varint,9,opt,name=unfollow,proto3,oneof"`
 }
 
+type Notice_RollCall struct {
+	// This goes to the follower, which answers with a follow or an unfollow.
+	RollCall bool `protobuf:"varint,11,opt,name=roll_call,json=rollCall,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -729,6 +753,8 @@ func (*Notice_Ended) isNotice_Kind() {}
 func (*Notice_Search) isNotice_Kind() {}
 
 func (*Notice_Unfollow) isNotice_Kind() {}
+
+func (*Notice_RollCall) isNotice_Kind() {}
 
 // CycleSearch goes from a run to its followers, and on to theirs, to find out whether they follow each other in a circle.
 type CycleSearch struct {
@@ -951,10 +977,10 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x128\n" +
 	"\n" +
-	"repetition\x18| \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12\x17\n" +
 	"\asent_ms\x18} \x01(\x03R\x06sentMsB\x06\n" +
-	"\x04kind\"\x9a\x02\n" +
+	"\x04kind\"\xae\x02\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
 	"\n" +
@@ -964,7 +990,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x04room\x18\x04 \x01(\rR\x04room\x12\x1c\n" +
 	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12(\n" +
-	"\rrefused_under\x18\x1e \x01(\x04H\x00R\frefusedUnder\x88\x01\x01B\x10\n" +
+	"\rrefused_under\x18\x1e \x01(\x04H\x00R\frefusedUnder\x88\x01\x01\x12\x12\n" +
+	"\x04skip\x18\x1f \x01(\bR\x04skipB\x10\n" +
 	"\x0e_refused_under\"\x96\x02\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
@@ -984,8 +1011,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05began\x18\x05 \x01(\x04R\x05began\x12\x18\n" +
 	"\arequest\x18\x1e \x01(\x04R\arequest\x128\n" +
 	"\n" +
-	"repetition\x18| \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
-	"repetition\"\xde\x04\n" +
+	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
+	"repetition\"\xfd\x04\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -994,7 +1021,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06cancel\x18\x05 \x01(\v2\x13.keelson.v1.FailureH\x00R\x06cancel\x126\n" +
 	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12<\n" +
 	"\x06search\x18\b \x01(\v2\".keelson.view.workflow.CycleSearchH\x00R\x06search\x12\x1c\n" +
-	"\bunfollow\x18\t \x01(\bH\x00R\bunfollow\x12\x10\n" +
+	"\bunfollow\x18\t \x01(\bH\x00R\bunfollow\x12\x1d\n" +
+	"\troll_call\x18\v \x01(\bH\x00R\brollCall\x12\x10\n" +
 	"\x03uid\x18\n" +
 	" \x01(\tR\x03uid\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x14\n" +
@@ -1003,7 +1031,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"orderPlace\x12\"\n" +
 	"\fpredecessors\x18< \x03(\fR\fpredecessors\x128\n" +
 	"\n" +
-	"repetition\x18F \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
 	"\x04kind\"\xa9\x01\n" +
 	"\vCycleSearch\x12\x16\n" +
@@ -1048,7 +1076,7 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Effect)(nil),        // 8: keelson.v1.Effect
 	(*viewpb.OrderPlace)(nil), // 9: keelson.view.OrderPlace
 	(*api.Trace)(nil),         // 10: keelson.v1.Trace
-	(viewpb.Repetition)(0),    // 11: keelson.view.Repetition
+	(*viewpb.Repetition)(nil), // 11: keelson.view.Repetition
 	(*api.Step)(nil),          // 12: keelson.v1.Step
 	(*api.Condition)(nil),     // 13: keelson.v1.Condition
 	(*api.Event)(nil),         // 14: keelson.v1.Event
@@ -1118,6 +1146,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Ended)(nil),
 		(*Notice_Search)(nil),
 		(*Notice_Unfollow)(nil),
+		(*Notice_RollCall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -138,8 +138,10 @@ type Run struct {
 	StartedAgain bool `protobuf:"varint,111,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	// Since the loss it has recorded a step that may have ended otherwise before.
 	MayHaveDiverged bool `protobuf:"varint,112,opt,name=may_have_diverged,json=mayHaveDiverged,proto3" json:"may_have_diverged,omitempty"`
-	// It has been paused for that reason since it last continued as new. The runs that it starts are still in doubt.
+	// It has been paused for that reason, or its workflow has been released. The runs that it starts are still in doubt.
 	Released bool `protobuf:"varint,124,opt,name=released,proto3" json:"released,omitempty"`
+	// With started_again or released: the time of the latest loss that it is about.
+	DoubtMs int64 `protobuf:"varint,125,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
 	// See Activation.input_version.
@@ -644,6 +646,13 @@ func (x *Run) GetReleased() bool {
 	return false
 }
 
+func (x *Run) GetDoubtMs() int64 {
+	if x != nil {
+		return x.DoubtMs
+	}
+	return 0
+}
+
 func (x *Run) GetCallInDoubt() bool {
 	if x != nil {
 		return x.CallInDoubt
@@ -676,7 +685,9 @@ type RefusedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *api.Place             `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
 	// The Request.recovered of the first such request.
-	Recovered     uint64 `protobuf:"varint,2,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,2,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The slots that have refused, and that no skip or probe has come back from since.
+	Sites         []uint32 `protobuf:"varint,3,rep,packed,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +734,13 @@ func (x *RefusedPlace) GetRecovered() uint64 {
 		return x.Recovered
 	}
 	return 0
+}
+
+func (x *RefusedPlace) GetSites() []uint32 {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
 }
 
 // KeptTimeout is the time-out of a wait that began while clocks disagreed, and that a signal has ended. If the signal is set aside,
@@ -1070,8 +1088,8 @@ type PendingStart struct {
 	Trace  *api.Trace             `protobuf:"bytes,3,opt,name=trace,proto3" json:"trace,omitempty"`
 	Parent *Follower              `protobuf:"bytes,4,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The name of the signal that it came with.
-	Signal     string            `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	Repetition viewpb.Repetition `protobuf:"varint,30,opt,name=repetition,proto3,enum=keelson.view.Repetition" json:"repetition,omitempty"`
+	Signal     string             `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	Repetition *viewpb.Repetition `protobuf:"bytes,30,opt,name=repetition,proto3" json:"repetition,omitempty"`
 	// Head.last_loss when the start was accepted.
 	LossSeen uint64 `protobuf:"varint,124,opt,name=loss_seen,json=lossSeen,proto3" json:"loss_seen,omitempty"`
 	// Of a successor: the fields of its row that others have set while it waits. See successor.go.
@@ -1147,11 +1165,11 @@ func (x *PendingStart) GetSignal() string {
 	return ""
 }
 
-func (x *PendingStart) GetRepetition() viewpb.Repetition {
+func (x *PendingStart) GetRepetition() *viewpb.Repetition {
 	if x != nil {
 		return x.Repetition
 	}
-	return viewpb.Repetition(0)
+	return nil
 }
 
 func (x *PendingStart) GetLossSeen() uint64 {
@@ -1333,8 +1351,8 @@ type Open struct {
 	LostUnder uint64 `protobuf:"varint,12,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
 	// Of a remote step: its Request.recovered.
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// A recovery has closed an attempt at it, which may have started runs.
-	WasLost bool `protobuf:"varint,124,opt,name=was_lost,json=wasLost,proto3" json:"was_lost,omitempty"`
+	// When a recovery closed an attempt at it, which may have started runs.
+	LostAtMs int64 `protobuf:"varint,124,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	// Of a call: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
@@ -1473,11 +1491,11 @@ func (x *Open) GetRecovered() uint64 {
 	return 0
 }
 
-func (x *Open) GetWasLost() bool {
+func (x *Open) GetLostAtMs() int64 {
 	if x != nil {
-		return x.WasLost
+		return x.LostAtMs
 	}
-	return false
+	return 0
 }
 
 func (x *Open) GetRelative() bool {
@@ -1739,7 +1757,11 @@ type Follower struct {
 	// The follower's own.
 	Incarnation []byte `protobuf:"bytes,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It has ended or continued as new, and so counts toward no limit.
-	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The lossMark of the followed run's partition when it last heard from the follower, or asked it.
+	LossMark uint64 `protobuf:"varint,6,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
+	// It has been asked whether it still waits, and counts toward no limit until it answers.
+	Asked         bool `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1827,20 @@ func (x *Follower) GetIncarnation() []byte {
 func (x *Follower) GetGone() bool {
 	if x != nil {
 		return x.Gone
+	}
+	return false
+}
+
+func (x *Follower) GetLossMark() uint64 {
+	if x != nil {
+		return x.LossMark
+	}
+	return 0
+}
+
+func (x *Follower) GetAsked() bool {
+	if x != nil {
+		return x.Asked
 	}
 	return false
 }
@@ -2107,11 +2143,66 @@ func (x *Recheck) GetLostEntries() bool {
 	return false
 }
 
+// Release is an operator's word that the runs of a workflow, or of a namespace, may keep the keys that lost histories have used.
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Head.last_loss at the time. A later loss in this partition voids it.
+	LossSeen uint64 `protobuf:"varint,1,opt,name=loss_seen,json=lossSeen,proto3" json:"loss_seen,omitempty"`
+	// It covers the losses of other partitions up to this time.
+	UpToMs        int64 `protobuf:"varint,2,opt,name=up_to_ms,json=upToMs,proto3" json:"up_to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Release) GetLossSeen() uint64 {
+	if x != nil {
+		return x.LossSeen
+	}
+	return 0
+}
+
+func (x *Release) GetUpToMs() int64 {
+	if x != nil {
+		return x.UpToMs
+	}
+	return 0
+}
+
 var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xb7\x15\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xd2\x15\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2186,14 +2277,16 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tloss_seen\x18n \x01(\x04R\blossSeen\x12#\n" +
 	"\rstarted_again\x18o \x01(\bR\fstartedAgain\x12*\n" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
-	"\breleased\x18| \x01(\bR\breleased\x12#\n" +
+	"\breleased\x18| \x01(\bR\breleased\x12\x19\n" +
+	"\bdoubt_ms\x18} \x01(\x03R\adoubtMs\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12$\n" +
 	"\rinput_version\x18\x8d\x01 \x01(\rR\finputVersion\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
-	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\"U\n" +
+	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\"k\n" +
 	"\fRefusedPlace\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
-	"\trecovered\x18\x02 \x01(\x04R\trecovered\"h\n" +
+	"\trecovered\x18\x02 \x01(\x04R\trecovered\x12\x14\n" +
+	"\x05sites\x18\x03 \x03(\rR\x05sites\"h\n" +
 	"\vKeptTimeout\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12)\n" +
@@ -2224,7 +2317,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06parent\x18\x04 \x01(\v2\x1f.keelson.view.workflow.FollowerR\x06parent\x12\x16\n" +
 	"\x06signal\x18\x05 \x01(\tR\x06signal\x128\n" +
 	"\n" +
-	"repetition\x18\x1e \x01(\x0e2\x18.keelson.view.RepetitionR\n" +
+	"repetition\x18\x1e \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12\x1b\n" +
 	"\tloss_seen\x18| \x01(\x04R\blossSeen\x128\n" +
 	"\tmeanwhile\x18\x06 \x01(\v2\x1a.keelson.view.workflow.RunR\tmeanwhile\x12!\n" +
@@ -2238,7 +2331,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xda\x04\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xdd\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2255,8 +2348,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\arequest\x18\v \x01(\x04R\arequest\x12\x1d\n" +
 	"\n" +
 	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1c\n" +
-	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x19\n" +
-	"\bwas_lost\x18| \x01(\bR\awasLost\x12\x1a\n" +
+	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x1c\n" +
+	"\n" +
+	"lost_at_ms\x18| \x01(\x03R\blostAtMs\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\x12 \n" +
 	"\vinterrupted\x18< \x01(\bR\vinterrupted\x12,\n" +
 	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\"\xab\x01\n" +
@@ -2276,13 +2370,15 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
-	"\x03uid\x18\x03 \x01(\tR\x03uid\"\x8c\x01\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\"\xbf\x01\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
 	"\tchild_uid\x18\x03 \x01(\tR\bchildUid\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\fR\vincarnation\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\x95\x02\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\x12\x1b\n" +
+	"\tloss_mark\x18\x06 \x01(\x04R\blossMark\x12\x14\n" +
+	"\x05asked\x18\a \x01(\bR\x05asked\"\x95\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
@@ -2307,7 +2403,10 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\aRecheck\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
-	"\flost_entries\x18\x03 \x01(\bR\vlostEntriesB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"\flost_entries\x18\x03 \x01(\bR\vlostEntries\"@\n" +
+	"\aRelease\x12\x1b\n" +
+	"\tloss_seen\x18\x01 \x01(\x04R\blossSeen\x12\x18\n" +
+	"\bup_to_ms\x18\x02 \x01(\x03R\x06upToMsB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_rows_proto_rawDescOnce sync.Once
@@ -2321,7 +2420,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),               // 0: keelson.view.workflow.Run
 	(*RefusedPlace)(nil),      // 1: keelson.view.workflow.RefusedPlace
@@ -2342,18 +2441,19 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Cursor)(nil),            // 16: keelson.view.workflow.Cursor
 	(*Schedule)(nil),          // 17: keelson.view.workflow.Schedule
 	(*Recheck)(nil),           // 18: keelson.view.workflow.Recheck
-	(*viewpb.Doubt)(nil),      // 19: keelson.view.Doubt
-	(*api.Failure)(nil),       // 20: keelson.v1.Failure
-	(*viewpb.Permit)(nil),     // 21: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil), // 22: keelson.view.OrderPlace
-	(*api.Trace)(nil),         // 23: keelson.v1.Trace
-	(*api.Place)(nil),         // 24: keelson.v1.Place
-	(api.RunStatus)(0),        // 25: keelson.v1.RunStatus
-	(*api.Start)(nil),         // 26: keelson.v1.Start
-	(viewpb.Repetition)(0),    // 27: keelson.view.Repetition
-	(*api.OpenStep)(nil),      // 28: keelson.v1.OpenStep
-	(*api.Error)(nil),         // 29: keelson.v1.Error
-	(*api.Schedule)(nil),      // 30: keelson.v1.Schedule
+	(*Release)(nil),           // 19: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),      // 20: keelson.view.Doubt
+	(*api.Failure)(nil),       // 21: keelson.v1.Failure
+	(*viewpb.Permit)(nil),     // 22: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil), // 23: keelson.view.OrderPlace
+	(*api.Trace)(nil),         // 24: keelson.v1.Trace
+	(*api.Place)(nil),         // 25: keelson.v1.Place
+	(api.RunStatus)(0),        // 26: keelson.v1.RunStatus
+	(*api.Start)(nil),         // 27: keelson.v1.Start
+	(*viewpb.Repetition)(nil), // 28: keelson.view.Repetition
+	(*api.OpenStep)(nil),      // 29: keelson.v1.OpenStep
+	(*api.Error)(nil),         // 30: keelson.v1.Error
+	(*api.Schedule)(nil),      // 31: keelson.v1.Schedule
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -2364,36 +2464,36 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	9,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
 	14, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	19, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	20, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	2,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	20, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	20, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	21, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	21, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	11, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	21, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	22, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	23, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	22, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	23, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	24, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
 	1,  // 18: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	24, // 19: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	19, // 20: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	25, // 19: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	20, // 20: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
 	8,  // 21: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	25, // 22: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	26, // 23: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	23, // 24: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	26, // 22: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	27, // 23: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	24, // 24: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
 	14, // 25: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	27, // 26: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	28, // 26: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
 	0,  // 27: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	28, // 28: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	29, // 29: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	19, // 30: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	25, // 31: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	20, // 32: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	20, // 33: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	23, // 34: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	29, // 28: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	30, // 29: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	20, // 30: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	26, // 31: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	21, // 32: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	21, // 33: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	24, // 34: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
 	8,  // 35: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
 	16, // 36: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	30, // 37: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	31, // 37: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
 	38, // [38:38] is the sub-list for method output_type
 	38, // [38:38] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
@@ -2412,7 +2512,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

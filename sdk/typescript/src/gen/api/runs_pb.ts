@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/runs.proto.
  */
 export const file_api_runs: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiyAEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSKJAQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0IjEKDFNpZ25hbFJlc3VsdBIQCghhY2NlcHRlZBgBIAEoCBIPCgdzdGFydGVkGAIgASgIItIBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCRILCgN1aWQYMiABKAkibgoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEIj0KBEZvcmsSDgoGcnVuX2lkGAEgASgJEhIKCm5ld19ydW5faWQYAiABKAkSEQoJZnJvbV9zdGVwGAMgASgNIkcKCFNjaGVkdWxlEgwKBG5hbWUYASABKAkSDAoEY3JvbhgCIAEoCRIQCgh3b3JrZmxvdxgDIAEoCRINCgVpbnB1dBgEIAEoDCItCg1MaXN0U2NoZWR1bGVzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIrEBChNMaXN0U2NoZWR1bGVzUmVzdWx0EjgKCXNjaGVkdWxlcxgBIAMoCzIlLmtlZWxzb24udjEuTGlzdFNjaGVkdWxlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGkMKBUVudHJ5EiYKCHNjaGVkdWxlGAEgASgLMhQua2VlbHNvbi52MS5TY2hlZHVsZRISCgpuZXh0X2F0X21zGAIgASgDIvIBCghPcGVuU3RlcBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIOCgZzaWduYWwYBCABKAkSFAoMY2hpbGRfcnVuX2lkGAUgASgJEhIKCndha2VfYXRfbXMYBiABKAMSEAoIYXR0ZW1wdHMYByABKA0SEgoKbGFzdF9lcnJvchgIIAEoCRIOCgZyZW1vdGUYCSABKAgSDwoHdmVyc2lvbhhGIAEoDRIRCgljaGlsZF91aWQYMiABKAkigwUKB1J1bkluZm8SDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEiUKBnN0YXR1cxgDIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhUKDWNyZWF0ZWRfYXRfbXMYBCABKAMSEwoLZW5kZWRfYXRfbXMYBSABKAMSDgoGcmVzdWx0GAYgASgMEiQKB2ZhaWx1cmUYByABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKAoKb3Blbl9zdGVwcxgIIAMoCzIULmtlZWxzb24udjEuT3BlblN0ZXASEgoKd2FrZV9hdF9tcxgJIAEoAxINCgVzdGVwcxgKIAEoDRIYChBjYW5jZWxfcmVxdWVzdGVkGAsgASgIEg4KBndvcmtlchgMIAEoCRIOCgZzZXJ2ZWQYDSABKAgSFQoNcGFyZW50X3J1bl9pZBgOIAEoCRISCgpnZW5lcmF0aW9uGA8gASgNEiAKBXRyYWNlGBQgASgLMhEua2VlbHNvbi52MS5UcmFjZRIUCgxmYWlybmVzc19rZXkYECABKAkSIgoHaGVsZF9ieRgRIAEoCzIRLmtlZWxzb24udjEuTGltaXQSFgoOdW5yZWFkX3NpZ25hbHMYEiADKAkSDwoHdmVyc2lvbhhGIAEoDRIVCg1uZWVkc192ZXJzaW9uGEcgASgNEhEKCXVuc2V0dGxlZBhIIAEoCBITCgtsb3N0X2xlYXNlcxg8IAEoDRILCgN1aWQYMiABKAkSFAoMcHJldmlvdXNfdWlkGDMgASgJEhsKE3VuZGVsaXZlcmVkX3NpZ25hbHMYNCABKA0SFwoPcmVwZWF0ZWRfc3RhcnRzGDUgASgNIioKC0Rlc2NyaWJlUnVuEg4KBnJ1bl9pZBgBIAEoCRILCgN1aWQYAiABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKroBCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhMKD1NURVBfS0lORF9DSElMRBAGEhIKDlNURVBfS0lORF9KT0lOEAcSFwoTU1RFUF9LSU5EX1NFVF9BU0lERRAKKo0BCghJZFBvbGljeRIZChVJRF9QT0xJQ1lfVU5TUEVDSUZJRUQQABIaChZJRF9QT0xJQ1lfVVNFX0VYSVNUSU5HEAESEgoOSURfUE9MSUNZX0ZBSUwQAhIVChFJRF9QT0xJQ1lfUkVQTEFDRRADEh8KG0lEX1BPTElDWV9SRVBMQUNFX0lGX0ZBSUxFRBAEQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_fairness]);
+  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiyAEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSKJAQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0IjEKDFNpZ25hbFJlc3VsdBIQCghhY2NlcHRlZBgBIAEoCBIPCgdzdGFydGVkGAIgASgIItIBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCRILCgN1aWQYMiABKAkibgoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEIh8KC1JlbGVhc2VSdW5zEhAKCHdvcmtmbG93GAEgASgJIiUKEVJlbGVhc2VSdW5zUmVzdWx0EhAKCHNsb3RfZW5kGAEgASgNIj0KBEZvcmsSDgoGcnVuX2lkGAEgASgJEhIKCm5ld19ydW5faWQYAiABKAkSEQoJZnJvbV9zdGVwGAMgASgNIkcKCFNjaGVkdWxlEgwKBG5hbWUYASABKAkSDAoEY3JvbhgCIAEoCRIQCgh3b3JrZmxvdxgDIAEoCRINCgVpbnB1dBgEIAEoDCItCg1MaXN0U2NoZWR1bGVzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIrEBChNMaXN0U2NoZWR1bGVzUmVzdWx0EjgKCXNjaGVkdWxlcxgBIAMoCzIlLmtlZWxzb24udjEuTGlzdFNjaGVkdWxlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGkMKBUVudHJ5EiYKCHNjaGVkdWxlGAEgASgLMhQua2VlbHNvbi52MS5TY2hlZHVsZRISCgpuZXh0X2F0X21zGAIgASgDIvIBCghPcGVuU3RlcBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIOCgZzaWduYWwYBCABKAkSFAoMY2hpbGRfcnVuX2lkGAUgASgJEhIKCndha2VfYXRfbXMYBiABKAMSEAoIYXR0ZW1wdHMYByABKA0SEgoKbGFzdF9lcnJvchgIIAEoCRIOCgZyZW1vdGUYCSABKAgSDwoHdmVyc2lvbhhGIAEoDRIRCgljaGlsZF91aWQYMiABKAkigwUKB1J1bkluZm8SDgoGcnVuX2lkGAEgASgJEhAKCHdvcmtmbG93GAIgASgJEiUKBnN0YXR1cxgDIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhUKDWNyZWF0ZWRfYXRfbXMYBCABKAMSEwoLZW5kZWRfYXRfbXMYBSABKAMSDgoGcmVzdWx0GAYgASgMEiQKB2ZhaWx1cmUYByABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUSKAoKb3Blbl9zdGVwcxgIIAMoCzIULmtlZWxzb24udjEuT3BlblN0ZXASEgoKd2FrZV9hdF9tcxgJIAEoAxINCgVzdGVwcxgKIAEoDRIYChBjYW5jZWxfcmVxdWVzdGVkGAsgASgIEg4KBndvcmtlchgMIAEoCRIOCgZzZXJ2ZWQYDSABKAgSFQoNcGFyZW50X3J1bl9pZBgOIAEoCRISCgpnZW5lcmF0aW9uGA8gASgNEiAKBXRyYWNlGBQgASgLMhEua2VlbHNvbi52MS5UcmFjZRIUCgxmYWlybmVzc19rZXkYECABKAkSIgoHaGVsZF9ieRgRIAEoCzIRLmtlZWxzb24udjEuTGltaXQSFgoOdW5yZWFkX3NpZ25hbHMYEiADKAkSDwoHdmVyc2lvbhhGIAEoDRIVCg1uZWVkc192ZXJzaW9uGEcgASgNEhEKCXVuc2V0dGxlZBhIIAEoCBITCgtsb3N0X2xlYXNlcxg8IAEoDRILCgN1aWQYMiABKAkSFAoMcHJldmlvdXNfdWlkGDMgASgJEhsKE3VuZGVsaXZlcmVkX3NpZ25hbHMYNCABKA0SFwoPcmVwZWF0ZWRfc3RhcnRzGDUgASgNIioKC0Rlc2NyaWJlUnVuEg4KBnJ1bl9pZBgBIAEoCRILCgN1aWQYAiABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKroBCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhMKD1NURVBfS0lORF9DSElMRBAGEhIKDlNURVBfS0lORF9KT0lOEAcSFwoTU1RFUF9LSU5EX1NFVF9BU0lERRAKKo0BCghJZFBvbGljeRIZChVJRF9QT0xJQ1lfVU5TUEVDSUZJRUQQABIaChZJRF9QT0xJQ1lfVVNFX0VYSVNUSU5HEAESEgoOSURfUE9MSUNZX0ZBSUwQAhIVChFJRF9QT0xJQ1lfUkVQTEFDRRADEh8KG0lEX1BPTElDWV9SRVBMQUNFX0lGX0ZBSUxFRBAEQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM", [file_api_fairness]);
 
 /**
  * Place is where a step stands in its run. Each place is written once.
@@ -436,6 +436,47 @@ export const Control_ActionSchema: GenEnum<Control_Action> = /*@__PURE__*/
   enumDesc(file_api_runs, 8, 0);
 
 /**
+ * ReleaseRuns says that no more runs are to be paused because a restore, a recovery or a vouch up to now has put their
+ * idempotency keys in doubt. It is for the partition that has the command's slot. Runs that are paused already stay so.
+ *
+ * @generated from message keelson.v1.ReleaseRuns
+ */
+export type ReleaseRuns = Message<"keelson.v1.ReleaseRuns"> & {
+  /**
+   * Empty for all workflows of the namespace.
+   *
+   * @generated from field: string workflow = 1;
+   */
+  workflow: string;
+};
+
+/**
+ * Describes the message keelson.v1.ReleaseRuns.
+ * Use `create(ReleaseRunsSchema)` to create a new message.
+ */
+export const ReleaseRunsSchema: GenMessage<ReleaseRuns> = /*@__PURE__*/
+  messageDesc(file_api_runs, 9);
+
+/**
+ * @generated from message keelson.v1.ReleaseRunsResult
+ */
+export type ReleaseRunsResult = Message<"keelson.v1.ReleaseRunsResult"> & {
+  /**
+   * Where the partition's slots end, and so where to send the next.
+   *
+   * @generated from field: uint32 slot_end = 1;
+   */
+  slotEnd: number;
+};
+
+/**
+ * Describes the message keelson.v1.ReleaseRunsResult.
+ * Use `create(ReleaseRunsResultSchema)` to create a new message.
+ */
+export const ReleaseRunsResultSchema: GenMessage<ReleaseRunsResult> = /*@__PURE__*/
+  messageDesc(file_api_runs, 10);
+
+/**
  * Fork starts a new run with a stopped run's input and its history before one step of the main line.
  * If it copies effects, it takes them over: a paused source is terminated, and no other fork may copy one.
  *
@@ -465,7 +506,7 @@ export type Fork = Message<"keelson.v1.Fork"> & {
  * Use `create(ForkSchema)` to create a new message.
  */
 export const ForkSchema: GenMessage<Fork> = /*@__PURE__*/
-  messageDesc(file_api_runs, 9);
+  messageDesc(file_api_runs, 11);
 
 /**
  * Schedule starts a run at each time that a cron expression names, in UTC. It replaces any
@@ -500,7 +541,7 @@ export type Schedule = Message<"keelson.v1.Schedule"> & {
  * Use `create(ScheduleSchema)` to create a new message.
  */
 export const ScheduleSchema: GenMessage<Schedule> = /*@__PURE__*/
-  messageDesc(file_api_runs, 10);
+  messageDesc(file_api_runs, 12);
 
 /**
  * @generated from message keelson.v1.ListSchedules
@@ -524,7 +565,7 @@ export type ListSchedules = Message<"keelson.v1.ListSchedules"> & {
  * Use `create(ListSchedulesSchema)` to create a new message.
  */
 export const ListSchedulesSchema: GenMessage<ListSchedules> = /*@__PURE__*/
-  messageDesc(file_api_runs, 11);
+  messageDesc(file_api_runs, 13);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult
@@ -553,7 +594,7 @@ export type ListSchedulesResult = Message<"keelson.v1.ListSchedulesResult"> & {
  * Use `create(ListSchedulesResultSchema)` to create a new message.
  */
 export const ListSchedulesResultSchema: GenMessage<ListSchedulesResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 12);
+  messageDesc(file_api_runs, 14);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult.Entry
@@ -575,7 +616,7 @@ export type ListSchedulesResult_Entry = Message<"keelson.v1.ListSchedulesResult.
  * Use `create(ListSchedulesResult_EntrySchema)` to create a new message.
  */
 export const ListSchedulesResult_EntrySchema: GenMessage<ListSchedulesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 12, 0);
+  messageDesc(file_api_runs, 14, 0);
 
 /**
  * OpenStep is a step that has begun and has no outcome yet.
@@ -654,7 +695,7 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
  * Use `create(OpenStepSchema)` to create a new message.
  */
 export const OpenStepSchema: GenMessage<OpenStep> = /*@__PURE__*/
-  messageDesc(file_api_runs, 13);
+  messageDesc(file_api_runs, 15);
 
 /**
  * @generated from message keelson.v1.RunInfo
@@ -830,7 +871,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
  * Use `create(RunInfoSchema)` to create a new message.
  */
 export const RunInfoSchema: GenMessage<RunInfo> = /*@__PURE__*/
-  messageDesc(file_api_runs, 14);
+  messageDesc(file_api_runs, 16);
 
 /**
  * DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
@@ -857,7 +898,7 @@ export type DescribeRun = Message<"keelson.v1.DescribeRun"> & {
  * Use `create(DescribeRunSchema)` to create a new message.
  */
 export const DescribeRunSchema: GenMessage<DescribeRun> = /*@__PURE__*/
-  messageDesc(file_api_runs, 15);
+  messageDesc(file_api_runs, 17);
 
 /**
  * ListRuns lists one slot range's runs, newest first. An answer may be short, or empty, and still have a next page.
@@ -922,7 +963,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
  * Use `create(ListRunsSchema)` to create a new message.
  */
 export const ListRunsSchema: GenMessage<ListRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 16);
+  messageDesc(file_api_runs, 18);
 
 /**
  * @generated from message keelson.v1.ListRunsResult
@@ -953,7 +994,7 @@ export type ListRunsResult = Message<"keelson.v1.ListRunsResult"> & {
  * Use `create(ListRunsResultSchema)` to create a new message.
  */
 export const ListRunsResultSchema: GenMessage<ListRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 17);
+  messageDesc(file_api_runs, 19);
 
 /**
  * CountRuns lists by name the workflows that have runs in one partition which have not ended.
@@ -979,7 +1020,7 @@ export type CountRuns = Message<"keelson.v1.CountRuns"> & {
  * Use `create(CountRunsSchema)` to create a new message.
  */
 export const CountRunsSchema: GenMessage<CountRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 18);
+  messageDesc(file_api_runs, 20);
 
 /**
  * @generated from message keelson.v1.CountRunsResult
@@ -1008,7 +1049,7 @@ export type CountRunsResult = Message<"keelson.v1.CountRunsResult"> & {
  * Use `create(CountRunsResultSchema)` to create a new message.
  */
 export const CountRunsResultSchema: GenMessage<CountRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 19);
+  messageDesc(file_api_runs, 21);
 
 /**
  * @generated from message keelson.v1.CountRunsResult.Entry
@@ -1073,7 +1114,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
  * Use `create(CountRunsResult_EntrySchema)` to create a new message.
  */
 export const CountRunsResult_EntrySchema: GenMessage<CountRunsResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 19, 0);
+  messageDesc(file_api_runs, 21, 0);
 
 /**
  * @generated from enum keelson.v1.RunStatus
