@@ -20,7 +20,7 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 14 | A token that is made through a fast clock lives longer. | Real, and fixed. |
 | 15 | Older code drops fields of an input after a continue-as-new. | Real. Fixed where the version was raised, and not where a field was added without that. |
 | 16 | `cluster split` reports a dropped split as done. | Real, and fixed. |
-| 17 | A follower that passes a fork by snapshot is never proven. | Not examined. |
+| 17 | A follower that passes a fork by snapshot is never proven. | Reproduced and [fixed](bug-P5-lead17-kills-in-a-split.md). |
 | 18 | A replica that failed to start is not tried again. | Not examined. |
 | 19 | A restore that fails late cannot be repeated. | Not examined. |
 | 20 | An empty node takes a removed node's place. | Not examined. |

@@ -44,12 +44,9 @@ offered a later snapshot. The child could then have a single copy. So a snapshot
 log applies it first.
 
 **It founds the same member twice**, because its disk was restored from before the fork. The second has forgotten the first one's votes. Treating
-every new member as [in doubt](old-disks.md) would be safe, but a child could then not start while one node is down. So it is born proven if the
-fork's index is above everything that this member can have applied in an earlier life. That is the end of its log when it was opened, if the witness
-vouched for that, and otherwise the best log that the roll call found, which holds every committed entry. A blank is founded without the fork
-being applied, so the parent first clears its witness.
-
-The price: a node that is killed between logging the fork and finishing it must hear from all of the child's nodes once.
+every new member as [in doubt](old-disks.md) would be safe, but a child could then not start while one node is down. So it is born proven, whole or blank, if
+[the witnesses show](bug-P5-lead17-kills-in-a-split.md) that it has promised nothing. After a reboot, the parent takes it that it has founded a member at every fork up to
+the best log that the roll call found, which holds every committed entry.
 
 `fork_test.go` has a test for each rule, and each fails when its rule is taken out.
 

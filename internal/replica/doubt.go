@@ -197,7 +197,8 @@ func (r *Replica) resume() {
 			r.servesFrom = max(r.servesFrom, report.Commit)
 		}
 	}
-	r.forks.newAbove = max(r.forks.newAbove, d.floor.index)
+	r.forks.newAbove = max(r.last().index, d.floor.index, r.forks.newAbove)
+	r.cfg.Witness.NoteFounded(r.forks.newAbove)
 	// From here on it acknowledges things that the witness does not hear of.
 	r.cfg.Witness.Store(witness.Mark{})
 	if d.term > hard.GetTerm() || hard.GetVote() == raft.None {

@@ -19,7 +19,7 @@ import (
 //   - A voter that has it in its log takes no snapshot from beyond it. So a majority gets the copy.
 //   - Any other voter that passes it by snapshot founds a blank member: one with no state, which can vote
 //     and be caught up.
-//   - The new member's disk counts as proven only if this one cannot have founded it before.
+//   - The new member's disk counts as proven only if the witnesses show that it has promised nothing (claimBirthright).
 
 // eagerFlushTicks separates the flushes of a replica that expects a fork.
 const eagerFlushTicks = second / 5
@@ -35,7 +35,7 @@ type forks struct {
 	delivering bool
 	// eager is set by ExpectFork.
 	eager bool
-	// newAbove is an index above which this member has applied nothing in any earlier life.
+	// newAbove is set on leaving doubt, to an index above which this member has applied nothing in any earlier life.
 	newAbove uint64
 	// born is where the group began, while this member is blank. No log that ends before it may lead.
 	born position
@@ -79,9 +79,12 @@ func (r *Replica) beginFork(fork *replicapb.Fork) {
 	r.forks.due = &Offspring{
 		Group: fork.Child, member: r.home.member, fork: fork,
 		scratch: r.folder().path(scratchName, fmt.Sprint("fork-", fork.Child)), now: r.host.Mono,
-		proven: r.doubt == nil && fork.At.Index > r.forks.newAbove,
 	}
-	r.logger.Info("forking", "child", fork.Child, "index", fork.At.Index, "proven", r.forks.due.proven)
+}
+
+// neverFounded is true if this member has founded nothing at the fork, in any of its lives.
+func (r *Replica) neverFounded(fork *replicapb.Fork) bool {
+	return r.doubt == nil && fork.At.Index > max(r.forks.newAbove, r.cfg.Witness.Founded())
 }
 
 // startFork clones the state for a child that is due, and has its folder made in the background.
@@ -92,7 +95,8 @@ func (r *Replica) startFork() {
 	}
 	f.due, f.delivering = nil, true
 	putState(r.store, r.state())
-	child.state = r.store.Clone()
+	child.state, child.proven, child.accepted = r.store.Clone(), r.neverFounded(child.fork), r.accepted
+	r.logger.Info("forking", "child", child.Group, "index", child.fork.At.Index, "proven", child.proven)
 	// A member that may have been founded before may also have voted, for somebody else.
 	if child.proven && findMember(child.fork.Founders, r.soft.Lead) != nil {
 		child.vote = r.soft.Lead
@@ -111,7 +115,6 @@ func (r *Replica) startFork() {
 func (r *Replica) loadForks(state *replicapb.State) {
 	f := &r.forks
 	f.made, f.born, f.newborn, f.forkedAt = state.Forks, positionOf(state.Born), false, 0
-	f.newAbove = max(f.newAbove, r.applied.index)
 	r.servesFrom = max(r.servesFrom, f.born.index)
 	if f.born.index > 0 {
 		f.firstTerm = f.born.term + 1
@@ -153,7 +156,7 @@ func (r *Replica) skippedForks(offer *replicapb.Offer) (blanks []*Offspring) {
 	for _, fork := range offer.State.Forks {
 		if at := fork.At.Index; r.applied.index < at && at < offer.State.Applied.Index && findMember(fork.Founders, offer.To) != nil {
 			r.logger.Info("a snapshot passes a fork", "child", fork.Child, "index", at)
-			blanks = append(blanks, &Offspring{Group: fork.Child, member: offer.To, fork: fork})
+			blanks = append(blanks, &Offspring{Group: fork.Child, member: offer.To, fork: fork, proven: r.neverFounded(fork)})
 		}
 	}
 	return blanks

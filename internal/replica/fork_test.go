@@ -401,3 +401,105 @@ func TestAMemberThatIsFoundedAgainDoesNotVoteInTheChildsFirstTerm(t *testing.T) 
 		f.kill(f.ids...)
 	}
 }
+
+// requireMajority runs the child on two nodes, of which one is the member in question.
+func (f *family) requireMajority(member, other uint32) {
+	f.t.Helper()
+	f.becomeChild(member, other)
+	f.write(5)
+	f.requireFounder(member)
+	f.kill(f.ids...)
+}
+
+func TestAKillAtAnyStepOfAForkLeavesAMemberThatNeedsOnlyAMajority(t *testing.T) {
+	for step, crashed := 0, true; crashed; step++ {
+		f := newFamily(t, 3)
+		leader := f.proposeFork()
+		killed := f.others(leader)[0]
+		p, left := f.procs[killed], step
+		p.CrashAt(false, func(op errorfs.Op) bool {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				left--
+			}
+			return left < 0
+		})
+		f.Run(time.Second)
+		crashed = p.Dead()
+		f.kill(f.others(leader)...)
+		f.start(killed)
+		f.write(1)
+		f.Run(time.Second)
+		f.requireMajority(killed, leader)
+	}
+}
+
+func TestABlankFounderNeedsOnlyAMajority(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		f := newFamily(t, 3)
+		away := f.others(f.awaitLeader(f.ids...))[0]
+		f.kill(away)
+		leader := f.proposeFork()
+		f.Run(15 * time.Second)
+		f.write(1000)
+		f.start(away)
+		if p := f.procs[away]; killed {
+			p.CrashAt(false, func(op errorfs.Op) bool { return strings.Contains(op.Path, "founding") })
+			f.await("the founding to break off", p.Dead)
+			f.start(away)
+		}
+		f.settle()
+		f.requireMajority(away, leader)
+	}
+}
+
+func TestASnapshotAtTheForkItselfFoundsAMemberThatNeedsOnlyAMajority(t *testing.T) {
+	f := newFamily(t, 3)
+	away := f.others(f.awaitLeader(f.ids...))[0]
+	f.kill(away)
+	f.Run(15 * time.Second)
+	f.write(1000)
+	leader := f.proposeFork()
+	f.Run(time.Second)
+	f.start(away)
+	f.settle()
+	f.Run(time.Second)
+	f.requireMajority(away, leader)
+}
+
+// The backup has the fork in its log, and so all that the parent has acknowledged, but not the child's folder.
+// The machine has not rebooted, and the child's member forgets a write that only it and one other had.
+func TestAParentThatStillMatchesItsWitnessFoundsNoSecondMemberThatIsTrusted(t *testing.T) {
+	f := newFamily(t, 3)
+	leader := f.awaitLeader(f.ids...)
+	old, behind := f.others(leader)[0], f.others(leader)[1]
+	f.procs[old].holdFork = true
+	f.proposeFork()
+	f.Run(time.Second)
+	backup := f.Node(old).CopyDisk()
+	f.kill(old)
+	f.start(old)
+	f.Run(time.Second)
+	f.becomeChild(leader, old)
+	f.write(5)
+
+	childHistory := f.history
+	f.kill(f.ids...)
+	f.Run(10 * time.Millisecond)
+	f.Node(old).SwapDisk(backup)
+	f.asChild, f.history, f.leaders = false, slices.Clone(f.history[:f.inherited]), map[uint64]uint32{}
+	f.start(old)
+	if role := f.status(old).Role; role == replica.RoleUnproven {
+		t.Fatal("the parent's witness does not vouch for the backup")
+	}
+	f.start(f.ids...)
+	f.settle()
+	f.Run(time.Second)
+
+	f.becomeChild()
+	f.history, f.acked = childHistory, len(childHistory)
+	f.start(old, behind)
+	f.noProgress()
+	f.start(leader)
+	f.write(1)
+	f.settle()
+}

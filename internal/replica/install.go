@@ -4,7 +4,6 @@ import (
 	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/witness"
 )
 
 // startInstall waits for a whole snapshot. Then Raft is stopped, the disk is left to go quiet, and
@@ -31,9 +30,6 @@ func (r *Replica) startInstall() {
 	}
 	in.busy = true
 	blanks := r.skippedForks(in.offer)
-	if len(blanks) > 0 { // A disk from before now would found them again, and must not pass for proven.
-		r.cfg.Witness.Store(witness.Mark{})
-	}
 	f, at := r.folder(), positionOf(in.offer.State.Applied)
 	r.background(func() (err error) {
 		for _, blank := range blanks {

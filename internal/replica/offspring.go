@@ -28,6 +28,9 @@ type Offspring struct {
 	proven bool   // its disk need not start in doubt
 	vote   uint64 // in the child's first election, or raft.None
 
+	parent   Witness
+	accepted bool // as its parent was
+
 	state   *store.Clone // at the fork, or nil for a blank member
 	scratch string       // a folder of the parent's, for the clone's checkpoint
 	syncs   durable.Batch
@@ -41,6 +44,7 @@ type Newborn struct {
 	home     home
 	stateDir string
 	election firstElection
+	accepted bool
 }
 
 // Close releases the files, unless Open has taken them. n may be nil.
@@ -57,6 +61,7 @@ func (o *Offspring) Recoveries() uint32 { return o.fork.Founders.Recoveries }
 
 // deliver runs off the loop. When it has succeeded, a power cut cannot take the child's folder away.
 func (o *Offspring) deliver(cfg *Config) error {
+	o.parent = cfg.Witness
 	if o.state == nil {
 		return errors.Join(cfg.Deliver(o), o.syncs.Sync())
 	}
@@ -86,7 +91,19 @@ func (o *Offspring) Settle(cfg Config) (*Newborn, error) {
 	if err := o.syncs.Sync(); err != nil {
 		return nil, err
 	}
+	o.claimBirthright(cfg.Witness, witness.Mark{Disk: h.disk})
 	return nil, folder{cfg.FS, cfg.Dir}.found(h, &replicapb.State{Members: o.fork.Founders, Born: o.fork.At})
+}
+
+// claimBirthright comes before the member's folder is made. It moves the right to be born proven from the parent's witness
+// to the child's, where the member's first start uses it up. So a kill at any moment leaves that right in one of
+// them, and neither has it once the member can have spoken. journal/bug-P5-lead17-kills-in-a-split.md has the argument.
+func (o *Offspring) claimBirthright(child Witness, first witness.Mark) {
+	if child != nil && (o.proven || child.Load().Unopened) {
+		first.Unopened = true
+		child.Store(first)
+	}
+	o.parent.NoteFounded(o.fork.At.Index)
 }
 
 func (o *Offspring) makeNewborn(h home, cfg *Config) (_ *Newborn, err error) {
@@ -95,9 +112,7 @@ func (o *Offspring) makeNewborn(h home, cfg *Config) (_ *Newborn, err error) {
 	if o.vote != raft.None {
 		hard.Term, hard.Vote = new(at.term+1), &o.vote
 	}
-	if o.proven && cfg.Witness != nil {
-		cfg.Witness.Store(witness.Mark{Disk: h.disk, Term: hard.GetTerm(), Vote: o.vote, Index: at.index, LogTerm: at.term})
-	}
+	o.claimBirthright(cfg.Witness, witness.Mark{Disk: h.disk, Term: hard.GetTerm(), Vote: o.vote, Index: at.index, LogTerm: at.term})
 
 	f := folder{cfg.FS, cfg.Dir}
 	draft := durable.NewDraft(f.fs, &o.syncs, f.path(scratchName, h.name()), f.path(h.name()))
@@ -105,7 +120,7 @@ func (o *Offspring) makeNewborn(h home, cfg *Config) (_ *Newborn, err error) {
 	if err := f.draftHome(f.path(h.name()), draft.PathJoin(o.scratch, checkpointName), at, hard, cfg.Log); err != nil {
 		return nil, err
 	}
-	n := &Newborn{home: h, stateDir: f.stateDir(h, at.index)}
+	n := &Newborn{home: h, stateDir: f.stateDir(h, at.index), accepted: o.accepted}
 	if n.log, err = raftlog.Open(draft, f.logDir(h), cfg.Log); err == nil {
 		n.store, err = o.state.Open(draft, n.stateDir, cfg.Store)
 	}

@@ -107,7 +107,7 @@ func (r *Replica) openEmpty() error {
 func (r *Replica) openNewborn(n *Newborn) error {
 	r.home, r.log, r.store, r.stateDir, r.election.first = n.home, n.log, n.store, n.stateDir, n.election
 	n.files = files{}
-	r.accepted = true // its parent has only just applied the fork
+	r.accepted = n.accepted
 	if err := r.startFromFiles(); err != nil {
 		return errors.Join(err, r.closeFiles())
 	}
@@ -171,7 +171,6 @@ func (r *Replica) start() {
 	}
 	r.noteSynced(held)
 	r.writer.kept = r.last().index
-	r.forks.newAbove = max(r.forks.newAbove, r.writer.kept)
 	r.fitLogToState()
 	r.servesFrom = max(r.servesFrom, r.log.HardState().GetCommit())
 	r.machine.Load(r.store)

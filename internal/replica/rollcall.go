@@ -90,10 +90,10 @@ func (r *Replica) roll() []NodeID {
 	return slices.Compact(nodes)
 }
 
-// mayReplaceDeleted is true of a folder that may stand where one was deleted: an empty one, or an unproven
-// one from a fork. A parent can found the child's member again, even if the child has been here and left.
+// mayReplaceDeleted is true of a folder that may stand where one was deleted: an empty one, or one from a fork
+// that is unproven or has applied nothing. A parent can found the child's member even if the child has been here and left.
 func (r *Replica) mayReplaceDeleted() bool {
-	return r.log == nil || r.doubt != nil && (r.forks.newborn || r.forks.born.index > 0)
+	return r.log == nil || r.forks.born.index > 0 || r.forks.newborn && (r.doubt != nil || r.applied.index == r.forks.forkedAt)
 }
 
 func (r *Replica) isLoneVoter() bool {

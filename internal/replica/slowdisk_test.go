@@ -15,11 +15,13 @@ import (
 	"keelson.dev/keelson/internal/witness"
 )
 
-// memoryWitness is used by one goroutine at a time.
+// memoryWitness is used by one goroutine at a time, and remembers no founding, since nothing restarts here.
 type memoryWitness struct{ mark witness.Mark }
 
 func (w *memoryWitness) Load() witness.Mark      { return w.mark }
 func (w *memoryWitness) Store(mark witness.Mark) { w.mark = mark }
+func (*memoryWitness) Founded() uint64           { return 0 }
+func (*memoryWitness) NoteFounded(uint64)        {}
 
 // The clock is synctest's, on which only syncs and the replicas' own timers take time. So this counts syncs
 // that come one after the other, however fast the machine is.

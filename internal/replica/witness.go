@@ -12,12 +12,18 @@ import (
 type Witness interface {
 	Load() witness.Mark
 	Store(witness.Mark)
+	// Founded is an index above which the member has founded no child. It is forgotten only along with the Mark.
+	Founded() uint64
+	// NoteFounded raises Founded, and may be called off the loop.
+	NoteFounded(index uint64)
 }
 
 type noWitness struct{}
 
 func (noWitness) Load() witness.Mark { return witness.Mark{} }
 func (noWitness) Store(witness.Mark) {}
+func (noWitness) Founded() uint64    { return 0 }
+func (noWitness) NoteFounded(uint64) {}
 
 // stagedMark describes the log as staged.
 func (r *Replica) stagedMark() witness.Mark {

@@ -30,6 +30,8 @@ type Mark struct {
 	SeenAt              int64
 	// Incarnation is the member's on this machine, and RosterSaves is how often it has saved what it knows of its peers'.
 	Incarnation, RosterSaves uint64
+	// Unopened is set by the parent of a member that a fork founds, and is gone before that member has promised anything.
+	Unopened bool
 }
 
 // page is the mapped file. A process may be killed between any two stores, so a
@@ -37,6 +39,7 @@ type Mark struct {
 type page struct {
 	current  atomic.Uint64
 	slots    [2]Mark
+	founded  atomic.Uint64
 	progress Progress
 }
 
@@ -91,6 +94,16 @@ func (f *File) Store(m Mark) {
 	spare := (f.page.current.Load() + 1) % 2
 	f.page.slots[spare] = m
 	f.page.current.Store(spare)
+}
+
+// Founded is the highest index that NoteFounded has been given since the machine booted.
+func (f *File) Founded() uint64 { return f.page.founded.Load() }
+
+// NoteFounded may be called beside any other method.
+func (f *File) NoteFounded(index uint64) {
+	for old := f.Founded(); old < index && !f.page.founded.CompareAndSwap(old, index); {
+		old = f.Founded()
+	}
 }
 
 // Progress is valid until Close.

@@ -74,7 +74,11 @@ func (n *nemesis) split() {
 	if p.GetId() == 0 || at == p.Slot || isMoving(p) || isSplitting(p) || len(n.groups) >= n.partitions+maxSplits {
 		return
 	}
-	child := uint32(len(n.groups) + 1)
+	n.splitAt(p, at)
+}
+
+func (n *nemesis) splitAt(p *api.Partition, at uint32) (child uint32) {
+	child = uint32(len(n.groups) + 1)
 	n.groups[child] = newGroup()
 	n.publish(func(l *api.Layout) { l.Partition(p.Id).Splitting = true }, "partition %d gets ready to split", p.Id)
 	n.After(n.upTo(3*time.Second), func() {
@@ -85,6 +89,7 @@ func (n *nemesis) split() {
 			l.Partitions = slices.Insert(l.Partitions, slices.Index(l.Partitions, lower)+1, upper)
 		}, "partition %d gives slots from %d to partition %d", p.Id, at, child)
 	})
+	return child
 }
 
 // join may bring back a machine that has been removed, with whatever its disk holds.

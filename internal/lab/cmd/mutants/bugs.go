@@ -177,6 +177,12 @@ var bugs = []bug{
 	{"fork-is-not-resumed", []edit{
 		{"internal/replica/fork.go", "r.beginFork(last)", ""},
 	}},
+	{"founding-is-not-noted", []edit{
+		{"internal/replica/offspring.go", "o.parent.NoteFounded(o.fork.At.Index)", ""},
+	}},
+	{"opened-child-is-born-again", []edit{
+		{"internal/replica/offspring.go", "child.Load().Unopened", "child.Load().Disk != 0"},
+	}},
 	{"flush-passes-a-fork", []edit{
 		{"internal/replica/flush.go", " || r.forks.unsettled", ""},
 	}},
@@ -195,6 +201,8 @@ type pointedTest struct{ pkg, name string }
 var pointedTests = map[string]pointedTest{
 	"vouch-begins-no-era":            {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":      {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
+	"founding-is-not-noted":          {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
+	"opened-child-is-born-again":     {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"refusal-fences-nobody":          {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
 	"fork-comes-before-its-layout":   {"./internal/directory/placement", "TestASplitWaitsUntilItsNodesHaveSavedIt"},
 	"recovery-renumbers-a-split":     {"./internal/directory/placement", "TestWhatIsRecoveredFromWhere"},

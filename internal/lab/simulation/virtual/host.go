@@ -33,11 +33,21 @@ func (h Host) Send(to uint32, m *replicapb.Message) {
 }
 
 // Load reads the node's shared memory.
-func (h Host) Load() witness.Mark { return h.node.marks[h.Group] }
+func (h Host) Load() witness.Mark { return h.node.marks[h.Group].Mark }
 
 // Store writes the node's shared memory.
 func (h Host) Store(m witness.Mark) {
 	if !h.dead.Load() {
-		h.node.marks[h.Group] = m
+		h.node.marks[h.Group] = page{m, h.Founded()}
+	}
+}
+
+// Founded reads the node's shared memory.
+func (h Host) Founded() uint64 { return h.node.marks[h.Group].founded }
+
+// NoteFounded writes the node's shared memory.
+func (h Host) NoteFounded(index uint64) {
+	if !h.dead.Load() {
+		h.node.marks[h.Group] = page{h.Load(), max(h.Founded(), index)}
 	}
 }

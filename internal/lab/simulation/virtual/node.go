@@ -22,7 +22,7 @@ type Node struct {
 
 	world   *World
 	disk    *vfs.MemFS
-	marks   map[uint32]witness.Mark // shared memory, by group
+	marks   map[uint32]page // shared memory, by group
 	process *Process
 	stalled time.Duration // no work starts before this time
 
@@ -30,10 +30,16 @@ type Node struct {
 	monoBase time.Duration
 }
 
+// page is what a witness's file holds.
+type page struct {
+	witness.Mark
+	founded uint64
+}
+
 func newNode(w *World, id uint32) *Node {
 	return &Node{
 		ID: id, WorkTime: Span{100 * time.Microsecond, time.Millisecond},
-		world: w, disk: vfs.NewCrashableMem(), marks: map[uint32]witness.Mark{},
+		world: w, disk: vfs.NewCrashableMem(), marks: map[uint32]page{},
 	}
 }
 
@@ -54,7 +60,7 @@ func (n *Node) end(disk *vfs.MemFS, reboot bool) {
 	// The dead process keeps the old disk, so nothing that it does while it is stopped can matter.
 	n.disk = disk
 	if reboot {
-		n.marks, n.booted = map[uint32]witness.Mark{}, false
+		n.marks, n.booted = map[uint32]page{}, false
 	}
 	p := n.process
 	if p == nil {
@@ -92,7 +98,7 @@ func (n *Node) SwapDisk(backup *vfs.MemFS) {
 func (n *Node) Relocate() (goBack func()) {
 	n.Kill()
 	disk, marks := n.CopyDisk(), n.marks
-	n.marks = map[uint32]witness.Mark{}
+	n.marks = map[uint32]page{}
 	return func() {
 		n.SwapDisk(disk)
 		n.marks = marks

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"testing/cryptotest"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
+)
+
+var stories = flag.Uint64("stories", 3, "how many seeds, from the first, each test that calls playStory plays")
+
+// playStory has every promise checked across faults that random seeds seldom line up. Each partition is on all the nodes.
+func playStory(t *testing.T, nodes int, story func(n *nemesis)) {
+	for seed := *first; seed < *first+*stories; seed++ {
+		cryptotest.SetGlobalRandom(t, seed)
+		log := io.Discard
+		if *stories == 1 {
+			log = os.Stdout
+		}
+		s := shape{nodes: nodes, partitions: 2, replicas: nodes, sizes: []int{nodes}, flushBytes: 128 << 10, wander: 0.2}
+		s.keepLogBytes = []int64{1, 640 << 20}[seed%2]
+		c := newCluster(newWorld(seed), s, log)
+		err := c.play(func() {
+			c.runWhile(c.unwell)
+			c.startLoad()
+			n := newNemesis(c)
+			n.runController()
+			n.Run(n.upTo(2 * time.Second))
+			story(n)
+			n.Run(max(n.undoneBy-n.Now(), 0))
+			n.awaitWishes()
+			c.windDown()
+			c.audit()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// keepDown ends a node's process until revive.
+func (n *nemesis) keepDown(id uint32) {
+	n.down[id] = true
+	n.Node(id).Kill()
+}
+
+func (n *nemesis) revive(id uint32) {
+	delete(n.down, id)
+	n.start(id)
+}
+
+// awaitCommits returns once each of the partitions has answered from a later index than any so far.
+func (n *nemesis) awaitCommits(partitions ...uint32) {
+	for _, id := range partitions {
+		before := n.groups[id].committed
+		n.runWhile(func() string {
+			if n.groups[id].committed == before {
+				return fmt.Sprint("a commit in partition ", id)
+			}
+			return ""
+		})
+	}
+}
+
+// splitInUse splits a partition that has two routes, and leaves one in each half.
+func (n *nemesis) splitInUse() (parent, child uint32) {
+	routes := n.routes[2*(len(n.groups)-n.partitions):]
+	at := max(api.RouteSlot(namespace, routes[0]), api.RouteSlot(namespace, routes[1]))
+	p := n.layout.Owner(at)
+	return p.Id, n.splitAt(p, at)
+}
+
+func (n *nemesis) awaitFork(id, parent uint32) {
+	forking := n.RunUntil(patience, func() bool { return n.replica(id, parent).partition.Forking() })
+	n.require(forking, progress, "node %d has not forked partition %d", id, parent)
+}
+
+// One node dies. Another is killed as it founds the new half, or is away and may pass the fork by snapshot.
+func TestKillsAtAForkLeaveBothHalvesToAMajority(t *testing.T) {
+	playStory(t, 3, func(n *nemesis) {
+		order := n.candidates()
+		killed, dead := order[0], order[1]
+		parent, child := n.splitInUse()
+		n.awaitFork(killed, parent)
+		n.Run(n.upTo(time.Millisecond))
+		n.Node(killed).Kill()
+		n.keepDown(dead)
+		n.start(killed)
+		n.awaitCommits(parent, child)
+		n.revive(dead)
+
+		n.runWhile(n.unwell)
+		n.keepDown(killed)
+		n.Run(11 * time.Second) // until no log is kept for it
+		parent, child = n.splitInUse()
+		n.awaitCommits(child)
+		n.Run(2 * time.Second)
+		n.keepDown(dead)
+		n.revive(killed)
+		n.awaitCommits(parent, child)
+		n.revive(dead)
+	})
+}
+
+// A disk is put back to the moment of the fork, and its parent has acknowledged nothing since. Its child has, with one other node, which then dies.
+func TestAMemberThatIsFoundedTwiceBreaksNoPromise(t *testing.T) {
+	playStory(t, 3, func(n *nemesis) {
+		order := n.candidates()
+		old, knowing, ignorant := order[0], order[1], order[2]
+		parent, child := n.splitInUse()
+		n.awaitFork(old, parent)
+		backup := n.Node(old).CopyDisk()
+		n.Net.Drop = func(from, to uint32, message any) bool {
+			e, ok := message.(virtual.Envelope)
+			return ok && e.Group == parent && (from == old || to == old)
+		}
+		n.runWhile(func() string { return n.ailing(n.layout.Partition(child)) })
+		n.Run(n.upTo(time.Second))
+		n.keepDown(ignorant)
+		n.awaitCommits(child, child)
+		n.keepDown(knowing)
+		n.Node(old).SwapDisk(backup)
+		n.Net.Drop = nil
+		n.start(old)
+		n.revive(ignorant)
+		n.Run(5 * time.Second)
+		n.revive(knowing)
+	})
+}
