@@ -66,6 +66,9 @@ type Config struct {
 	// HoldLoneVoter is asked at each tick while the group's only voter cannot prove its disk. It says what the replica
 	// must wait for, or nothing once no Placement can be newer than the known one. It runs on the loop.
 	HoldLoneVoter func(known *Placement) string
+	// HoldsNothing is true of a node that cannot report, but has shown since this process began that it has lost all that it had
+	// of the group. It then counts as an empty disk. It runs on the loop.
+	HoldsNothing func(NodeID) bool
 	// Knows is the newest format that the Machine can apply, by default format.Newest.
 	Knows  uint32
 	Logger *slog.Logger

@@ -29,6 +29,25 @@ func (r *Replica) tickRollCall() {
 	leaderless := r.ticks-r.election.leaderSeen > 2*second
 	if r.doubt != nil && r.ticks%retryTicks == 0 || leaderless && r.ticks%second == 0 {
 		r.callRoll()
+		r.reportForStrays()
+	}
+}
+
+// strayLife stands for the process of any node that holds nothing.
+const strayLife = 1
+
+// reportForStrays answers as an empty disk would for the nodes that hold nothing, unless they have begun to answer for themselves.
+// journal/bug-H1-the-true-side-waits-for-a-stray.md has the argument.
+func (r *Replica) reportForStrays() {
+	if r.doubt == nil || r.cfg.HoldsNothing == nil {
+		return
+	}
+	for _, node := range r.roll() {
+		last := r.doubt.reports[node]
+		answers := last.Report != nil && last.Life != strayLife && r.ticks-last.heardAt < second
+		if node != r.cfg.Node && !answers && r.cfg.HoldsNothing(node) {
+			r.receiveReport(node, &replicapb.Report{Round: r.doubt.round, Life: strayLife, Lost: true, Anew: true, Roster: r.roster.known})
+		}
 	}
 }
 

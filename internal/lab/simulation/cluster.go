@@ -48,6 +48,8 @@ type cluster struct {
 	deaf          map[uint32]bool
 	// down servers are dead or removed, and are not started again.
 	down map[uint32]bool
+	// stray is a server that runs from a folder with another history, and so runs no replica here. The others know it.
+	stray uint32
 
 	servers map[uint32]*server // those that are up
 	clients map[uint32]*client

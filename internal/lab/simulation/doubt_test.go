@@ -133,3 +133,39 @@ func TestAMemberThatIsFoundedTwiceBreaksNoPromise(t *testing.T) {
 		n.revive(knowing)
 	})
 }
+
+// The newest writes are on two nodes. All lose power, and one of the two comes back with another history. The other is late.
+func TestANodeWithAnotherHistoryCountsAsEmpty(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		playStory(t, nodes, func(n *nemesis) {
+			order := n.candidates()
+			stray, knowing, ignorant := order[0], order[1], order[nodes/2+1:]
+			old := order[2 : nodes/2+1] // Of five, one more has those writes, and forgets them.
+			backup := n.Node(order[2]).CopyDisk()
+			for _, id := range ignorant {
+				n.keepDown(id)
+			}
+			n.awaitCommits(1, 2, 1, 2)
+			for _, id := range old {
+				n.Node(id).SwapDisk(backup)
+			}
+			for _, id := range order {
+				n.Node(id).PowerCut()
+			}
+			n.Node(stray).SwapDisk(nil)
+			n.down[stray], n.stray = true, stray
+			for _, id := range order[2:] {
+				n.revive(id)
+			}
+			n.Run(5 * time.Second)
+			n.start(knowing)
+			n.awaitCommits(1, 2)
+
+			n.cutPower(knowing)
+			n.awaitCommits(1, 2)
+			n.revive(stray)
+			n.Run(n.upTo(3 * time.Second)) // The word of its other history lapses late.
+			n.stray = 0
+		})
+	}
+}

@@ -99,6 +99,8 @@ func (s *server) configure(partition uint32) replica.Config {
 	return replica.Config{
 		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: virtual.Host{Process: s.Process, Group: partition},
 		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver, Newborn: s.newborns[partition],
+		HoldsNothing: func(node uint32) bool { return node == s.c.stray },
+
 		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
 		Store: store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
 	}

@@ -34,6 +34,8 @@ type divergedNodes struct {
 type divergedNode struct {
 	timeline, version uint64
 	heardAt           time.Time
+	// alone is the node of a history that has only ever had one, or 0.
+	alone uint32
 }
 
 // add reports whether the node is new.
@@ -43,7 +45,11 @@ func (d *divergedNodes) add(addr string, layout *api.Layout) bool {
 	d.expire()
 	_, known := d.nodes[addr]
 	if known || len(d.nodes) < maxDiverged {
-		d.nodes[addr] = divergedNode{layout.Timeline, layout.Version, time.Now()}
+		n := divergedNode{timeline: layout.Timeline, version: layout.Version, heardAt: time.Now()}
+		if len(layout.Nodes) == 1 && layout.Removals() == 0 {
+			n.alone = layout.Nodes[0].Id
+		}
+		d.nodes[addr] = n
 	}
 	return !known
 }
@@ -57,6 +63,20 @@ func (d *divergedNodes) addrs() []string {
 	defer d.mu.Unlock()
 	d.expire()
 	return slices.Sorted(maps.Keys(d.nodes))
+}
+
+// predatesCluster is true of a node that runs from a folder which is older than all other nodes, and has had a history of its own since.
+// It has none of their groups' writes. journal/bug-H1-the-true-side-waits-for-a-stray.md has the argument.
+func (d *divergedNodes) predatesCluster(node uint32, addr string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.expire()
+	return d.nodes[addr].alone == node
+}
+
+// holdsNothing is replica.Config.HoldsNothing.
+func (m *Member) holdsNothing(node uint32) bool {
+	return m.diverged.predatesCluster(node, m.Layout().Addr(node))
 }
 
 // hasDiverged tells whether the layout that a node says it has is known to be of another history.
@@ -73,6 +93,8 @@ func (m *Member) hasDiverged(addr string, timeline, version uint64) bool {
 		delete(d.nodes, addr)
 		return false
 	case timeline != n.timeline || version < n.version:
+		n.alone = 0 // It may have been mended, and have a newer layout than this node.
+		d.nodes[addr] = n
 		return false
 	}
 	n.heardAt = time.Now()

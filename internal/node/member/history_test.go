@@ -58,3 +58,23 @@ func TestWhatNodeOneMakesOfAnotherLayout(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatWasAlwaysAloneHoldsNothing(t *testing.T) {
+	one, two := &api.Node{Id: 1, Addr: "a"}, &api.Node{Id: 2, Addr: "b"}
+	for name, c := range map[string]struct {
+		node   *api.Node
+		layout *api.Layout
+		want   bool
+	}{
+		"always alone":            {one, &api.Layout{Nodes: []*api.Node{one}, LastNode: 1}, true},
+		"has believed that one":   {two, &api.Layout{Nodes: []*api.Node{one}, LastNode: 1}, false},
+		"has another node":        {one, &api.Layout{Nodes: []*api.Node{one, two}, LastNode: 2}, false},
+		"has had another earlier": {one, &api.Layout{Nodes: []*api.Node{one}, LastNode: 2}, false},
+	} {
+		d := divergedNodes{nodes: map[string]divergedNode{}}
+		d.add(c.node.Addr, c.layout)
+		if got := d.predatesCluster(c.node.Id, c.node.Addr); got != c.want || d.predatesCluster(3, "c") {
+			t.Errorf("a node that %s holds nothing: %v", name, got)
+		}
+	}
+}

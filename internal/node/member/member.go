@@ -113,7 +113,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
-		HoldLoneVoter: m.holdLoneVoter, MayRebuild: m.mayRebuild, Network: measured{m},
+		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, Network: measured{m},
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})

@@ -78,6 +78,8 @@ type Config struct {
 	MayRebuild func(ctx context.Context, partition uint32, damaged *hosting.Hosted, found time.Time) bool
 	// HoldLoneVoter is that of replica.Config, for any partition.
 	HoldLoneVoter func(partition uint32, known *replica.Placement) string
+	// HoldsNothing is that of replica.Config.
+	HoldsNothing func(node uint32) bool
 }
 
 // Set is the replicas that a node runs. They come and go with the layout:
@@ -229,6 +231,7 @@ func (s *Set) configure(partition uint32) replica.Config {
 		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, Logger: s.cfg.Logger.With("partition", partition)},
 
 		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },
+		HoldsNothing:  s.cfg.HoldsNothing,
 	}
 	if file := s.openWitness(partition); file != nil {
 		cfg.Witness = file
