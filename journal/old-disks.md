@@ -74,8 +74,8 @@ disk defeats the witness, and is out of scope.
 The design asked for enough peers to cover every quorum: both others of three, but only three of the other four in a
 group of five. That is too few. A write is on 1, 2 and 3; 2 and 3 come back old; 2 hears from 3, 4 and 5, and none has
 it (`TestTwoOldDisksOfFiveDoNotVouchForEachOther`). And the one node not heard from may be the leader, about to count
-a forgotten acknowledgment. The price is that a rebooted node waits for as long as any peer is dead, even while the
-other three serve, unless an operator vouches for it.
+a forgotten acknowledgment. The price is that a rebooted node waits for as long as any peer is dead, unless the others are a working majority and
+[readmit it](bug-K14-a-leader-readmits-a-rebooted-member.md), or an operator vouches for it. A node with another history [may count as empty](bug-H1-the-true-side-waits-for-a-stray.md).
 
 ## When the nodes change
 
@@ -89,7 +89,7 @@ Deleting a folder that the group has left is no loss. The rule gains four parts.
 3. Whoever has heard of a table ignores the members that it has removed, and their logs make no floor. The floor is at least T's own entry.
 4. If a voter of T may have deleted its folder, or C is T's only voter, the roll also has all nodes of the newest placement that C or any report
    knows, those that are leaving too, unless T has reached that placement. A node saves its layout before it deletes a folder. What
-   stands in a deleted folder's place is empty, or else unproven and fresh from a [fork](splits.md).
+   stands in a deleted folder's place is empty, or else fresh from a [fork](splits.md).
 
 **T is recent enough.** Let T′ and T″ be the next two tables. A member is a learner for at least one table, so all voters of T′ are on the roll.
 Had T″ been committed before τ, an intact voter of T′ would have synced it, and with it a commit index at or above T′. By part 2 it would

@@ -22,11 +22,15 @@ import (
 // Then it adopts the highest term, with its vote spent, and takes appends. Until its own log has reached the best one reported,
 // the floor, it helps to elect no log below that, its own included.
 //
+// If some are silent and the others are a majority, a leader can readmit it in place of that round (readmit.go).
+//
 // As a new member: if the group cannot take it back as it is, a leader adds it
 // as a learner. The old disk stays in use, for reports, until a snapshot is here.
 type doubt struct {
 	why    string
 	ticket uint64 // marks the new member that it may ask to become
+	// returnTicket marks the tables that readmit it.
+	returnTicket uint64
 
 	// The latest report from each node. Only those of the current round are enough to go on.
 	round   uint64
@@ -51,7 +55,8 @@ type doubt struct {
 }
 
 func (r *Replica) newDoubt(why string) *doubt {
-	return &doubt{why: why, ticket: r.rand.Uint64(), round: r.rand.Uint64(), reports: map[NodeID]report{}, began: r.ticks}
+	ticket := r.rand.Uint64()
+	return &doubt{why: why, ticket: ticket, returnTicket: ticket, round: r.rand.Uint64(), reports: map[NodeID]report{}, began: r.ticks}
 }
 
 // startDoubt takes a running replica out of Raft.
@@ -103,10 +108,11 @@ func (r *Replica) settleDoubt() {
 		return
 	}
 	if !d.resumed {
-		if !r.mayResume() || !r.claimIncarnation() || !r.syncLog() {
+		readmitted := r.isReadmitted()
+		if !readmitted && (!r.mayResume() || !r.claimIncarnation()) || !r.syncLog() {
 			return
 		}
-		r.resume()
+		r.resume(readmitted)
 	}
 	synced := r.writer.synced
 	voteSpent := synced.Term > d.term || synced.Term == d.term && synced.Vote != raft.None
@@ -179,7 +185,7 @@ func (r *Replica) highestTerm() uint64 {
 }
 
 // resume goes back into Raft, in the highest term that was reported and with its vote there spent.
-func (r *Replica) resume() {
+func (r *Replica) resume(readmitted bool) {
 	d, hard := r.doubt, r.log.HardState()
 	d.resumed, d.term = true, r.highestTerm()
 	if d.vouched && r.isLoneVoter() { // It has no peer to leave behind, but its Machine must learn of the vouch.
@@ -190,6 +196,9 @@ func (r *Replica) resume() {
 	maps.DeleteFunc(d.reports, func(node NodeID, _ report) bool { return r.isGivenUp(node) })
 	if d.floor = r.bestLog(); d.floorless {
 		d.floor, r.servesFrom = position{}, max(r.commit, r.forks.born.index)
+	} else if readmitted { // A better log may be lost, and only a full round could lower the floor again.
+		d.floor = positionOf(r.newestTable.At)
+		r.logger.Info("the group has readmitted this member", "silent", r.awaited())
 	}
 	for _, report := range d.reports {
 		// What was committed in an earlier era than the floor's may have been given up.

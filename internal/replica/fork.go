@@ -66,6 +66,9 @@ func (r *Replica) Forking() bool { return r.forks.unsettled }
 func (r *Replica) applyFork(child uint32) {
 	founders := proto.CloneOf(r.members)
 	founders.List = slices.DeleteFunc(founders.List, func(m *replicapb.Member) bool { return m.Learner })
+	for _, m := range founders.List { // The child counts its own.
+		m.Incarnation, m.Returning, m.Readmitted = 0, 0, 0
+	}
 	fork := &replicapb.Fork{Child: child, At: r.applied.proto(), Founders: founders}
 	r.forks.made = append(slices.Clip(r.forks.made), fork)
 	r.beginFork(fork)

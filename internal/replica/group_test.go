@@ -49,6 +49,8 @@ type group struct {
 	padding  int
 	losses   []loss
 	givenUp  map[uint32]uint64 // by node: a member whose history a vouch has given up
+
+	readmitsNobody bool
 }
 
 type applied struct {

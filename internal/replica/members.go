@@ -140,6 +140,7 @@ func (r *Replica) hearOf(members *replicapb.Members) {
 		return
 	}
 	r.newestTable = members
+	r.hearIncarnations(members)
 	if r.doubt != nil {
 		r.startRound()
 	} else if !r.isRemoved(r.home.member) {

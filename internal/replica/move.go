@@ -157,6 +157,9 @@ func leaveJoint(table *replicapb.Members) *replicapb.Members {
 // an empty entry instead, and the caller's next look at the group tries again.
 func (r *Replica) changeMembers(next *replicapb.Members) {
 	next.Version, next.At = r.members.Version+1, nil
+	for _, m := range next.List {
+		m.Incarnation = max(m.Incarnation, r.incarnationOf(m.Id))
+	}
 	body, _ := next.MarshalVT() // never fails
 	_, _ = r.propose(kindMembers, body)
 }

@@ -13,6 +13,13 @@ import (
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
+// newRollCallGroup readmits nobody, so that the roll call alone decides when a wait ends.
+func newRollCallGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)) *group {
+	g := newGroup(t, seed, size, tune...)
+	g.readmitsNobody = true
+	return g
+}
+
 // backup is a node's disk, and the placement that it knew then.
 type backup struct {
 	disk *vfs.MemFS
@@ -47,7 +54,7 @@ func (g *group) staysAside(id uint32) {
 
 // Node 1 is still a member, and none of those that its disk knows is. The newest writes are on node 4 alone.
 func TestOldDiskWhosePeersHaveAllLeft(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	old := g.backUp(1)
 	g.move(1, 4, 5)
@@ -68,7 +75,7 @@ func TestOldDiskWhosePeersHaveAllLeft(t *testing.T) {
 // has been given the group again. So node 1's old disk gets an answer from all that it knows, and
 // none of them remembers the move. With node 3 it would make a majority.
 func TestOldDiskIsNotMisledByAFolderThatWasDeleted(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	g.settle()
 	old, asleep := g.backUp(1), g.told[3]
@@ -181,7 +188,7 @@ func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newGroup(t, 1, 1)
+			g := newRollCallGroup(t, 1, 1)
 			g.write(5)
 			old := g.backUp(1)
 			g.move(1, 2, 3)
@@ -200,7 +207,7 @@ func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 
 // strayed leaves node 1 running alone, with a history of its own in terms that the group has used too.
 func strayed(t *testing.T, restarts, writes int) *group {
-	g := newGroup(t, 1, 1)
+	g := newRollCallGroup(t, 1, 1)
 	g.write(5)
 	old := g.backUp(1)
 	g.move(1, 2, 3)
@@ -263,7 +270,7 @@ func TestOldDiskThatHasElectedItselfDoesNotAgainOnceItHasHeardTheRoll(t *testing
 }
 
 func TestOldDiskOfANodeThatLeftAndReturned(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	old := g.backUp(3)
 	g.move(1, 2, 4)
@@ -282,7 +289,7 @@ func TestOldDiskOfANodeThatLeftAndReturned(t *testing.T) {
 }
 
 func TestOldDiskOfANodeThatWasRemovedStaysOut(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	old := g.backUp(3)
 	g.move(1, 2, 4)
@@ -294,7 +301,7 @@ func TestOldDiskOfANodeThatWasRemovedStaysOut(t *testing.T) {
 }
 
 func TestWaitForADeadNodeEndsWhenThatIsReplaced(t *testing.T) {
-	g := newGroup(t, 1, 5)
+	g := newRollCallGroup(t, 1, 5)
 	g.write(5)
 	g.powerCut(4, 5)
 	g.start(4)
@@ -306,7 +313,7 @@ func TestWaitForADeadNodeEndsWhenThatIsReplaced(t *testing.T) {
 
 // Node 2 is down while node 3 is replaced, and then there is a power cut. Its table names a node that will never answer.
 func TestPowerCutDoesNotBringBackTheWaitForARemovedNode(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	g.kill(2)
 	g.place(1, 2, 4)
@@ -319,7 +326,7 @@ func TestPowerCutDoesNotBringBackTheWaitForARemovedNode(t *testing.T) {
 
 // Node 3 has the new tables in its log, and is slow to apply them. The table that it reports is not its newest.
 func TestReportCountsOnlyOnceItsNodeHasAppliedWhatItKnows(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	g.settle()
 	g.powerCut(1)
@@ -342,7 +349,7 @@ func TestReportCountsOnlyOnceItsNodeHasAppliedWhatItKnows(t *testing.T) {
 // Whoever has answered a roll call must ignore the members that the caller knows to be removed.
 // They are not on the roll, and one of them might yet count a forgotten acknowledgment.
 func TestRollCallShutsOutRemovedMembers(t *testing.T) {
-	g := newGroup(t, 1, 3)
+	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
 	g.settle()
 	removed := g.status(3).Member
@@ -365,7 +372,7 @@ func TestRollCallShutsOutRemovedMembers(t *testing.T) {
 
 // Two learners with clocks an hour ahead would be a majority of three.
 func TestLearnersClocksDoNotCount(t *testing.T) {
-	g := newGroup(t, 1, 1)
+	g := newRollCallGroup(t, 1, 1)
 	g.write(1)
 	g.Node(2).Skew, g.Node(3).Skew = time.Hour, time.Hour
 	g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Offer != nil })

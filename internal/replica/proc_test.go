@@ -116,7 +116,11 @@ func (p *proc) open() {
 
 func (p *proc) Receive(from uint32, message any) {
 	if p.r != nil {
-		p.r.Receive(from, message.(virtual.Envelope).Open())
+		m := message.(virtual.Envelope).Open()
+		if m.RollCall != nil && p.g.readmitsNobody {
+			m.RollCall.ReturnTicket = 0
+		}
+		p.r.Receive(from, m)
 	}
 }
 

@@ -62,6 +62,7 @@ func (r *Replica) callRoll() {
 	if r.mustJoin() {
 		call.Ticket = r.doubt.ticket
 	}
+	r.askForReadmission(call)
 	for _, node := range r.knownNodes() {
 		r.send(node, &replicapb.Message{RollCall: call})
 	}
@@ -126,6 +127,9 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format {
 		r.admit(from, call.Ticket)
 	}
+	if call.ReturnTicket != 0 && r.leader.leading {
+		r.readmit(call)
+	}
 }
 
 func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
@@ -136,6 +140,7 @@ func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
 		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.mayReplaceDeleted(),
 		Members: r.newestTable, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
 		Roster: r.roster.saved, Refusals: r.cfg.Refusals.count(), Verdict: r.judge(call.Member, call.Past), Term: r.term,
+		Leads: r.leader.leading,
 	}
 	if r.log != nil && !r.isFenced() { // A fenced log can never be elected, so it must be nobody's floor.
 		report.Commit, report.Last = r.commit, r.last().proto()

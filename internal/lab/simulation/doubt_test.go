@@ -169,3 +169,72 @@ func TestANodeWithAnotherHistoryCountsAsEmpty(t *testing.T) {
 		})
 	}
 }
+
+// One node of five is dead, and the others reboot in turn. One of them comes back with an old disk, or on another machine.
+func TestRebootsBesideADeadNodeStopNoGroupOfFive(t *testing.T) {
+	playStory(t, 5, func(n *nemesis) {
+		order := n.candidates()
+		dead, frail := order[0], order[1]
+		backup := n.Node(frail).CopyDisk()
+		n.keepDown(dead)
+		for range 5 {
+			id := pick(n.cluster, order[1:])
+			switch n.Run(n.upTo(time.Second)); {
+			case id != frail:
+				n.Node(id).PowerCut()
+			case n.Chance(0.5):
+				n.Node(id).SwapDisk(backup)
+			default:
+				goBack := n.Node(id).Relocate()
+				n.start(id)
+				n.awaitServing(id)
+				goBack()
+			}
+			n.start(id)
+			n.awaitServing(id)
+			n.awaitCommits(1, 2)
+		}
+		n.revive(dead)
+	})
+}
+
+// awaitServing also waits until no member that the node has replaced is left.
+func (n *nemesis) awaitServing(id uint32) {
+	n.runWhile(func() string {
+		for _, p := range n.layout.DataPartitions() {
+			if h := n.replica(id, p.Id); h == nil || !h.partition.Serving() || len(h.partition.Status().Members) != len(p.Nodes) {
+				return fmt.Sprintf("node %d to serve partition %d", id, p.Id)
+			}
+		}
+		return ""
+	})
+}
+
+// A leader is frozen, and three others write. One of them forgets that and two die. Then the old leader wakes.
+func TestADeposedLeaderReadmitsNobody(t *testing.T) {
+	playStory(t, 5, func(n *nemesis) {
+		deposed := n.leader(1).s
+		order := without(n.candidates(), deposed.id)
+		old, ignorant, knowing := order[0], order[1], order[2:]
+		backup := n.Node(old).CopyDisk()
+		deposed.Pause()
+		n.Net.Isolate(deposed.id)
+		n.keepDown(ignorant)
+		n.Run(2 * time.Second)
+		n.awaitCommits(1, 1)
+		for _, id := range knowing {
+			n.keepDown(id)
+		}
+		n.Node(old).SwapDisk(backup)
+		n.Node(old).PowerCut()
+		n.start(old)
+		n.revive(ignorant)
+		n.Run(3 * time.Second)
+		n.Net.Heal()
+		deposed.Resume()
+		n.Run(5 * time.Second)
+		for _, id := range knowing {
+			n.revive(id)
+		}
+	})
+}

@@ -406,7 +406,10 @@ type RollCall struct {
 	// All that the caller knows. The node saves it, and answers again when it has.
 	Roster []*Standing `protobuf:"bytes,6,rep,name=roster,proto3" json:"roster,omitempty"`
 	// Unset if the caller's disk is empty.
-	Past          *Past `protobuf:"bytes,7,opt,name=past,proto3" json:"past,omitempty"`
+	Past *Past `protobuf:"bytes,7,opt,name=past,proto3" json:"past,omitempty"`
+	// Unless 0, the caller asks the leader to readmit its member with the incarnation in claim, and will know the answer by this.
+	ReturnTicket  uint64 `protobuf:"fixed64,8,opt,name=return_ticket,json=returnTicket,proto3" json:"return_ticket,omitempty"`
+	Claim         uint64 `protobuf:"varint,9,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +491,20 @@ func (x *RollCall) GetPast() *Past {
 		return x.Past
 	}
 	return nil
+}
+
+func (x *RollCall) GetReturnTicket() uint64 {
+	if x != nil {
+		return x.ReturnTicket
+	}
+	return 0
+}
+
+func (x *RollCall) GetClaim() uint64 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
 }
 
 // Standing is what is known of a member outside the log. Both numbers only rise.
@@ -752,7 +769,9 @@ type Report struct {
 	// How many refusals it has been told of.
 	Refusals uint32 `protobuf:"varint,14,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// Only from a leader.
-	Verdict       *Verdict `protobuf:"bytes,15,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *Verdict `protobuf:"bytes,15,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// It leads in term, and has applied all that earlier leaders committed.
+	Leads         bool `protobuf:"varint,16,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -890,6 +909,13 @@ func (x *Report) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Report) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
 }
 
 type Position struct {
@@ -1626,8 +1652,13 @@ type Member struct {
 	// Of a learner: the ticket that it joined with.
 	Ticket uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// In a joint table: it is only among the new voters, or only among the old.
-	Incoming      bool `protobuf:"varint,4,opt,name=incoming,proto3" json:"incoming,omitempty"`
-	Outgoing      bool `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	Incoming bool `protobuf:"varint,4,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing bool `protobuf:"varint,5,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
+	// The latest that the leader knew of.
+	Incarnation uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The ticket with which it has asked to be readmitted. One table has it as returning, and a later one as readmitted.
+	Returning     uint64 `protobuf:"fixed64,7,opt,name=returning,proto3" json:"returning,omitempty"`
+	Readmitted    uint64 `protobuf:"fixed64,8,opt,name=readmitted,proto3" json:"readmitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,6 +1726,27 @@ func (x *Member) GetOutgoing() bool {
 		return x.Outgoing
 	}
 	return false
+}
+
+func (x *Member) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Member) GetReturning() uint64 {
+	if x != nil {
+		return x.Returning
+	}
+	return 0
+}
+
+func (x *Member) GetReadmitted() uint64 {
+	if x != nil {
+		return x.Readmitted
+	}
+	return 0
 }
 
 // Placement is an order from outside the group.
@@ -1812,7 +1864,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x0fchanges_members\x18\x02 \x01(\bR\x0echangesMembers\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xf8\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb3\x02\n" +
 	"\bRollCall\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x16\n" +
@@ -1820,7 +1872,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x01(\v2\x18.keelson.replica.MembersR\amembers\x12\x14\n" +
 	"\x05knows\x18\x05 \x01(\rR\x05knows\x121\n" +
 	"\x06roster\x18\x06 \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12)\n" +
-	"\x04past\x18\a \x01(\v2\x15.keelson.replica.PastR\x04past\"g\n" +
+	"\x04past\x18\a \x01(\v2\x15.keelson.replica.PastR\x04past\x12#\n" +
+	"\rreturn_ticket\x18\b \x01(\x06R\freturnTicket\x12\x14\n" +
+	"\x05claim\x18\t \x01(\x04R\x05claim\"g\n" +
 	"\bStanding\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12!\n" +
@@ -1834,7 +1888,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aVerdict\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12)\n" +
 	"\x04past\x18\x02 \x01(\v2\x15.keelson.replica.PastR\x04past\x12\x1a\n" +
-	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\x97\x04\n" +
+	"\bdiverged\x18\x03 \x01(\bR\bdiverged\"\xad\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
@@ -1851,7 +1905,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04anew\x18\f \x01(\bR\x04anew\x121\n" +
 	"\x06roster\x18\r \x03(\v2\x19.keelson.replica.StandingR\x06roster\x12\x1a\n" +
 	"\brefusals\x18\x0e \x01(\rR\brefusals\x122\n" +
-	"\averdict\x18\x0f \x01(\v2\x18.keelson.replica.VerdictR\averdict\"4\n" +
+	"\averdict\x18\x0f \x01(\v2\x18.keelson.replica.VerdictR\averdict\x12\x14\n" +
+	"\x05leads\x18\x10 \x01(\bR\x05leads\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf9\x01\n" +
@@ -1908,13 +1963,18 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\areached\x18\x05 \x01(\x04R\areached\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x06 \x01(\rR\n" +
-	"recoveries\"\x82\x01\n" +
+	"recoveries\"\xe2\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bincoming\x18\x04 \x01(\bR\bincoming\x12\x1a\n" +
-	"\boutgoing\x18\x05 \x01(\bR\boutgoing\"u\n" +
+	"\boutgoing\x18\x05 \x01(\bR\boutgoing\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\x12\x1c\n" +
+	"\treturning\x18\a \x01(\x06R\treturning\x12\x1e\n" +
+	"\n" +
+	"readmitted\x18\b \x01(\x06R\n" +
+	"readmitted\"u\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x18\n" +

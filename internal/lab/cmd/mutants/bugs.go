@@ -83,6 +83,15 @@ var bugs = []bug{
 	{"any-other-history-holds-nothing", []edit{
 		{"internal/node/member/history.go", "len(layout.Nodes) == 1 && layout.Removals() == 0", "true"},
 	}},
+	{"readmitted-on-a-leaders-word", []edit{
+		{"internal/replica/readmit.go", "self.GetReadmitted() != d.returnTicket || self.GetIncarnation() != r.incarnationOf(r.home.member)", "self == nil"},
+	}},
+	{"readmitted-by-one-table", []edit{
+		{"internal/replica/readmit.go", "= call.ReturnTicket, 0, call.Claim", "= 0, call.ReturnTicket, call.Claim"},
+	}},
+	{"tables-spread-no-incarnations", []edit{
+		{"internal/replica/readmit.go", "range table.List {", "range table.List { if m.Id != r.home.member { continue }"},
+	}},
 	{"vouch-begins-no-era", []edit{
 		{"internal/replica/doubt.go", "d.term = r.nextEra(d.term)", ""},
 	}},
@@ -211,6 +220,9 @@ var pointedTests = map[string]pointedTest{
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"silent-node-holds-nothing":       {simulator, "TestANodeWithAnotherHistoryCountsAsEmpty"},
 	"any-other-history-holds-nothing": {"./internal/node/member", "TestOnlyANodeThatWasAlwaysAloneHoldsNothing"},
+	"readmitted-on-a-leaders-word":    {simulator, "TestADeposedLeaderReadmitsNobody"},
+	"readmitted-by-one-table":         {"./internal/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
+	"tables-spread-no-incarnations":   {"./internal/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
 	"refusal-fences-nobody":           {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
 	"fork-comes-before-its-layout":    {"./internal/directory/placement", "TestASplitWaitsUntilItsNodesHaveSavedIt"},
 	"recovery-renumbers-a-split":      {"./internal/directory/placement", "TestWhatIsRecoveredFromWhere"},
