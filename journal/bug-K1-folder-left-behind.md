@@ -41,7 +41,7 @@ The simulator has the fault `relocate`, and the mutant is `left-behind-folder-vo
 
 ## Cost
 
-- Leaving doubt takes one more exchange, and a synced file on each node of the group. A peer whose disk has stalled now holds that up, as a dead one does.
+- Leaving doubt takes one more exchange, and a synced file on each node of the group. A peer whose disk has stalled now holds that up, as a dead one does, unless the others [readmit it](bug-K14-a-leader-readmits-a-rebooted-member.md).
 - A restarted replica serves no stale reads while its group has no leader. One that keeps running still does.
 - Raft's messages have two more numbers, and there is a new file. The effect on speed was not measured.
 

@@ -28,5 +28,6 @@ Ids may have a gap while a split is put off.
 
 **Relatives.** A failed save of the layout is now tried again every ten seconds, since a split may wait for it. `deliver` still takes a child with the fork's id for a repeat of that fork, which is right once no id is given twice.
 
-**Review.** A second reader added two mutants, `fork-comes-before-its-layout` and `recovery-renumbers-a-split`, and the tests in `placement` catch both. The simulator has no such fault, since its layouts do not come from `placement`.
+**Review.** A second reader added two mutants, `fork-comes-before-its-layout` and `recovery-renumbers-a-split`, and the tests in `placement` catch both. So does the simulator's
+`TestARecoveryJustAfterASplitBreaksNoPromise`, which takes its layouts from `placement`, and checks every promise across the recovery.
 The test in `internal/node` now waits for a leader before it chooses the survivor.

@@ -25,7 +25,7 @@ The rebuild begins at the second failure, a second or more after the first. Each
 
 - An identity file that cannot be read counts as damaged, so the node learns who it is from its peers. `TestAnIdentityThatCannotBeReadIsDamaged`.
 - A quarantine's file that cannot be read twice is removed, like one that cannot be parsed.
-- The simulator and `fault.Disk` still fail no reads.
+- The simulator fails reads in `TestReadsThatFailBreakNoPromise`, which catches the mutant `bad-sector-is-no-damage`. `fault.Disk` does in `TestANodeThatCouldReadNothingForAWhileCatchesUp`.
 
 ## Review
 

@@ -45,6 +45,14 @@ When the faults are over, all work must end within two minutes, and the relay fa
 Two stories use the same cluster and audit. One cuts the power of home's leader, or the site's, after each message and each log write of a
 step between partitions, with and without a conflict: 134 stages when this was written. The other is in [bugs.md](bugs.md), with what the seeds found.
 
+More stories line up faults under the same load and checks (`playStory`, with `-stories=N` for more seeds). They are apart from the random seeds, whose draws they leave as they were.
+
+| story | faults |
+|---|---|
+| `doubt_test.go` | Kills at a fork, a member that is founded twice, a node with another history, reboots beside a dead node, and a deposed leader that meets an old disk. |
+| `disks_test.go` | A kill that leaves its writes in the page cache, and then a power cut. Reads that fail once, for a while, or for good in one file, judged by a node's own code. |
+| `renumber_test.go` | The real planner splits two partitions, and the real recovery has only the layout of a node that has missed that. |
+
 After the fixes in bugs.md, 1,024 seeds passed, with 22,443 faults, 2.9 million commands and 627,215 recorded steps. They took 36 minutes
 of CPU, in 7 minutes on 7 cores of a very busy machine. Another 800 passed with tiny limits. The planted bugs take 7 to 11 minutes of CPU.
 
@@ -114,7 +122,7 @@ wrong half were last caught at seeds 252, 406 and 274. That took four minutes, a
 - The gateway, hosting, transport, driver, worker and SDK, which are goroutines. The simulated ones keep the same rules by hand, so it tests the
   protocol and not that code. The directory is a list of layouts, and its controller a rougher one. `make chaos` covers them.
 - Data races, and compactions that Pebble chooses or runs beside a flush. Work beside the loop happens in one instant.
-- Torn writes: a power cut keeps none of what was unsynced, and a kill all of it. The log's and the store's own tests tear them.
+- Torn writes: a power cut keeps none of what was unsynced, and a kill all of it, which in the random seeds then counts as synced. The log's and the store's own tests tear them.
 - Scale and long times. A run has a few thousand commands in under a minute, so no session expires, and no retention ends. It did not find the
   crash that needs a long backlog ([bugs.md](bugs.md)).
 - Forks of runs, schedules, consumer groups, TTLs and dead letters. Of all delays it times only workflows' timers.

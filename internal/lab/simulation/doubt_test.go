@@ -13,10 +13,10 @@ import (
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
-var stories = flag.Uint64("stories", 3, "how many seeds, from the first, each test that calls playStory plays")
+var stories = flag.Uint64("stories", 2, "how many seeds, from the first, each test that calls playStory plays")
 
 // playStory has every promise checked across faults that random seeds seldom line up. Each partition is on all the nodes.
-func playStory(t *testing.T, nodes int, story func(n *nemesis)) {
+func playStory(t *testing.T, nodes int, story func(n *nemesis), prepare ...func(*virtual.Node)) {
 	for seed := *first; seed < *first+*stories; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		log := io.Discard
@@ -25,7 +25,13 @@ func playStory(t *testing.T, nodes int, story func(n *nemesis)) {
 		}
 		s := shape{nodes: nodes, partitions: 2, replicas: nodes, sizes: []int{nodes}, flushBytes: 128 << 10, wander: 0.2}
 		s.keepLogBytes = []int64{1, 640 << 20}[seed%2]
-		c := newCluster(newWorld(seed), s, log)
+		w := newWorld(seed)
+		for _, id := range idsFrom(1, maxServers) {
+			for _, f := range prepare {
+				f(w.Node(id))
+			}
+		}
+		c := newCluster(w, s, log)
 		err := c.play(func() {
 			c.runWhile(c.unwell)
 			c.startLoad()

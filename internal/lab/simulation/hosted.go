@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -16,7 +17,8 @@ import (
 // hosted keeps one replica running, and is its partition.Host.
 type hosted struct {
 	virtual.Host
-	s *server
+	s    *server
+	disk *hosting.BadSectors
 	// partition is nil while the replica is closed.
 	partition *partition.Partition
 	stopped   bool // for good
@@ -30,7 +32,7 @@ type hosted struct {
 }
 
 func newHosted(s *server, partition uint32) *hosted {
-	h := &hosted{Host: virtual.Host{Process: s.Process, Group: partition}, s: s}
+	h := &hosted{Host: virtual.Host{Process: s.Process, Group: partition}, s: s, disk: &hosting.BadSectors{FS: s.FS}}
 	h.open()
 	h.After(s.c.Draw(virtual.Span{Max: replica.TickInterval}), h.tick)
 	return h
@@ -53,7 +55,8 @@ func (h *hosted) open() {
 		return
 	}
 	cfg := h.s.configure(h.Group)
-	cfg.Logger = slog.New(tracer{h})
+	cfg.Logger, cfg.FS = slog.New(tracer{h}), h.disk
+	h.disk.Reopen()
 	p, err := partition.Open(cfg, h, h.s.link.layout)
 	h.partition, h.answered = p, false
 	if err != nil {

@@ -48,7 +48,7 @@ func (c *cluster) savedLayout(fs vfs.FS) *api.Layout {
 	if len(saved) == 0 {
 		return pick(c, c.layouts)
 	}
-	return c.layouts[uint64(slices.Max(saved))-c.layouts[0].Version]
+	return c.layouts[slices.IndexFunc(c.layouts, func(l *api.Layout) bool { return l.Version == uint64(slices.Max(saved)) })]
 }
 
 func (s *server) setLayout() {

@@ -94,7 +94,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
 	cfg.Progress = cmp.Or(cfg.Progress, new(witness.Progress))
 	cfg.ScrubPace = cmp.Or(cfg.ScrubPace, new(scrub.Pace))
-	disk := &badSectors{FS: cfg.Replica.FS}
+	disk := &BadSectors{FS: cfg.Replica.FS}
 	cfg.Replica.FS = disk
 	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{
@@ -110,7 +110,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	return h
 }
 
-func (h *Hosted) run(ctx context.Context, disk *badSectors) {
+func (h *Hosted) run(ctx context.Context, disk *BadSectors) {
 	defer close(h.stopped)
 	defer h.cfg.Replica.Newborn.Close()
 	var watching sync.WaitGroup
@@ -120,7 +120,7 @@ func (h *Hosted) run(ctx context.Context, disk *badSectors) {
 		watching.Go(func() { h.Fitness.Run(ctx) })
 	}
 	for {
-		disk.reopen()
+		disk.Reopen()
 		err := h.sitOutQuarantine(ctx)
 		if err == nil {
 			err = newLoop(ctx, h).run()

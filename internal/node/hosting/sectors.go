@@ -11,10 +11,10 @@ import (
 	"keelson.dev/keelson/internal/store"
 )
 
-// badSectors is a replica's file system. It tells a sector that cannot be read, which is damage, from a disk that fails
+// BadSectors is a replica's file system. It tells a sector that cannot be read, which is damage, from a disk that fails
 // for a while, which is not: a read's EIO is damage if the same file gave one when the replica was last open.
 // A replica syncs its folder before it reads its log or its store, so the disk has then worked in between.
-type badSectors struct {
+type BadSectors struct {
 	vfs.FS
 
 	mu sync.Mutex
@@ -22,15 +22,15 @@ type badSectors struct {
 	now, before map[string]bool
 }
 
-// reopen is called each time before the replica is opened.
-func (b *badSectors) reopen() {
+// Reopen is called each time before the replica is opened.
+func (b *BadSectors) Reopen() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.before, b.now = b.now, map[string]bool{}
 }
 
 // judge takes the outcome of a read.
-func (b *badSectors) judge(path string, err error) error {
+func (b *BadSectors) judge(path string, err error) error {
 	if err == nil || !errors.Is(err, syscall.EIO) {
 		return err
 	}
@@ -44,7 +44,7 @@ func (b *badSectors) judge(path string, err error) error {
 	return err
 }
 
-func (b *badSectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+func (b *BadSectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := b.FS.Open(name, opts...)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func (b *badSectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 
 type judgedFile struct {
 	vfs.File
-	fs   *badSectors
+	fs   *BadSectors
 	path string
 }
 

@@ -18,7 +18,7 @@ func TestAFailedReadIsDamageOnlyIfItOutlastsAReopening(t *testing.T) {
 	if err := errors.Join(durable.WriteFile(files, "/a", []byte("a")), durable.WriteFile(files, "/b", []byte("b"))); err != nil {
 		t.Fatal(err)
 	}
-	disk := &badSectors{FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk := &BadSectors{FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileRead {
 			return syscall.EIO
 		}
@@ -28,7 +28,7 @@ func TestAFailedReadIsDamageOnlyIfItOutlastsAReopening(t *testing.T) {
 		file   string
 		damage bool
 	}{{"/a", false}, {"/b", false}, {"/a", false}, {"/a", true}} {
-		disk.reopen()
+		disk.Reopen()
 		for range 2 {
 			file, err := disk.Open(opening.file)
 			if err != nil {

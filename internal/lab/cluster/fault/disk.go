@@ -135,6 +135,14 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	return d.wrap(inner, name)
 }
 
+func (d *Disk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	inner, err := d.FS.Open(name, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return reader{inner, d.in}, nil
+}
+
 func (d *Disk) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if err := d.Rename(oldname, newname); err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ type Conditions struct {
 	SyncDelay time.Duration // added to every sync
 	DiskFull  bool          // no file can be created or written
 	FailSync  bool          // syncs fail, and lose the writes that they should have saved
+	FailRead  bool          // reads of files that were opened only to be read fail
 
 	Skew time.Duration // added to the wall clock
 }
@@ -50,6 +51,7 @@ func (c Conditions) And(d Conditions) Conditions {
 		SyncDelay:   c.SyncDelay + d.SyncDelay,
 		DiskFull:    c.DiskFull || d.DiskFull,
 		FailSync:    c.FailSync || d.FailSync,
+		FailRead:    c.FailRead || d.FailRead,
 		Skew:        c.Skew + d.Skew,
 	}
 }
@@ -67,6 +69,7 @@ const (
 	slowSync
 	refusedWrite
 	failedSync
+	failedRead
 	skewedReading
 	kinds
 )
@@ -94,6 +97,7 @@ func (h Hits) Of(c Conditions) (sum int64) {
 		slowSync:       c.SyncDelay > 0,
 		refusedWrite:   c.DiskFull,
 		failedSync:     c.FailSync,
+		failedRead:     c.FailRead,
 		skewedReading:  c.Skew != 0,
 	}
 	for k, caused := range causes {

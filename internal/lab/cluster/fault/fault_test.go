@@ -102,6 +102,22 @@ func TestAFailedSyncLosesItsWritesAndAFullDiskRefusesThem(t *testing.T) {
 	expectFiles(t, map[string]string{"log": "abc"})
 }
 
+func TestReadsFailUntilTheDiskIsHealed(t *testing.T) {
+	in, d := newDisk(t)
+	writeSynced(d, "log", "abc")
+	f, b, broken := must(d.Open("log")), make([]byte, 3), Conditions{FailRead: true}
+	defer f.Close()
+	in.Set(broken)
+	_, first := f.Read(b)
+	_, second := f.ReadAt(b, 0)
+	if hits := in.Set(Conditions{}); !errors.Is(first, syscall.EIO) || !errors.Is(second, syscall.EIO) || hits.Of(broken) != 2 {
+		t.Errorf("got %v and %v with the hits %v, want EIO twice", first, second, hits)
+	}
+	if must(f.ReadAt(b, 0)); string(b) != "abc" {
+		t.Errorf("read %q", b)
+	}
+}
+
 func TestACutLosesOneDirectionAndBreaksTheConnectionWhenItHeals(t *testing.T) {
 	in, listener := new(Injector), must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

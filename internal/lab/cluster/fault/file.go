@@ -129,3 +129,23 @@ func (f folder) Sync() error {
 		}
 	})
 }
+
+// reader is a file of a Disk that is open for reading.
+type reader struct {
+	vfs.File
+	in *Injector
+}
+
+func (r reader) Read(b []byte) (int, error) {
+	if r.in.hit(failedRead, r.in.present().FailRead) {
+		return 0, syscall.EIO
+	}
+	return r.File.Read(b)
+}
+
+func (r reader) ReadAt(b []byte, offset int64) (int, error) {
+	if r.in.hit(failedRead, r.in.present().FailRead) {
+		return 0, syscall.EIO
+	}
+	return r.File.ReadAt(b, offset)
+}

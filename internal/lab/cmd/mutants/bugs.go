@@ -110,6 +110,12 @@ var bugs = []bug{
 	{"no-fsync", []edit{
 		{"internal/raftlog/disk.go", "err := d.head.SyncData();", "err := error(nil);"},
 	}},
+	{"restart-trusts-the-cache", []edit{
+		{"internal/raftlog/recover.go", "return d.head.SyncData()", "return nil"},
+	}},
+	{"bad-sector-is-no-damage", []edit{
+		{"internal/node/hosting/sectors.go", "if b.before[name] {", "if false {"},
+	}},
 	{"stale-read-goes-back", []edit{
 		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.Applied()", "p.Serving()"},
 	}},
@@ -223,9 +229,11 @@ var pointedTests = map[string]pointedTest{
 	"readmitted-on-a-leaders-word":    {simulator, "TestADeposedLeaderReadmitsNobody"},
 	"readmitted-by-one-table":         {"./internal/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
 	"tables-spread-no-incarnations":   {"./internal/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
+	"restart-trusts-the-cache":        {simulator, "TestAPowerCutAfterAKillBreaksNoPromise"},
+	"bad-sector-is-no-damage":         {simulator, "TestReadsThatFailBreakNoPromise"},
 	"refusal-fences-nobody":           {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
-	"fork-comes-before-its-layout":    {"./internal/directory/placement", "TestASplitWaitsUntilItsNodesHaveSavedIt"},
-	"recovery-renumbers-a-split":      {"./internal/directory/placement", "TestWhatIsRecoveredFromWhere"},
+	"fork-comes-before-its-layout":    {simulator, "TestARecoveryJustAfterASplitBreaksNoPromise"},
+	"recovery-renumbers-a-split":      {simulator, "TestARecoveryJustAfterASplitBreaksNoPromise"},
 	"old-voters-have-no-say":          {"./internal/replica", "TestMovesUnderLoad/to_five_from_one"},
 	"fork-copies-a-later-state":       {"./internal/replica", "TestAChildBeginsWithTheStateAtTheForkAndNeedsOnlyAMajority"},
 	"move-turns-back":                 {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},

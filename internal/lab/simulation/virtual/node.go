@@ -19,6 +19,10 @@ type Node struct {
 	Drift time.Duration
 	// WorkTime is how long work off the loop takes, both to start and to finish.
 	WorkTime Span
+	// KeepsCache has a kill leave unsynced writes unsynced, so that a later power cut still loses them. It must not change while a process runs.
+	KeepsCache bool
+	// Unreadable, if set, says which reads of files fail with EIO, in any process.
+	Unreadable func(path string) bool
 
 	world   *World
 	disk    *vfs.MemFS
@@ -50,14 +54,21 @@ func (n *Node) Disk() vfs.FS { return n.disk }
 func (n *Node) Process() *Process { return n.process }
 
 // Kill ends the process, if there is one, and its peers see their connections break.
-// All that it wrote stays, though a file whose removal it had not synced comes back.
-func (n *Node) Kill() { n.end(n.CopyDisk(), false) }
+// All that it wrote stays. Without KeepsCache that counts as synced, and a file whose removal it had not synced comes back.
+func (n *Node) Kill() { n.end(n.afterKill(n.disk), false) }
+
+func (n *Node) afterKill(disk *vfs.MemFS) *vfs.MemFS {
+	if n.KeepsCache {
+		return disk
+	}
+	return everything(disk)
+}
 
 // PowerCut ends the process silently, and loses unsynced writes and shared memory.
 func (n *Node) PowerCut() { n.end(syncedPart(n.disk), true) }
 
 func (n *Node) end(disk *vfs.MemFS, reboot bool) {
-	// The dead process keeps the old disk, so nothing that it does while it is stopped can matter.
+	// The dead process keeps the old disk, or can change it no more, so nothing that it does while it is stopped can matter.
 	n.disk = disk
 	if reboot {
 		n.marks, n.booted = map[uint32]page{}, false

@@ -3,6 +3,7 @@ package virtual
 import (
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,10 +49,17 @@ func (n *Node) Start(start func(*Process) Program) {
 	p.FS = errorfs.Wrap(n.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.onDisk == nil || p.dead.Load() {
-			return nil
+		var err error
+		if p.onDisk != nil && !p.dead.Load() {
+			err = p.onDisk(op)
 		}
-		return p.onDisk(op)
+		switch isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt; {
+		case p.dead.Load() && n.KeepsCache && op.Kind.ReadOrWrite() == errorfs.OpIsWrite:
+			return syscall.EROFS // The disk may be the next process's.
+		case isRead && !p.dead.Load() && n.Unreadable != nil && n.Unreadable(op.Path):
+			return syscall.EIO
+		}
+		return err
 	}))
 	n.process = p
 	p.run(func() { p.program = start(p) })
@@ -159,7 +167,7 @@ func (p *Process) OnDisk(f func(errorfs.Op) error) {
 func (p *Process) CrashAt(powerCut bool, when func(errorfs.Op) bool) {
 	p.OnDisk(func(op errorfs.Op) error {
 		if when(op) {
-			keep := everything
+			keep := p.node.afterKill
 			if powerCut {
 				keep = syncedPart
 			}
