@@ -8,9 +8,9 @@
 
 **Test.** `TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirmed` in `internal/node`.
 
-**Cost.** On a secured cluster whose directory is down, these commands need the operator's certificate.
+**Cost.** On a secured cluster whose directory is down, these commands and profiles need the operator's certificate. A backup with a token costs a read of the layout for each chunk, which was not timed.
 
-**Relatives.** `Vouch` and `VouchAll` are covered. A node that has not heard still gives the token its `/debug/pprof` and the backup copies that it keeps, as it gives it stale reads.
+**Relatives.** `Vouch` and `VouchAll` are covered. So are `/debug/pprof` and the backup copies that a node keeps, which a token can list, read, keep or release only after the same check.
+There the refusal is `unavailable`, so that a backup tries again. See `TestANodeThatIsCutOffGivesARevokedTokenNoProfile` and `TestANodeThatIsCutOffLetsARevokedTokenNearNoBackupCopy`.
 
-**Review.** A second reader read the other methods that override a group: `Refuse` and `Reopen` change the layout, and so need the directory. A node that is cut off does give the revoked token a profile,
-which the open test `TestANodeThatIsCutOffGivesARevokedTokenNoProfile` shows. Asking the directory first would take profiles from tokens just when the cluster is in trouble, and would cost a backup a read for each chunk.
+**Review.** A second reader read the other methods that override a group: `Refuse` and `Reopen` change the layout, and so need the directory. That reader also showed the profiles, which were fixed afterwards.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/trust"
@@ -80,5 +82,39 @@ func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirm
 	})
 	if err := put(time.Minute); err != nil {
 		t.Errorf("the two nodes that had confirmed the revocation take no more writes: %v", err)
+	}
+}
+
+func TestANodeThatIsCutOffGivesARevokedTokenNoProfile(t *testing.T) {
+	t.Parallel()
+	cluster, stolen, _, _ := missedRevocation(t)
+	isServed := func(who trust.Client, path string) bool {
+		client, url := who.At(cluster.Addrs[uninformed])
+		response := sure(client.Do(sure(http.NewRequestWithContext(t.Context(), http.MethodGet, url+"/debug/pprof/"+path, nil))))
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusOK
+	}
+	for _, path := range []string{"goroutine", "profile?seconds=1", "trace?seconds=0.01"} {
+		if isServed(stolen, path) {
+			t.Errorf("the revoked token has got %s", path)
+		}
+	}
+	if !isServed(cluster.Client, "goroutine") {
+		t.Error("the operator gets no profile of a node that is cut off")
+	}
+}
+
+func TestANodeThatIsCutOffLetsARevokedTokenNearNoBackupCopy(t *testing.T) {
+	t.Parallel()
+	cluster, stolen, _, _ := missedRevocation(t)
+	ctx, thief := t.Context(), apiconnect.NewBackupsClient(stolen.At(cluster.Addrs[uninformed]))
+	_, listed := thief.ListCopy(ctx, &api.Copy{Backup: 1, Partition: 1})
+	_, read := thief.ReadCopy(ctx, &api.Chunk{Backup: 1, Partition: 1, Name: "file"})
+	_, released := thief.KeepCopies(ctx, &api.KeepCopies{Backup: 1, Release: true})
+	for _, err := range []error{listed, read, released} {
+		// A backup tries again after UNAVAILABLE, and so outlasts an election in the directory.
+		if refusal := driver.WireRefusal(err); refusal.GetCode() != api.Code_CODE_UNAVAILABLE || !strings.Contains(refusal.Message, "revoked") {
+			t.Errorf("the revoked token got %v", err)
+		}
 	}
 }

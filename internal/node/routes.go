@@ -25,7 +25,8 @@ func (n *Node) routes() *access.Mux {
 
 	mux.HandleFunc(api.CallsPath, access.AnyToken, n.serveCalls)
 	rpc.Register(mux, n.driver)
-	admin.Register(mux, n.admin())
+	operated := n.admin()
+	admin.Register(mux, operated)
 
 	mux.HandleFunc(member.LinksPattern, access.Peer, n.serveLink)
 	mux.HandleFunc(member.TunnelsPattern, access.Peer, n.serveTunnel)
@@ -43,9 +44,9 @@ func (n *Node) routes() *access.Mux {
 	mux.Handle("/metrics", access.Monitor, metrics.Handler(n.measure))
 	mux.Handle("/{$}", access.Anyone, http.RedirectHandler(console.Path, http.StatusFound))
 	mux.Handle(console.Path, access.Anyone, console.Handler())
-	mux.HandleFunc("/debug/pprof/", access.ClusterAdmin, pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", access.ClusterAdmin, pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", access.ClusterAdmin, pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", access.ClusterAdmin, operated.ForCurrentCallers(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", access.ClusterAdmin, operated.ForCurrentCallers(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", access.ClusterAdmin, operated.ForCurrentCallers(pprof.Trace))
 	return mux
 }
 

@@ -7,7 +7,7 @@
 //	founding.go   making a cluster of empty nodes; restore.go begins one from a backup
 //	recovery.go   going on without a majority
 //	backup.go     reading the copies that a cut (cut.go) has left on the replicas
-//	tokens.go     making and revoking tokens
+//	tokens.go     making and revoking tokens; current.go makes sure that a caller's is not revoked
 package admin
 
 import (

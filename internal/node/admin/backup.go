@@ -26,6 +26,9 @@ func (s backupService) Cut(ctx context.Context, _ *api.Empty) (*api.Manifest, er
 }
 
 func (s backupService) KeepCopies(ctx context.Context, keep *api.KeepCopies) (*api.Empty, error) {
+	if err := s.requireCurrentCaller(ctx, api.Code_CODE_UNAVAILABLE); err != nil {
+		return nil, err
+	}
 	m, err := s.Member()
 	if err != nil {
 		return nil, err
@@ -40,8 +43,11 @@ func (s backupService) KeepCopies(ctx context.Context, keep *api.KeepCopies) (*a
 	return &api.Empty{}, nil
 }
 
-// copyDir fails with UNAVAILABLE while the copy may yet come.
+// copyDir fails with UNAVAILABLE while the copy may yet come, or the directory cannot say that the caller's token is still good.
 func (s backupService) copyDir(ctx context.Context, backup uint64, partition uint32, index uint64) (string, error) {
+	if err := s.requireCurrentCaller(ctx, api.Code_CODE_UNAVAILABLE); err != nil {
+		return "", err
+	}
 	hosted, err := s.replica(partition)
 	if err != nil {
 		return "", err

@@ -107,7 +107,7 @@ func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty
 	if err != nil {
 		return nil, err
 	}
-	if err := requireCurrentCaller(ctx, m); err != nil {
+	if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
 		return nil, err
 	}
 	return &api.Empty{}, m.Vouch(ctx, vouch.Partition)

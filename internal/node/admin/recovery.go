@@ -8,7 +8,6 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
@@ -24,7 +23,7 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 		return nil, err
 	}
 	if wish.Confirm {
-		if err := requireCurrentCaller(ctx, m); err != nil {
+		if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
 			return nil, err
 		}
 	}
@@ -50,22 +49,6 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 	}
 	s.Logger.Warn("an operator has recovered the cluster", "groups", len(recovery.Groups), "given_up", wish.GiveUp, "layout", next.Version)
 	return recovery, s.tellHeirs(ctx, next, recovery)
-}
-
-// requireCurrentCaller guards what overrides a group. This node may be cut off, and have missed the revocation of
-// the caller's token, which only the directory can rule out. A certificate cannot be revoked.
-func requireCurrentCaller(ctx context.Context, m *member.Member) error {
-	caller := access.CallerOf(ctx)
-	if caller.Token == nil {
-		return nil
-	}
-	asking, cancel := context.WithTimeout(ctx, peers.AskTime)
-	defer cancel()
-	if _, err := m.FetchLayout(asking); err != nil {
-		return api.Errorf(api.Code_CODE_DENIED, "the directory does not answer, so this node cannot tell whether the token has been revoked: "+
-			"use an operator's certificate, with --certs")
-	}
-	return context.Cause(caller.Standing)
 }
 
 // replaceLayout is an edit for Writer.Change, which sets the version and the timeline itself.

@@ -17,7 +17,7 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	if err != nil {
 		return nil, err
 	}
-	if err := requireCurrentCaller(ctx, m); err != nil {
+	if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
 		return nil, err
 	}
 	layout, statuses, err := askUnderNewest(ctx, m)
