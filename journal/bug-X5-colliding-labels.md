@@ -22,8 +22,8 @@ Nothing checks at a scrape that the node's own code gives no series twice.
 
 ## Relatives
 
-`state.FlowOf` is an unkeyed hash of names too. It is not changed here.
+`state.FlowOf` was such a hash too: see [lead 26](bug-lead26-scrapes-flows-and-terminals.md).
 
 ## Review
 
-A second reader read the change and ran its test. `state.FlowOf` is still unkeyed, and no harm from that was shown or looked for.
+A second reader read the change and ran its test.

@@ -49,5 +49,5 @@ func (w interruptible) Write(data []byte) (int, error) {
 	if err := w.s.ctx.Err(); err != nil {
 		return 0, err
 	}
-	return w.s.out.Write(data)
+	return w.s.cmd.OutOrStdout().Write(data) // Package inspect escapes for itself, and its writes may end within a character.
 }

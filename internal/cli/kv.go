@@ -31,7 +31,7 @@ func (g *globals) kvGet() *cobra.Command {
 				return s.printFields(kv, field{"key", kv.Key}, field{"version", kv.Version},
 					field{"expires", stamp(kv.ExpiresAtMs)}, field{"value", brief(kv.Value)})
 			}
-			return s.print(kv, "%s", kv.Value)
+			return s.printValue(kv, kv.Value)
 		})
 	cmd.Flags().BoolVar(&stale, "stale", false, "let a follower answer")
 	cmd.Flags().BoolVar(&info, "info", false, "also print the version and the expiry")

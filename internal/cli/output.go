@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -144,6 +146,49 @@ func (t table) Flush() error {
 	_ = t.columns.Flush() // a buffer takes everything
 	_, err := t.out.Write(padding.ReplaceAll(t.text.Bytes(), nil))
 	return err
+}
+
+// escaping writes the control characters that could steer a terminal as escapes, in a form that JSON takes too. All
+// output passes through it, since names, messages and whatever else is stored come from other people.
+type escaping struct{ out io.Writer }
+
+func (e escaping) Write(text []byte) (int, error) {
+	escaped := make([]byte, 0, len(text))
+	for rest := text; len(rest) > 0; {
+		r, size := utf8.DecodeRune(rest)
+		switch {
+		case r == utf8.RuneError && size == 1:
+			escaped = fmt.Appendf(escaped, `\x%02x`, rest[0])
+		case unicode.IsControl(r) && r != '\n' && r != '\t':
+			escaped = fmt.Appendf(escaped, `\u%04x`, r)
+		default:
+			escaped = append(escaped, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	if _, err := e.out.Write(escaped); err != nil {
+		return 0, err
+	}
+	return len(text), nil
+}
+
+// printValue is print for a stored value, which a file or a pipe gets exactly as it is.
+func (s *session) printValue(m proto.Message, value []byte) error {
+	out := s.cmd.OutOrStdout()
+	if s.json || isTerminal(out) {
+		return s.print(m, "%s", value)
+	}
+	_, err := fmt.Fprintf(out, "%s\n", value)
+	return err
+}
+
+func isTerminal(out io.Writer) bool {
+	file, ok := out.(interface{ Stat() (fs.FileInfo, error) })
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&fs.ModeCharDevice != 0
 }
 
 // printable quotes data that could break a line or steer a terminal.

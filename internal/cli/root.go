@@ -70,8 +70,8 @@ func Main() int {
 	if errors.Is(err, errLogged) {
 		return exitFailed
 	}
-	if !wantsJSON(os.Args[1:]) || printJSON(os.Stderr, asMessage(err)) != nil {
-		fmt.Fprintln(os.Stderr, "keelson:", err)
+	if !wantsJSON(os.Args[1:]) || printJSON(escaping{os.Stderr}, asMessage(err)) != nil {
+		fmt.Fprintln(escaping{os.Stderr}, "keelson:", err)
 	}
 	if asMessage(err).OutcomeUnknown {
 		return exitUnknown

@@ -47,7 +47,7 @@ func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example
 					return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 				}
 			}
-			s := &session{globals: g, cmd: cmd, ctx: cmd.Context(), out: cmd.OutOrStdout()}
+			s := &session{globals: g, cmd: cmd, ctx: cmd.Context(), out: escaping{cmd.OutOrStdout()}}
 			err := run(s, given)
 			if err != nil && s.wrote && !driver.Refusal(err).GetOutcomeUnknown() {
 				return afterWrite{err}

@@ -116,7 +116,7 @@ func (g *globals) workflowAwait() *cobra.Command {
 				return err
 			}
 			if run.Status == api.RunStatus_RUN_STATUS_COMPLETED {
-				if err := s.print(run, "%s", run.Result); err != nil {
+				if err := s.printValue(run, run.Result); err != nil {
 					return api.Errorf(api.Code_CODE_UNAVAILABLE, "it has completed, and its result could not be printed: %v", err)
 				}
 				return nil

@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -25,7 +26,7 @@ import (
 const (
 	// readTime is how long a scrape waits for a replica, before it reports that one as stopped.
 	readTime = 3 * time.Second
-	// scrapesAtOnce leaves room for two Prometheus servers and a person. Any more are refused.
+	// scrapesAtOnce leaves room for two Prometheus servers and a person. Any more wait for their turn.
 	scrapesAtOnce = 4
 )
 
@@ -54,8 +55,31 @@ func Handler(measure func(context.Context) *Node) http.Handler {
 		return families, err
 	})
 	// To compress a scrape takes a megabyte of memory, and longer than to make it.
-	return promhttp.HandlerFor(gather, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce, DisableCompression: true})
+	encode := promhttp.HandlerFor(gather, promhttp.HandlerOpts{DisableCompression: true})
+	turns := make(chan struct{}, scrapesAtOnce)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case turns <- struct{}{}:
+		case <-r.Context().Done():
+			http.Error(w, "the scrape has ended before its turn", http.StatusServiceUnavailable)
+			return
+		}
+		kept := &page{ResponseWriter: w}
+		func() {
+			defer func() { <-turns }()
+			encode.ServeHTTP(kept, r)
+		}()
+		_, _ = w.Write(kept.body.Bytes()) // It fails if the scraper has gone.
+	})
 }
+
+// page keeps a response's body, so that a scraper which does not take it holds no turn. The lobby counts it while it is written.
+type page struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (p *page) Write(data []byte) (int, error) { return p.body.Write(data) }
 
 // families does without a registry. That tells series apart by a hash of their labels, and users, who choose some of
 // those, could make two collide.

@@ -2,9 +2,9 @@ package state
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -23,13 +23,15 @@ type Flow uint64
 
 // FlowOf names the flow of a table's rows that have some name in common. Its lowest bit is clear.
 func FlowOf(table Table, namespace, name string) Flow {
-	return Flow(TopicOf(table, namespace, name)) &^ 1
+	return Flow(table).Within(namespace).Within(name)
 }
 
-// Within names a further flow after this one.
+// Within names a further flow after this one. A flow has a retry budget and a place in line, so nobody must be
+// able to make up a name for another's. That takes a cryptographic hash, which needs no key that replicas would have to share.
 func (f Flow) Within(name string) Flow {
-	const odd = 0x9E3779B97F4A7C15
-	return (f*odd ^ Flow(xxhash.Sum64String(name))) &^ 1
+	var buffer [128]byte
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(buffer[:0], uint64(f)), name...))
+	return Flow(binary.BigEndian.Uint64(sum[:])) &^ 1
 }
 
 // WithRetryBudget gives a flow for the retries of outside calls. Such a flow has a budget, which is a token
