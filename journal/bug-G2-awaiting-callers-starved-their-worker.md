@@ -24,6 +24,10 @@ A partition's outstanding requests are bounded by six times 16 MiB in Go and fou
 
 - `Queue.Consume`, consumer groups and renewals have their own rooms, also in a node's own client for HTTP.
 - The TypeScript SDK exempts a worker's commands already. Its pops, and its followers of streams, now have rooms of their own too.
+- Within one room, it was first come, first served. Behind 16,384 waits in Go, or about 8,000 in TypeScript, another was not sent for up to 30 s, though its news had come.
+  In a node's own client, one namespace's waits over HTTP did that to another's. That client now sets no bound on waits, since the lobby and the leaders do.
+  In both SDKs, a long wait for records, changes or a run's end that finds no room asks without waiting after a second, or later if that would make over 4,096 such reads a second for a partition.
+  See `TestAWaitIsNotKeptOutByOthersOfItsPurpose` and `waiting-room.test.ts`. The rooms for pops and for a worker's open steps are as they were.
 
 ## Review
 

@@ -32,7 +32,7 @@ With 128 partitions a prefix watch over HTTP counts 1 MiB, so a node serves abou
 - Lists that were padded with an unknown field are refused since [H3](bug-H3-H7-lead12-ignored-parts-of-requests.md).
 - The Go SDK shares the finders, and so their bound. TypeScript's finders have the same bound.
 - Claims take the path of pops, and have the same check.
-- The room for waiting requests in the node's own driver is still first come, first served. Each request that waits there is counted by the lobby.
+- The node's own driver no longer bounds waiting requests, since the lobby counts each: see [G2](bug-G2-awaiting-callers-starved-their-worker.md).
 
 ## Review
 

@@ -210,7 +210,7 @@ func (d *Driver) adoptLayout(layout *api.Layout) {
 	maps.Copy(next.lanes, old.lanes)
 	for _, partition := range layout.Partitions {
 		if next.lanes[partition.Id] == nil {
-			next.lanes[partition.Id] = newLane(partition.Id, d.sessionPrefix)
+			next.lanes[partition.Id] = newLane(partition.Id, d.sessionPrefix, d.opts.Shared)
 		}
 	}
 	for _, addr := range d.opts.Addrs {

@@ -1,8 +1,11 @@
 package driver
 
 import (
+	"context"
+	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,6 +20,10 @@ const (
 	laneBytes           = 16 << 20
 	requestBytes        = 2 << 10
 	waitingRequestBytes = 1 << 10
+	// A long wait that finds no room looks for its news without waiting, after pollAfter. If there are many of
+	// those, each takes longer, so that they make about pollsPerSecond in all.
+	pollAfter      = time.Second
+	pollsPerSecond = 4096
 	// idleSweeps is when the partition has forgotten an unused session, and so may the lane.
 	idleSweeps = int64(api.RetryWindow / sweepEvery)
 	// laneBits of a tag are its partition's id.
@@ -28,6 +35,7 @@ type lane struct {
 	partition      uint32
 	sessionPrefix  []byte
 	rooms          [purposes]*semaphore.Weighted
+	outside        atomic.Int64              // the calls of enterSoon that have found no room
 	index          atomic.Uint64             // the highest in any answer
 	effectsCovered atomic.Uint64             // how many of Driver.effectsHeard are known to lie at or below index
 	keysHeard      atomic.Pointer[keysHeard] // nil until a claim has brought keys
@@ -43,7 +51,9 @@ type lane struct {
 	sessions map[string]*sessions // by namespace
 }
 
-func newLane(partition uint32, sessionPrefix []byte) *lane {
+// newLane sets no bound on the waits of a driver that is shared. Its owner bounds its clients' requests,
+// and one client's waits must not keep out another's.
+func newLane(partition uint32, sessionPrefix []byte, shared bool) *lane {
 	l := &lane{
 		partition:     partition,
 		sessionPrefix: sessionPrefix,
@@ -51,7 +61,11 @@ func newLane(partition uint32, sessionPrefix []byte) *lane {
 		sessions:      map[string]*sessions{},
 	}
 	for i := range l.rooms {
-		l.rooms[i] = semaphore.NewWeighted(laneBytes)
+		size := int64(laneBytes)
+		if shared && purpose(i) != forAnswer {
+			size = math.MaxInt64
+		}
+		l.rooms[i] = semaphore.NewWeighted(size)
 	}
 	return l
 }
@@ -169,4 +183,16 @@ func (l *lane) roomFor(p purpose, size int) (room *semaphore.Weighted, weight in
 		return l.rooms[p], int64(size + requestBytes)
 	}
 	return l.rooms[p], int64(size + waitingRequestBytes)
+}
+
+// enterSoon acquires a room, or reports false once it is time to poll. Those who are inside may stay
+// for api.MaxWait, and the news that this one is for may have come long before that.
+func (l *lane) enterSoon(ctx context.Context, room *semaphore.Weighted, weight int64) bool {
+	if room.TryAcquire(weight) {
+		return true
+	}
+	defer l.outside.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, max(pollAfter, time.Duration(l.outside.Add(1))*time.Second/pollsPerSecond))
+	defer cancel()
+	return room.Acquire(ctx, weight) == nil
 }

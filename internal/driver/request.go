@@ -164,9 +164,19 @@ func (d *Driver) askOnce(ctx context.Context, q *api.Query) (*api.Reply, error) 
 	if lane == nil {
 		return nil, errNoSlot(q.Slot)
 	}
-	room, weight := lane.roomFor(purposeOf(nil, q), 0)
-	if err := room.Acquire(ctx, weight); err != nil {
-		return nil, giveUp(err, nil, false)
+	purpose := purposeOf(nil, q)
+	room, weight := lane.roomFor(purpose, 0)
+	mayPoll := q.WaitMs == longWaitMs && (purpose == forRecords || purpose == forNews)
+	entered := mayPoll && lane.enterSoon(ctx, room, weight)
+	if mayPoll && !entered {
+		q.WaitMs = 0
+		defer func() { q.WaitMs = longWaitMs }()
+		room, weight = lane.roomFor(forAnswer, 0)
+	}
+	if !entered {
+		if err := room.Acquire(ctx, weight); err != nil {
+			return nil, giveUp(err, nil, false)
+		}
 	}
 	defer room.Release(weight)
 

@@ -48,3 +48,45 @@ func TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose(t *testing.T) {
 		}
 	}
 }
+
+// As many callers as there is room for await a run that never ends.
+func TestAWaitIsNotKeptOutByOthersOfItsPurpose(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: nodetest.InMemory})
+	for name, shared := range map[string]bool{"one client's": false, "a node's": true} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			defer cancel()
+			full, awaits := make(chan struct{}), 0
+			crowded := &tap{onCall: func(r *request) *api.Error {
+				if r.query.GetDescribeRun().GetRunId() == "other" {
+					return api.Errorf(api.Code_CODE_DENIED, "it has arrived, with a wait of %d ms", r.query.WaitMs)
+				}
+				if awaits++; awaits == driver.RoomForWaits {
+					close(full)
+				}
+				return nil
+			}, onAnswer: func(*request, *api.Answer) bool { return false }}
+			d, err := driver.Connect(ctx, driver.Options{Addrs: cluster.Addrs, Dial: crowded.dial, Shared: shared})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer d.Close()
+			for range driver.RoomForWaits {
+				callers.Go(func() { _, _ = d.AwaitRun(ctx, "", "r", "") })
+			}
+			select {
+			case <-full:
+			case <-ctx.Done():
+				t.Fatal("the waits were not sent")
+			}
+
+			// A node's client has asked for one whole wait, and must not be told "nothing yet" before its end.
+			want := map[bool]string{false: "it has arrived, with a wait of 0 ms", true: "it has arrived, with a wait of 30000 ms"}[shared]
+			if _, err := d.AwaitRun(ctx, "", "other", ""); driver.Refusal(err).GetMessage() != want {
+				t.Errorf("got %v, want %q", err, want)
+			}
+		})
+	}
+}

@@ -156,10 +156,15 @@ export class Room {
     this.#line.before = this.#line.after = this.#line;
   }
 
+  /** Tells whether the weight could enter at once. */
+  hasSpace(weight: number): boolean {
+    return this.#line.after === this.#line && weight <= this.#free;
+  }
+
   /** Is or resolves to true once the weight is in, or to false if the signal aborts first. */
   enter(weight: number, signal?: Abort): true | Promise<boolean> {
     const line = this.#line;
-    if (line.after === line && weight <= this.#free) {
+    if (this.hasSpace(weight)) {
       this.#free -= weight;
       return true;
     }

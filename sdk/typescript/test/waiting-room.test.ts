@@ -18,6 +18,25 @@ test("a consumer is not kept out by its own client's followers", { timeout: 29_0
   await waiting;
 });
 
+test("a follower is not kept out by its own client's other followers", { timeout: 29_000 }, async (t) => {
+  const [client, stop] = [await open(t), new AbortController()];
+  const waiting = Promise.allSettled(Array.from({ length: 9000 }, () => streams("").follow(client, "{r}", stop).next()));
+  const { driver } = client;
+  const ask = driver.ask.bind(driver);
+  const asked = new Promise<void>((resolve) => {
+    driver.ask = (query, signal) => {
+      if (query.waitMs && query.kind?.case === "read" && query.kind.value.stream === "{r}/late") resolve();
+      return ask(query, signal);
+    };
+  });
+  const first = streams<number>("").follow(client, "{r}/late", stop).next();
+  await asked;
+  await streams<number>("").append(client, "{r}/late", 1);
+  assert.equal((await first).done, false);
+  stop.abort();
+  await waiting;
+});
+
 test("pops of many queues leave few counts behind once they are given up", async (t) => {
   const [client, stop, queues] = [await open(t), new AbortController(), 300];
   const { driver } = client;

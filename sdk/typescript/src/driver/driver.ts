@@ -9,8 +9,8 @@ import { RunStatus, StepKind } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
 import type { Activation, ClaimSchema } from "../gen/api/workers_pb.js";
 import type { Connection } from "./connection.js";
-import { Lane } from "./lane.js";
-import { MAX_COMMAND_BYTES } from "./limits.js";
+import { Lane, REQUEST_BYTES } from "./lane.js";
+import { MAX_COMMAND_BYTES, MAX_WAIT_MS } from "./limits.js";
 import { Request } from "./request.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
 import { Turns, type Prefetched, type Turn } from "./turn.js";
@@ -206,6 +206,15 @@ export class Driver {
     query.namespace = this.namespace;
     addressQuery(query);
     const wanted = query.consistency;
+    // Such a wait is asked again if it brings nothing, so it can just as well not wait.
+    if (query.waitMs === MAX_WAIT_MS && query.kind.case !== "awaitStep" && query.kind.case !== "describeQueue") {
+      const lane = this.#lane(query.slot);
+      const room = lane.waitingRooms[query.kind.case === "read" ? "records" : "news"];
+      if (!room.hasSpace(2 * REQUEST_BYTES)) {
+        await lane.untilPoll(signal);
+        if (!room.hasSpace(2 * REQUEST_BYTES)) query.waitMs = 0;
+      }
+    }
     for (let pause: Backoff | undefined; ; await (pause ??= new Backoff()).wait(signal)) {
       const lane = this.#lane(query.slot);
       const heard = this.#effectsHeard;

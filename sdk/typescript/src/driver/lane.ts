@@ -1,11 +1,14 @@
 import { randomFillSync } from "node:crypto";
-import { Room } from "../async.js";
+import { Room, sleep, type Abort } from "../async.js";
 
 const SESSION_BYTES = 16;
 /** Bounds a partition's outstanding requests. Callers beyond that wait here, which costs less than being refused. */
 const LANE_BYTES = 16 << 20;
 /** What a request counts for, on top of its size. */
 export const REQUEST_BYTES = 2 << 10;
+/** A long wait that finds no room polls after this time. Many such take longer, so that they make about POLLS_PER_SECOND in all. */
+const POLL_AFTER_MS = 1000;
+const POLLS_PER_SECOND = 4096;
 
 /** Numbers commands, and knows below which number all are done. */
 export class Session {
@@ -39,6 +42,8 @@ export class Lane {
   index = 0n;
   /** How many of the effects that the driver has heard of are known to lie at or below that index. */
   effectsCovered = 0;
+  /** Counts the long waits that have found no room. */
+  #outside = 0;
   readonly #prefix: Uint8Array;
   readonly #shared: Session;
   readonly #spare: Session[] = [];
@@ -49,6 +54,12 @@ export class Lane {
   ) {
     this.#prefix = sessionPrefix;
     this.#shared = new Session(sessionPrefix);
+  }
+
+  /** Is for a long wait whose room is full. Those inside may stay for 30 s, and its own news may have come long before that. */
+  async untilPoll(signal?: Abort): Promise<void> {
+    await sleep(Math.max(POLL_AFTER_MS, (++this.#outside * 1000) / POLLS_PER_SECOND), signal);
+    this.#outside--;
   }
 
   /** A command that can wait gets a session to itself, or it would keep the partition from dropping later replies. */
