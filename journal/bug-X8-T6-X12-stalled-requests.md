@@ -31,13 +31,12 @@ The node grew by 487 to 787 MiB, except under `trickle-grpc`. That gave 820 to 1
 ## Relatives
 
 - A token could do what the stranger did, and `Keys/Watch` what `Streams/Follow` did. The rule for each request covers both.
-- A token that replaces its stalled requests every second is a flood. Lighter requests still go first then, and a heavier one gets `overloaded`.
-- On the batched protocol, progress is still kept for the connection.
+- A token could replace its stalled requests every second. On the batched protocol, where progress is kept for the connection, it could keep its memory by taking other answers.
+  Neither keeps [another tenant](bug-X8-shares-for-tenants.md) out any more.
 
 ## Review
 
 A second reader held a node's disk while 40 puts on one connection filled the pool. The 13 that were ended had all applied in the end, and all were told `overloaded` with an unknown outcome.
 A hundred idle followers whose requests were padded to 2 MiB kept 9 MiB, and 10 MiB in JSON.
 
-One relative is open: a token that replaces its stalled requests every second keeps a heavier request out for as long as it goes on. `TestATokenThatRenewsItsStalledRequestsCannotKeepLargeValuesFromOthers` shows it.
-No fix was tried. To serve the oldest waiter first would let heavy requests hold up light ones, so it needs shares of the pool by token. Progress on the batched protocol, and `trickle-grpc`, were not tried again.
+That reader also showed that a token which replaced its stalled requests every second kept a heavier request out. That was [fixed afterwards](bug-X8-shares-for-tenants.md).

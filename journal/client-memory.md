@@ -90,4 +90,4 @@ and `follow-http` 202. The good client's p99 was 4.7 s under `records`, 0.76 s u
 - A crowd of HTTP readers of large values is served more slowly. `reads-http` had 1,416 answers at a load of 77 before, and has had 936 at a load of 27 and 74 at a load of 136 since. Probably a request that has its room
   still competes at the leader with all that have not asked yet.
 - All of a node's HTTP clients count as one client at a leader. A read that was given up stays parked until its wait is over.
-- A leader's queue, and the buffers of the links between nodes, are bounded for each partition and link, and not for the node. No flood was spread over many partitions.
+- The buffers of replicas, and of the links between nodes, are bounded for each partition and link, and not for the node: see [lead 25](bug-lead25-queues-of-many-partitions.md).

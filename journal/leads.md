@@ -28,10 +28,10 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 22 | A large group on a slow link never saves its positions. | Not examined. |
 | 23 | A node that restarts often is never fully scrubbed. | Not examined. |
 | 24 | TypeScript's watch can throw a `TypeError`. | Real, and fixed. |
-| 25 | Leaders' queues are not bounded for the node. | Not examined. |
-| 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | Not examined. |
+| 25 | Leaders' queues are not bounded for the node. | Real. The queues are [bounded now](bug-lead25-queues-of-many-partitions.md). The replicas' write buffers are not, which is the known issue L25. |
+| 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | All four are real. [The last three are fixed](bug-lead26-scrapes-flows-and-terminals.md), and the certificate is the known issue L26. |
 | 27 | A quota counts as a failed disk, and an idle store keeps dead blob files. | Not examined. |
 | 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real by reading, and not fixed. It gives "outcome unknown". W3 is its relative. |
 | 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Not examined. |
 | 30 | The report of a recovery does not say that a refused write can come back. | Real, and the report now says so. |
-| 31 | The limits and the guide to encryption are out of date. | Not examined. |
+| 31 | The limits and the guide to encryption are out of date. | Real, and both pages are corrected. |

@@ -22,7 +22,8 @@ import (
 const (
 	headerTime = 10 * time.Second
 	// bodyTime is for the whole of a request. A response may take as long as it likes.
-	bodyTime    = time.Minute
+	bodyTime = time.Minute
+	// idleTime is for HTTP/1. An idle HTTP/2 connection stays until the lobby needs its room.
 	idleTime    = 2 * time.Minute
 	headerBytes = 64 << 10
 	// defaultClientBytes is for all clients' connections and buffers together: see package lobby.
@@ -43,9 +44,14 @@ func (n *Node) newServer() *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
 		Handler: n.handlers.track(n.refuseOtherSites(rpc.Explain(n.routes()))), Protocols: &protocols,
-		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: idleTime, MaxHeaderBytes: headerBytes,
-		BaseContext: func(net.Listener) context.Context { return n.ctx },
-		ErrorLog:    log.New(serverLog{n.logger}, "", 0),
+		ReadHeaderTimeout: headerTime, ReadTimeout: bodyTime, IdleTimeout: -1, MaxHeaderBytes: headerBytes,
+		ErrorLog: log.New(serverLog{n.logger}, "", 0),
+	}
+	// HTTP/2 must have no time-out for idleness. When a connection closes amid a request, net/http starts that timer again, and
+	// it keeps all the connection's buffers where the lobby no longer counts them. HTTP/2 has taken its copy by the time of this call.
+	server.BaseContext = func(net.Listener) context.Context {
+		server.IdleTimeout = idleTime
+		return n.ctx
 	}
 	if n.cfg.Wrap != nil {
 		server.Handler = n.cfg.Wrap(server.Handler)
@@ -98,8 +104,14 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		guest.Hold(lobby.TLSBytes)
 	}
 	caller := access.CallerOf(r.Context())
+	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest}
+	if workFor := func(namespace string) { guest.WorkFor(caller.Tenant(namespace)) }; caller.Token != nil {
+		workFor("")
+	} else {
+		client.OnNamespace = workFor
+	}
 	go func() {
 		defer guest.Leave()
-		m.Gateway.Serve(caller.Standing, conn, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest})
+		m.Gateway.Serve(caller.Standing, conn, client)
 	}()
 }

@@ -98,7 +98,7 @@ func (l *leader) submit(r *Request) {
 }
 
 func (l *leader) enqueueWithinLimit(r *Request) {
-	if l.queue.hasRoom(r, l.host.Mono()) {
+	if l.queue.hasRoom(r, l.host.Mono(), l.queueLimit) {
 		l.enqueue(r)
 	} else {
 		l.refuse(r, errOverloaded)

@@ -73,8 +73,10 @@ const (
 	waitingRequestBytes = 1 << 10
 	minWaitingBytes     = 256 << 10
 	maxWaitingBytes     = parkedRequests * waitingRequestBytes
-	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED.
+	// Once the answers to one round of reads are this large, the rest are refused as OVERLOADED, unless their namespace
+	// has had no large answer in it. Up to largeReaders namespaces that have had one are remembered.
 	readBytesPerRound = 16 << 20
+	largeReaders      = 1024
 
 	// browseSlice is for how long queries for many rows may hold up the loop. It grows, up to maxBrowseSlice,
 	// when the loop's other work has just taken more than otherWorkPerSlice times as long.

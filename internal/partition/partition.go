@@ -39,8 +39,8 @@ type Partition struct {
 	reads  reads
 	leader *leader // nil on a follower
 	out    answers
-	// waitingLimit is what LimitWaiting was last told.
-	waitingLimit int
+	// waitingLimit and queueLimit are what LimitWaiting and LimitQueue were last told.
+	waitingLimit, queueLimit int
 
 	store    *store.Store
 	commands uint64
@@ -55,7 +55,7 @@ type Partition struct {
 // Open starts from what is in cfg.Dir.
 func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error) {
 	p := &Partition{
-		id: cfg.Group, host: host, layout: layout, waitingLimit: math.MaxInt,
+		id: cfg.Group, host: host, layout: layout, waitingLimit: math.MaxInt, queueLimit: math.MaxInt,
 		node: cfg.Node, zone: layout.Zone(cfg.Node),
 		reads: reads{parked: newSharedLot(), browsing: newParkingLot()},
 		out:   answers{partition: cfg.Group},

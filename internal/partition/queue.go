@@ -65,7 +65,8 @@ func lineOf(cmd *api.Command) lineName {
 // hasRoom bounds a line by how long its first request has waited. Clients' lines also get equal
 // shares of half the queue, which keeps the rest free for newcomers and the shared lines.
 // A queue that is full still has some room for the relay's batches, and beyond that for renewals.
-func (q *queue) hasRoom(r *Request, now time.Duration) bool {
+// A queue may hold as much as all of its node's queues have left. Past that, it takes about an entry from each namespace.
+func (q *queue) hasRoom(r *Request, now time.Duration, nodeLeft int) bool {
 	l, shares := q.lines[r.line], 2*len(q.lines)
 	switch {
 	case l != nil && now-l.requests[0].since > queueDelay:
@@ -74,13 +75,32 @@ func (q *queue) hasRoom(r *Request, now time.Duration) bool {
 		return q.len < queuedRequests+2*entryRequests && q.bytes < queuedBytes+6*api.MaxCommandBytes
 	case r.line == relayLine:
 		return q.len < queuedRequests+entryRequests && q.bytes < queuedBytes+2*api.MaxCommandBytes
+	case q.memory() > nodeLeft && q.isCrowdedBy(r.command.Namespace):
+		return false
 	case r.line == runsLine:
 		// It has no share to keep to.
 	case l != nil && (len(l.requests)*shares >= queuedRequests || l.bytes*shares >= queuedBytes),
-		q.bytes >= queuedBytes/2 && r.weight*shares >= queuedBytes: // One request can be more than a share.
+		// One request can be more than a share. A namespace could bring that about with many clients, so others need not keep to it.
+		q.bytes >= queuedBytes/2 && r.weight*shares >= queuedBytes && q.isCrowdedBy(r.command.Namespace):
 		return false
 	}
 	return q.len < queuedRequests && q.bytes < queuedBytes
+}
+
+// memory is about what the queued requests take.
+func (q *queue) memory() int { return q.bytes + q.len*waitingRequestBytes }
+
+// isCrowdedBy tells whether a namespace's lines have more commands than fit in an entry.
+func (q *queue) isCrowdedBy(namespace string) bool {
+	bytes, requests := 0, 0
+	for _, l := range q.order {
+		if l.requests[0].command.GetNamespace() == namespace {
+			if bytes, requests = bytes+l.bytes, requests+len(l.requests); bytes >= 2*entryBytes || requests >= entryRequests {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (q *queue) lineFor(r *Request) *line {

@@ -164,3 +164,33 @@ func TestCommandsOfManyFieldsCountByThoseAndHoldUpNoSmallOne(t *testing.T) {
 	want(t, "it goes with the first", d.answers[small].Index, d.answers[heavy[0]].Index)
 	want(t, "the others keep their order", d.answers[heavy[1]].Index, d.answers[heavy[0]].Index+1)
 }
+
+// crowdedWithLargePuts has a hundred clients of one namespace each send a large put to a partition that is jammed.
+func crowdedWithLargePuts(d *desk) (largePut func(client byte, namespace string) (tag uint64)) {
+	largePut = func(client byte, namespace string) uint64 {
+		cmd := d.from(client, only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k", Value: make([]byte, api.MaxValueBytes)}}}))
+		cmd.Namespace = namespace
+		return d.send(cmd)
+	}
+	d.jam()
+	for client := range byte(100) {
+		largePut(2+client, "crowd")
+	}
+	return largePut
+}
+
+func TestACrowdOfOneNamespaceLeavesRoomForAnothersLargeCommand(t *testing.T) {
+	d := newDesk(t)
+	largePut := crowdedWithLargePuts(d)
+	want(t, "one more of the crowd is refused", d.overloaded(largePut(200, "crowd")), true)
+	want(t, "the other is refused", d.overloaded(largePut(201, "other")), false)
+}
+
+func TestAQueueKeepsToWhatItsNodeHasLeft(t *testing.T) {
+	d := newDesk(t)
+	d.p.LimitQueue(0)
+	largePut := crowdedWithLargePuts(d)
+	want(t, "no more than 4 MiB are queued", d.p.QueuedBytes() <= 4<<20, true)
+	want(t, "another namespace is refused", d.overloaded(largePut(201, "other")), false)
+	want(t, "a renewal is refused", d.overloaded(d.send(renewal())), false)
+}

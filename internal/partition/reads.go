@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -39,6 +40,8 @@ type reads struct {
 	// up no writes, and midRound is then set. roundBegan is answered as it was at the beginning of the round.
 	midRound   bool
 	roundBegan int
+	// lastLarge has, for the namespaces that have lately had a large answer, what answered was after that.
+	lastLarge map[string]int
 }
 
 // admitReads sends each new query the way that its consistency calls for.
@@ -164,12 +167,13 @@ func (rs *reads) patience(now time.Duration) time.Duration {
 }
 
 // mayAnswer turns a query away if the replica cannot serve, or if too many bytes have been answered
-// since reads.answered stood at answeredBefore.
+// since reads.answered stood at answeredBefore. A namespace that has had no large answer since then may go on
+// to twice as many, so that one namespace's large reads do not keep out all others.
 func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
-	switch {
+	switch answered := p.reads.answered - answeredBefore; {
 	case !p.Serving():
 		p.out.add(r, &api.Answer{Behind: true})
-	case p.reads.answered-answeredBefore >= readBytesPerRound:
+	case answered >= 2*readBytesPerRound, answered >= readBytesPerRound && p.reads.lastLarge[r.query.Namespace] > answeredBefore:
 		p.refuse(r, errOverloaded)
 	default:
 		return true
@@ -189,7 +193,17 @@ func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic
 	reply.Busy = r.keyIsBusy
 	encoded := api.Encode(reply)
 	p.out.add(r, &api.Answer{Reply: encoded, Index: p.Applied()})
-	p.reads.answered += len(encoded)
+	p.reads.countAnswer(r.query.Namespace, len(encoded))
+}
+
+func (rs *reads) countAnswer(namespace string, bytes int) {
+	if rs.answered += bytes; bytes <= lightBytes {
+		return
+	}
+	if rs.lastLarge == nil || len(rs.lastLarge) >= largeReaders {
+		rs.lastLarge = map[string]int{}
+	}
+	rs.lastLarge[strings.Clone(namespace)] = rs.answered
 }
 
 // emptied keeps a slice's room, and lets go of what it held.

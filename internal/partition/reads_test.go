@@ -102,3 +102,28 @@ func TestAWaitingWatchSoonTellsOfAPositionThatOtherKeysHaveMoved(t *testing.T) {
 	d.pass(time.Second + 100*time.Millisecond)
 	want(t, "the position after an eighth of the window", d.reply(watch).GetChanges().GetPosition(), version)
 }
+
+func TestOneNamespacesLargeReadsDoNotKeepOutAnothers(t *testing.T) {
+	d := newDesk(t)
+	for _, namespace := range []string{"crowd", "other"} {
+		put := only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k", Value: make([]byte, api.MaxValueBytes)}}})
+		put.Namespace = namespace
+		d.send(put)
+	}
+	d.commit()
+	get := func(namespace string) uint64 {
+		q := &api.Query{Namespace: namespace, Kind: &api.Query_Get{Get: &api.Get{Key: "k"}}}
+		q.Address()
+		d.tags++
+		d.p.Submit(partition.Decode(d, &api.Call{Tag: d.tags, Query: api.Encode(q)}))
+		return d.tags
+	}
+	for range 20 {
+		get("crowd")
+	}
+	last, first, second := get("crowd"), get("other"), get("other")
+	d.commit()
+	want(t, "the crowd's last is refused", d.overloaded(last), true)
+	want(t, "the other's value", len(d.reply(first).GetKey().GetValue()), api.MaxValueBytes)
+	want(t, "the other's second is refused", d.overloaded(second), true)
+}

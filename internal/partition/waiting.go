@@ -112,3 +112,14 @@ func (p *Partition) WaitingBytes() int {
 
 // LimitWaiting bounds WaitingBytes from now on, so that all of a node's partitions can keep to one budget.
 func (p *Partition) LimitWaiting(bytes int) { p.waitingLimit = bytes }
+
+// QueuedBytes is about what the commands take that wait for an entry.
+func (p *Partition) QueuedBytes() int {
+	if p.leader == nil {
+		return 0
+	}
+	return p.leader.queue.memory()
+}
+
+// LimitQueue is LimitWaiting for QueuedBytes.
+func (p *Partition) LimitQueue(bytes int) { p.queueLimit = bytes }

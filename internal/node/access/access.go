@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"keelson.dev/keelson/api"
@@ -71,6 +72,14 @@ func (c Caller) Grant() *api.Grant {
 		return nil
 	}
 	return &api.Grant{Token: c.Token.Id, Right: c.Token.Right, Namespace: c.Token.Namespace}
+}
+
+// Tenant names whose share of a node's memory the caller uses. That is its token's, and without one the namespace's.
+func (c Caller) Tenant(namespace string) string {
+	if c.Token != nil {
+		return "token " + strconv.FormatUint(c.Token.Id, 10)
+	}
+	return "namespace " + namespace[:min(len(namespace), api.MaxNamespaceBytes)]
 }
 
 // meets says why the caller does not meet a need, if it does not.

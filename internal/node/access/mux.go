@@ -66,7 +66,7 @@ func (m *Mux) guard(need Need, next http.Handler) http.HandlerFunc {
 			m.refuse(w, r, refusal)
 			return
 		}
-		lobby.RequestOf(r.Context()).Identified()
+		lobby.RequestOf(r.Context()).Identified(caller.Tenant(Namespace(r.Header)))
 		serveWhileStanding(caller, next, w, r)
 	}
 }

@@ -19,6 +19,8 @@ type Client struct {
 	Refusals *Refusals
 	// Memory is where the connection's buffers and calls are counted. It is nil for the node's own clients.
 	Memory Memory
+	// OnNamespace, if set, is told the namespace of the client's first call.
+	OnNamespace func(string)
 }
 
 func (c Client) sees(whole, public *api.Layout) *api.Layout {
@@ -57,6 +59,10 @@ func (g *Gateway) Serve(ctx context.Context, conn *transport.Conn, client Client
 			return
 		}
 		calls, cost := out.accept(calls)
+		out.introduce(calls)
+		if out.await(open, cost-reserved) != nil { // Commands of many fields weigh more than their size.
+			return
+		}
 		g.Forward(out, calls)
 		out.release(reserved - cost)
 	}

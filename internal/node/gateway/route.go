@@ -20,7 +20,7 @@ const (
 	// calls take. So the heaviest clients are refused first. One SDK by itself keeps below this.
 	sharedBytes = routeBytes * 2 / 3
 	// The fields of a command of up to shortCommandBytes are not counted.
-	shortCommandBytes = 4 << 10
+	shortCommandBytes = 512
 	// framingBytes is about what a call takes on a link besides its body and its grant.
 	framingBytes = 32
 	// A replica's loop writes to the sockets of this many clients itself, which spares them a goroutine's wake-up. The
@@ -133,7 +133,7 @@ func (p *pending) call(tag uint64) *api.Call {
 // settle is for a call that is about to be answered.
 func (p *pending) settle() {
 	if client, ok := p.from.(*served); ok {
-		client.settled.Add(int64(costOf(p.body)))
+		client.settled.Add(int64(costOf(p.weight)))
 	}
 }
 

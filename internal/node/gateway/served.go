@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/transport"
@@ -21,10 +23,14 @@ type Memory interface {
 	Release(size int)
 }
 
-// callBytes is about what an unanswered call costs besides its body, here and at a leader on the same node.
+// callBytes is about what an unanswered call costs besides its weight, here and at a leader on the same node.
 const callBytes = 1 << 10
 
-func costOf(body []byte) int { return len(body) + callBytes }
+// costOf is for a call of the weight that weigh gives, and so counts what a leader makes of it by decoding.
+func costOf(weight uint32) int { return int(weight) + callBytes }
+
+// memoryPatience is how long a client's calls wait for their memory. Then its connection is closed, and it sends them again.
+const memoryPatience = 30 * time.Second
 
 // served is a client while it is connected. It is the Sender of that client's calls.
 type served struct {
@@ -41,16 +47,63 @@ type served struct {
 // Nothing is read from the client meanwhile.
 func (s *served) reserve(ctx context.Context, messages [][]byte) (cost int, err error) {
 	for _, message := range messages {
-		cost += costOf(message)
+		cost += costOf(uint32(len(message) + framingBytes))
 	}
+	cost += len(messages) * s.Grant.SizeVT()
 	switch {
 	case s.Memory == nil:
 	case len(messages[0]) > transport.LargeBytes:
 		s.Memory.Hold(cost) // It has waited for its buffer, which the connection gives back before it reads again.
 	default:
-		err = s.Memory.Reserve(ctx, cost)
+		err = s.await(ctx, cost)
 	}
 	return cost, err
+}
+
+func (s *served) await(ctx context.Context, cost int) error {
+	if s.Memory == nil || cost <= 0 {
+		return nil
+	}
+	if !s.Memory.Fits(cost) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, memoryPatience)
+		defer cancel()
+	}
+	return s.Memory.Reserve(ctx, cost)
+}
+
+// introduce tells OnNamespace of the first call that names one.
+func (s *served) introduce(calls []*api.Call) {
+	for i := 0; i < len(calls) && s.OnNamespace != nil; i++ {
+		if namespace := namespaceOf(calls[i]); namespace != "" {
+			s.OnNamespace(namespace)
+			s.OnNamespace = nil
+		}
+	}
+}
+
+var (
+	commandNamespace = new(api.Command).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
+	queryNamespace   = new(api.Query).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
+)
+
+// namespaceOf decodes nothing else of a call, and gives "" for one that is malformed.
+func namespaceOf(call *api.Call) string {
+	body, field := call.Command, commandNamespace
+	if len(body) == 0 {
+		body, field = call.Query, queryNamespace
+	}
+	for {
+		number, kind, size := protowire.ConsumeField(body)
+		if size < 0 {
+			return ""
+		}
+		if number == field && kind == protowire.BytesType {
+			namespace, _ := protowire.ConsumeBytes(body[protowire.SizeTag(number):])
+			return string(namespace[:min(len(namespace), api.MaxNamespaceBytes)])
+		}
+		body = body[size:]
+	}
 }
 
 func (s *served) release(cost int) {
@@ -70,8 +123,7 @@ func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
 			Tag: call.Tag, Slot: call.Slot, Command: call.Command, Query: call.Query, Stale: call.Stale,
 			AbandonOnClose: call.AbandonOnClose, Direct: call.Direct, Suspect: call.Suspect, Grant: s.Grant, Client: s.number,
 		}
-		body, _ := bodyOf(call)
-		cost += costOf(body)
+		cost += costOf(weigh(call))
 		return false
 	})
 	s.unanswered.Add(int64(cost))

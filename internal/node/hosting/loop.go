@@ -45,8 +45,8 @@ type loop struct {
 	alarm           *time.Timer
 	alarmAt, tickAt time.Duration
 	layoutInUse     *api.Layout
-	failure         error // why the replica has stopped
-	waitingBytes    int   // what this replica has of Config.Waiting
+	failure         error    // why the replica has stopped
+	holdings        holdings // what this replica has of Config.Waiting
 
 	stopwatch stopwatch
 	scrubs    scrubs
@@ -99,7 +99,7 @@ func (l *loop) run() (err error) {
 	l.cancel()
 	l.change(func() { l.loop, l.problem = nil, err })
 	l.working.Wait()
-	l.countWaiting(0)
+	l.countHoldings(holdings{})
 	if l.partition != nil {
 		err = errors.Join(err, l.partition.Close())
 	}
@@ -155,9 +155,9 @@ func (l *loop) turn() (again bool) {
 		l.partition.SetLayout(newest)
 		l.dropRemovedPeers()
 	}
-	l.partition.LimitWaiting(l.cfg.Waiting.left() + l.waitingBytes)
+	l.limitHoldings()
 	wait, err := l.partition.Advance()
-	l.countWaiting(l.partition.WaitingBytes())
+	l.countHoldings(holdings{l.partition.WaitingBytes(), l.partition.QueuedBytes()})
 	l.failure = cmp.Or(err, l.ctx.Err())
 	if l.failure != nil {
 		return false

@@ -24,7 +24,7 @@ func (l *Lobby) makeRoom() {
 	defer l.makingRoom.Unlock()
 	for l.held.Load() > l.budget {
 		l.noteShortage()
-		l.evictWorst(func(standing) bool { return l.held.Load() > l.budget-l.budget/8 })
+		l.evictAmong(modestLast(l.worstFirst()), func(standing) bool { return l.held.Load() > l.budget-l.budget/8 })
 	}
 }
 
@@ -66,13 +66,13 @@ func (l *Lobby) relieve() {
 
 // evictStuck closes the heavy guests that do not give their memory back. Those are the ones that have stalled,
 // and any that has more than twice what the lightest waiter has long been waiting for. Without the second
-// rule, a guest could keep the pool for ever by making a little progress beside.
+// rule, a guest could keep the pool for ever by making a little progress beside. The guests of a modest tenant stay.
 func (l *Lobby) evictStuck() {
 	starved, freed := l.starved(), int64(0)
 	l.evictWorst(func(s standing) bool {
 		pooled := l.fromPool(s.held)
 		hoards := starved != nil && s.guest != starved.guest && s.held > 2*starved.total
-		if pooled == 0 || freed >= l.pool/8 || s.stalled < stallTime && !hoards {
+		if pooled == 0 || l.isModest(s.tenant) || freed >= l.pool/8 || s.stalled < stallTime && !hoards {
 			return false
 		}
 		freed += pooled
@@ -80,19 +80,22 @@ func (l *Lobby) evictStuck() {
 	})
 }
 
-// starved is a copy of the lightest waiter, if that has waited for stallTime.
-func (l *Lobby) starved() *waiter {
+// starved is a copy of the lightest waiter that is first in its tenant's line and has waited for stallTime, or nil.
+func (l *Lobby) starved() (lightest *waiter) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.waiters) == 0 || time.Since(l.began)-l.waiters[0].since < stallTime {
-		return nil
+	for t := range l.queued {
+		if w := t.waiters[0]; time.Since(l.began)-w.since >= stallTime && (lightest == nil || w.total < lightest.total) {
+			lightest = new(*w)
+		}
 	}
-	return new(*l.waiters[0])
+	return lightest
 }
 
 // standing is a guest at one moment.
 type standing struct {
 	guest              *Guest
+	tenant             *tenant
 	held, forStrangers int64
 	stalled            time.Duration
 }
@@ -100,9 +103,11 @@ type standing struct {
 func (s standing) cost() float64 { return float64(s.held+s.forStrangers) * s.stalled.Seconds() }
 
 // evictWorst shows pick all guests, the worst first, and closes those that it chooses.
-func (l *Lobby) evictWorst(pick func(standing) bool) {
+func (l *Lobby) evictWorst(pick func(standing) bool) { l.evictAmong(l.worstFirst(), pick) }
+
+func (l *Lobby) evictAmong(all []standing, pick func(standing) bool) {
 	var evicted int
-	for _, s := range l.worstFirst() {
+	for _, s := range all {
 		// One that has left since it was listed may have been taken over by a handler, and must not be closed.
 		if pick(s) && s.guest.leave() {
 			s.guest.evict()
@@ -120,7 +125,7 @@ func (l *Lobby) worstFirst() []standing {
 	now, all := time.Since(l.began), make([]standing, 0, len(l.guests))
 	for g := range l.guests {
 		g.mu.Lock()
-		all = append(all, standing{g, g.held, g.forStrangers, now - g.movedAt})
+		all = append(all, standing{g, g.tenant, g.held, g.forStrangers, now - g.movedAt})
 		g.mu.Unlock()
 	}
 	l.mu.Unlock()

@@ -134,11 +134,13 @@ func RequestOf(ctx context.Context) *Request {
 	return r
 }
 
-// Identified lets a request whose credentials are good have memory from the pool. It must come before the body is read. r may be nil.
-func (r *Request) Identified() {
+// Identified lets a request whose credentials are good have memory from the pool, in the name of a tenant.
+// It must come before the body is read. r may be nil.
+func (r *Request) Identified(tenant string) {
 	if r == nil {
 		return
 	}
+	r.guest.WorkFor(tenant)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stranger {
@@ -336,6 +338,10 @@ func (b *countedBody) reserve() error {
 		return nil
 	}
 	step := min(b.expected()-b.read, maxStep)
+	if r.cut != nil && !r.guest.Fits(step*bodyCopies) {
+		r.socket.countUnread(1)
+		defer r.socket.countUnread(-1)
+	}
 	if r.reserve(b.of.Context(), step*bodyCopies, &r.forBody) != nil {
 		return errNoRoom
 	}

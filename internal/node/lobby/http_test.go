@@ -29,7 +29,7 @@ func (oneConnection) Accept() (net.Conn, error) {
 func handle(t *testing.T, l *lobby.Lobby, handler func(http.ResponseWriter, *lobby.Request)) {
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request := lobby.RequestOf(r.Context())
-		request.Identified()
+		request.Identified("")
 		handler(w, request)
 	})}
 	l.Watch(server)
@@ -104,7 +104,7 @@ func TestStalledRequestsAreEndedThoughTheirConnectionMakesProgress(t *testing.T)
 	l := lobby.New(t.Context(), budget, func(int) {})
 	began, ended := make(chan struct{}, stalled), make(chan error, stalled)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		lobby.RequestOf(r.Context()).Identified()
+		lobby.RequestOf(r.Context()).Identified("")
 		if r.Method == http.MethodPost {
 			_, _ = r.Body.Read(make([]byte, 1))
 			began <- struct{}{}

@@ -1,7 +1,8 @@
 // Package lobby bounds the memory that all of a node's clients hold together.
 //
 // lobby.go keeps the accounts, reserve.go makes clients wait for memory, and evict.go closes those that will not
-// give it back. socket.go and http.go apply all that to HTTP and gRPC requests, and stalled.go ends single requests.
+// give it back. tenant.go keeps one token or namespace from shutting out another. socket.go and http.go apply all that
+// to HTTP and gRPC requests, and stalled.go ends single requests.
 package lobby
 
 import (
@@ -40,19 +41,23 @@ type Lobby struct {
 	life context.Context
 	// held is what all guests hold, and pooled is the part of that which comes from the pool.
 	held, pooled atomic.Int64
-	evicted      atomic.Uint64
+	// holders counts the tenants that have some of the pool.
+	holders atomic.Int64
+	evicted atomic.Uint64
 	// evicting is set while a goroutine makes room in the background, and relieving while one watches over the pool.
 	evicting, relieving atomic.Bool
 	makingRoom          sync.Mutex
 	// short is set whenever the pool has no room for a guest, or the budget is passed.
 	short atomic.Bool
-	// waiting is the length of waiters, which can be read without the lock.
+	// waiting counts the waiters of all tenants, and can be read without the lock.
 	waiting atomic.Int64
 
 	// mu is taken before that of any guest.
 	mu      sync.Mutex
 	guests  map[*Guest]struct{}
-	waiters []*waiter // the lightest first
+	tenants map[string]*tenant
+	// queued has the tenants that have waiters.
+	queued map[*tenant]struct{}
 }
 
 // New makes a lobby, which tells onEvict each time that it has made room.
@@ -60,7 +65,8 @@ func New(life context.Context, budget int64, onEvict func(guests int)) *Lobby {
 	// Connections may use only half of the process's file descriptors, since the disk needs some too.
 	fee := max(connectionBytes, 2*budget/openFiles())
 	return &Lobby{
-		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life, guests: map[*Guest]struct{}{},
+		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life,
+		guests: map[*Guest]struct{}{}, tenants: map[string]*tenant{}, queued: map[*tenant]struct{}{},
 	}
 }
 
@@ -77,7 +83,7 @@ type Usage struct {
 func (l *Lobby) Usage() Usage {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Usage{len(l.guests), len(l.waiters), l.held.Load(), l.budget, l.evicted.Load()}
+	return Usage{len(l.guests), int(l.waiting.Load()), l.held.Load(), l.budget, l.evicted.Load()}
 }
 
 // Guest is safe for concurrent use.
@@ -90,7 +96,9 @@ type Guest struct {
 	waiters []*waiter
 
 	mu sync.Mutex
-	// forStrangers is what strangers' requests hold besides held. It counts toward the budget, but not the pool.
+	// tenant is changed under the lobby's mu too.
+	tenant *tenant
+	// forStrangers is what strangers' requests and unread bodies hold besides held. It counts toward the budget, but not the pool.
 	held, forStrangers int64
 	movedAt            time.Duration
 	gone               bool
@@ -102,7 +110,7 @@ type Guest struct {
 func (l *Lobby) Enter(evict func()) *Guest {
 	g := &Guest{lobby: l, evict: evict, left: make(chan struct{}), movedAt: time.Since(l.began)}
 	l.mu.Lock()
-	l.guests[g] = struct{}{}
+	l.guests[g], g.tenant = struct{}{}, l.joinTenant("")
 	l.mu.Unlock()
 	g.Hold(int(l.fee))
 	return g
@@ -137,7 +145,7 @@ func (g *Guest) add(bytes int64) {
 	before, after := l.fromPool(g.held), l.fromPool(g.held+bytes)
 	g.held += bytes
 	if before != after {
-		l.pooled.Add(after - before)
+		l.addPooled(g.tenant, after-before)
 	}
 	if before == 0 && after > 0 {
 		g.movedAt = time.Since(l.began) // The time for which it was idle is not time for which its request has been stuck.
@@ -180,6 +188,7 @@ func (g *Guest) leave() (wasThere bool) {
 	if wasThere = !g.gone; wasThere {
 		g.add(-g.held)
 		l.add(-g.forStrangers)
+		l.leaveTenant(g.tenant)
 		g.gone = true
 		close(g.left)
 	}

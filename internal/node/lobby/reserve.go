@@ -22,7 +22,7 @@ type waiter struct {
 //
 // A guest must leave as much of the pool free as it would then have of it, up to a quarter. So the heaviest guests
 // are the first to be stopped, and what they leave is enough for any guest that is lighter. A request that is too
-// large for that rule can still have the pool to itself.
+// large for that rule can still have the pool to itself. A tenant that holds little has the reserve besides.
 func (g *Guest) fits(bytes int64) bool {
 	l := g.lobby
 	before, after := l.fromPool(g.held), l.fromPool(g.held+bytes)
@@ -30,7 +30,7 @@ func (g *Guest) fits(bytes int64) bool {
 		return true
 	}
 	pooled := l.pooled.Load()
-	if pooled == 0 || pooled+after-before+min(after, l.pool/4) <= l.pool {
+	if pooled == 0 || pooled+after-before+min(after, l.pool/4) <= l.pool || l.fitsInReserve(g.tenant, after-before) {
 		return true
 	}
 	l.noteShortage()
@@ -94,23 +94,29 @@ func (g *Guest) Reserve(ctx context.Context, bytes int) error {
 func (l *Lobby) stopWaiting(w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.Index(l.waiters, w)
+	t := w.guest.tenant
+	i := slices.Index(t.waiters, w)
 	if i >= 0 {
-		l.waiters = slices.Delete(l.waiters, i, i+1)
+		t.waiters = slices.Delete(t.waiters, i, i+1)
 		l.forget(w)
 	}
 	return i >= 0
 }
 
-// enqueue puts a waiter behind all that are no heavier. The caller holds l.mu.
+// enqueue puts a waiter behind all of its tenant's that are no heavier. The caller holds l.mu.
 func (l *Lobby) enqueue(w *waiter) {
-	l.waiters = slices.Insert(l.waiters, sort.Search(len(l.waiters), func(i int) bool { return l.waiters[i].total > w.total }), w)
+	t := w.guest.tenant
+	t.waiters = slices.Insert(t.waiters, sort.Search(len(t.waiters), func(i int) bool { return t.waiters[i].total > w.total }), w)
+	l.queued[t] = struct{}{}
 }
 
 // forget is for a waiter that has been taken out of the line. The caller holds l.mu.
 func (l *Lobby) forget(w *waiter) {
 	w.guest.waiters = slices.DeleteFunc(w.guest.waiters, func(other *waiter) bool { return other == w })
 	l.waiting.Add(-1)
+	if t := w.guest.tenant; len(t.waiters) == 0 {
+		delete(l.queued, t)
+	}
 }
 
 // moveUp gives a guest's waiters new places, if it holds much less than it did. A connection whose calls have all been answered
@@ -121,14 +127,14 @@ func (l *Lobby) moveUp(g *Guest) {
 	defer g.mu.Unlock()
 	for _, w := range g.waiters {
 		if total := g.held + w.bytes; l.fromPool(total) < l.fromPool(w.total)/2 {
-			i := slices.Index(l.waiters, w)
-			l.waiters, w.total = slices.Delete(l.waiters, i, i+1), total
+			i := slices.Index(g.tenant.waiters, w)
+			g.tenant.waiters, w.total = slices.Delete(g.tenant.waiters, i, i+1), total
 			l.enqueue(w)
 		}
 	}
 }
 
-// admitWaiters gives memory to the lightest waiters, for as long as there is room. g is the guest that has changed.
+// admitWaiters gives memory to each tenant's lightest waiters, for as long as there is room. g is the guest that has changed.
 func (l *Lobby) admitWaiters(g *Guest) {
 	if l.waiting.Load() == 0 {
 		return
@@ -136,9 +142,12 @@ func (l *Lobby) admitWaiters(g *Guest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.moveUp(g)
-	for len(l.waiters) > 0 && l.waiters[0].guest.TryReserve(int(l.waiters[0].bytes)) {
-		close(l.waiters[0].granted)
-		l.forget(l.waiters[0])
-		l.waiters[0], l.waiters = nil, l.waiters[1:]
+	for t := range l.queued {
+		for len(t.waiters) > 0 && t.waiters[0].guest.TryReserve(int(t.waiters[0].bytes)) {
+			w := t.waiters[0]
+			t.waiters[0], t.waiters = nil, t.waiters[1:]
+			close(w.granted)
+			l.forget(w)
+		}
 	}
 }

@@ -36,12 +36,12 @@ type stalledRequest struct {
 	pooled int64
 }
 
-// stalledRequests leaves out those that are being ended. It closes the connection of one that does not end.
+// stalledRequests leaves out those that are being ended, and modest tenants'. It closes the connection of one that does not end.
 func (l *Lobby) stalledRequests() (stalled []stalledRequest, sum int64) {
 	deaf := map[*Guest]bool{}
 	for _, s := range l.worstFirst() {
 		pooled := l.fromPool(s.held)
-		if pooled == 0 {
+		if pooled == 0 || l.isModest(s.tenant) {
 			continue
 		}
 		for _, r := range s.guest.heaviestRequests() {

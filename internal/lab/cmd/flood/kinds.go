@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -33,6 +34,7 @@ const (
 	postHead = "POST /keelson.v1.%s HTTP/1.1\r\nHost: localhost\r\nKeelson-Namespace: " + namespace +
 		"\r\nContent-Type: application/%s\r\nContent-Length: %d\r\n\r\n"
 	getBody    = `{"key":"` + large + `"}`
+	pollBody   = `{"key":"quiet","prefix":true,"waitMs":30000}`
 	followBody = `{"stream":"` + large + `","limit":1000}`
 )
 
@@ -58,6 +60,10 @@ var (
 	emptyAppend     = &api.Append{Stream: "records", Records: make([][]byte, api.MaxAppendRecords)}
 	recordsBody     = api.Encode(&api.Transaction{Effects: emptyRecords})
 	transactRecords = fmt.Sprintf(postHead, "Transactions/Commit", "proto", len(recordsBody)) + string(recordsBody)
+	pollPrefix      = fmt.Sprintf(postHead, "Keys/Poll", "json", len(pollBody)) + pollBody
+	// listPadded names its workflow twice, and the second one counts. listLongPage is as large with a field that counts.
+	listPadded   = listing(append(api.Encode(&api.ListRuns{Workflow: string(padding)}), api.Encode(&api.ListRuns{Workflow: "w"})...))
+	listLongPage = listing(api.Encode(&api.ListRuns{Page: padding}))
 
 	kinds = map[string]behavior{
 		"idle":         dripping(upgrade, "\x00"),
@@ -79,6 +85,13 @@ var (
 		"pops":         calling(32, true, pop),
 		"watches":      calling(1000, true, watch),
 		"puts":         calling(1000, true, put),
+
+		// These are for a node with many partitions.
+		"prefixes-http":  posting(pollPrefix),
+		"lists-http":     posting(listPadded),
+		"pages-http":     posting(listLongPage),
+		"spread-puts":    calling(4, true, putLargeAnywhere),
+		"spread-records": calling(4, true, appendRecordsAnywhere),
 	}
 )
 
@@ -155,6 +168,7 @@ func trickleGRPC(ctx context.Context, f *flood) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/grpc")
+	request.Header.Set("Keelson-Namespace", namespace)
 	response, err := connection.RoundTrip(request)
 	if err != nil {
 		return err
@@ -283,3 +297,21 @@ func put(id *api.RequestId) *api.Call {
 }
 
 func appendRecords(id *api.RequestId) *api.Call { return doing(id, emptyRecords...) }
+
+// spreadNames is how many names the floods use that are spread over all partitions.
+const spreadNames = 512
+
+func anyName() string { return fmt.Sprint("spread", mathrand.N(spreadNames)) }
+
+func putLargeAnywhere(id *api.RequestId) *api.Call {
+	return doing(id, &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: anyName(), Value: padding[:api.MaxValueBytes]}}})
+}
+
+func appendRecordsAnywhere(id *api.RequestId) *api.Call {
+	effect := &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: anyName(), Records: emptyAppend.Records}}}
+	return doing(id, slices.Repeat([]*api.Effect{effect}, len(emptyRecords))...)
+}
+
+func listing(body []byte) string {
+	return fmt.Sprintf(postHead, "Workflows/List", "proto", len(body)) + string(body)
+}

@@ -1,5 +1,3 @@
-//go:build open
-
 package node_test
 
 import (
@@ -18,7 +16,7 @@ import (
 )
 
 // Each request announces a body and never sends it, and is replaced before it counts as stalled. Lighter requests
-// get memory first, so a heavier one waits for as long as this goes on.
+// get memory first, so a heavier one of the same token would wait for as long as this goes on.
 func TestATokenThatRenewsItsStalledRequestsCannotKeepLargeValuesFromOthers(t *testing.T) {
 	const budget, requests, announced = 64 << 20, 160, 128 << 10
 	cluster := nodetest.Start(t, nodetest.Options{Secure: true, Configure: func(_ int, cfg *node.Config) { cfg.ClientBytes = budget }})
