@@ -102,7 +102,7 @@ type Layout struct {
 	BackedUpMs int64 `protobuf:"varint,21,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"`
 	// The format that its groups should have. A node whose build does not know it stops.
 	Format uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
-	// With the version, this names the layout. It is random, and changes whenever another process writes the layout.
+	// With the version, this names the layout. It is random, and belongs to the process that wrote the layout.
 	Timeline uint64 `protobuf:"fixed64,80,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The last layout of each earlier timeline that this one descends from, oldest first, and at most 1,024. Only between nodes.
 	Ancestors []*Ancestor `protobuf:"bytes,81,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
@@ -731,6 +731,8 @@ type ReplicaStatus struct {
 	Rebuilding bool `protobuf:"varint,72,opt,name=rebuilding,proto3" json:"rebuilding,omitempty"`
 	// The nodes that it must hear from, after a reboot, to know that its disk is not an old copy. Empty if the disk is known to be old.
 	Awaited []uint32 `protobuf:"varint,73,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// Of the snapshot that it is fetching, if any.
+	SnapshotFilesLeft uint32 `protobuf:"varint,74,opt,name=snapshot_files_left,json=snapshotFilesLeft,proto3" json:"snapshot_files_left,omitempty"`
 	// A hash of every write to its state up to applied_index. Replicas of a partition have the same digest at the same index.
 	Digest uint64 `protobuf:"fixed64,90,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Why it takes no part in its group, if it does not.
@@ -876,6 +878,13 @@ func (x *ReplicaStatus) GetAwaited() []uint32 {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *ReplicaStatus) GetSnapshotFilesLeft() uint32 {
+	if x != nil {
+		return x.SnapshotFilesLeft
+	}
+	return 0
 }
 
 func (x *ReplicaStatus) GetDigest() uint64 {
@@ -2576,7 +2585,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
 	"splitBytes\x12!\n" +
 	"\fleader_zones\x18\n" +
-	" \x03(\tR\vleaderZones\"\xe5\a\n" +
+	" \x03(\tR\vleaderZones\"\x95\b\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2592,7 +2601,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"rebuilding\x18H \x01(\bR\n" +
 	"rebuilding\x12\x18\n" +
-	"\aawaited\x18I \x03(\rR\aawaited\x12\x16\n" +
+	"\aawaited\x18I \x03(\rR\aawaited\x12.\n" +
+	"\x13snapshot_files_left\x18J \x01(\rR\x11snapshotFilesLeft\x12\x16\n" +
 	"\x06digest\x18Z \x01(\x06R\x06digest\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1a\n" +
 	"\bcommands\x18\t \x01(\x04R\bcommands\x12\x16\n" +

@@ -3,8 +3,8 @@ package api
 import "slices"
 
 // A version does not identify a layout, because a directory that is started from an old folder counts the same
-// versions again. So each layout also belongs to a timeline: a series of layouts that one process has written, each
-// directly after the one before. A layout lists the timelines that led to it, and the version at which it left each.
+// versions again. So each layout also belongs to a timeline: a series of layouts that one process has written, each a
+// descendant of the one before. A layout lists the timelines that led to it, and the last version that it has of each.
 // A timeline and a version therefore name one layout, and show whether another descends from it.
 
 // MaxAncestors bounds the earlier timelines that a layout lists.

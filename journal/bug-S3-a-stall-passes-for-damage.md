@@ -19,3 +19,4 @@ The second rule made `TestDamageThatNothingReadsIsFoundAndMended` fail once: the
 
 A second reader then tried that change on one node. Random stalls of 300 ms in the log's files under large writes showed no damage, nor did `EMFILE` on its manifest. The verdict for `EIO` was taken back.
 A manifest that was missing at both looks, and then came back, still counted as damage ten seconds later: a missing file counts as wrong bytes, and so is not checked again.
+That is mended: a missing file is checked again, like one that cannot be read. `TestALogWhoseManifestComesBackIsNotDamagedForGood` fails without that.

@@ -25,3 +25,6 @@ The command takes longer after a recovery, and after the number of replicas has 
 A second reader followed the three uses in `operations.md` through the code, without running them. After `init` and `restore` every group is planned at its full size, so the new condition holds at once.
 A group grows only to its full size, so where a recovery leaves two nodes of three, the command fails until a node is added. That is right, since the heir may not stop, and the guide now says so.
 `/readyz` looks only at the node's own replicas, and so does not have the new condition.
+
+It has it now: a node is not ready while any group of the layout has too few replicas that have arrived. `TestANodeIsNotReadyWhileAGroupHasYetToGrow` fails without that.
+The exception is a cluster with too few nodes for its groups to grow. That waits for an operator, and meanwhile a load balancer must send clients to the survivors.

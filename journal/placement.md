@@ -22,7 +22,8 @@ In this order, with at most 2 moves for each node and 32 for the cluster:
 
 1. A node that has been silent for `replace_after` is lost, unless half of the nodes are silent.
 2. A replica that is unwanted (lost or drained) *and* of no use is replaced at once, even in the middle of another move. That cannot
-   weaken its group. Every other move waits until all of the group's replicas are well.
+   weaken its group. Every other move waits until all of the group's replicas are well. One that holds up an operation for `replace_after`
+   is [replaced too](bug-O10-O11-O12-operations-wait-for-ever.md).
 3. Groups get the right number of replicas, and leave drained nodes.
 4. A replica leaves a zone that has two more of its group than another has.
 5. A replica or a lead moves if that has paid for all of `balance_after`. [Zones](zones.md) adds where leads go, and which of a group's zones it must have.

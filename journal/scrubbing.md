@@ -15,8 +15,8 @@ its manifest. A goroutine beside the replica's loop checks them one by one, so t
   Pebble can check a table, but not a blob file, so we decode that one's index ourselves.
 - **Direct I/O.** The page cache would answer with the good copy that it still has. Dropping its pages first would take them from requests too.
 - **One pace for the node**, 8 MiB a second, however many replicas it has. Between scrubs a replica has one timer, and sends nothing.
-- **A scrub follows each opening**, because the time of the last one is not saved. So a node that restarts more often than a scrub takes never ends one, and its
-  `keelson_scrub_age_seconds` starts again each time. Saving the position would mend that, and was not built.
+- **A scrub follows each opening**, since the files may have changed meanwhile. A node that restarts more often than a scrub takes never ends one.
+  So each begins at a random part, and `keelson_scrub_age_seconds` [outlasts restarts](bug-lead23-scrubs-and-restarts.md).
 
 ## When a damaged replica is given up
 

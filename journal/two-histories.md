@@ -17,14 +17,15 @@ A node must judge a layout without the directory, however many versions it has m
 | The hashes of the last N versions | The controller may write four versions a second, so a node that is away during one rebalancing could pass any N that fits in a layout. |
 | A version vector over the nodes | An old folder is the same node with a shorter memory. Its entry soon passes the real one, and it then looks like a descendant. |
 | A new timeline only where we know that history may fork, as in PostgreSQL | It is the smallest, but misses each fork that we have not thought of, such as a folder left behind with its witness. |
-| **A new timeline whenever another process writes** | Chosen. |
+| A new timeline whenever another process writes | It was chosen first, and [overflowed](bug-K17-long-away.md) behind a load balancer. |
+| **A timeline for each process that writes** | Chosen. |
 
-Each layout has a random *timeline* beside its version, and lists the last version that it has of each earlier timeline. A process goes on in a timeline only from the
-layout that it wrote last, and gives up that right before it tries, so a write with an unknown outcome ends the timeline too. Each timeline is therefore a chain with
+Each layout has a random *timeline* beside its version, and lists the last version that it has of each earlier timeline. A process goes on in a timeline only from a
+descendant of the layout that it wrote last, and a write with an unknown outcome ends the timeline. Each timeline is therefore a chain with
 at most one layout for each version. So B descends from A exactly if B is on A's timeline with a version at least as high, or lists that timeline with such a version.
 Gossip and the dial of a link name the timeline along with the version, and a link between two histories is refused.
 
-**The bound** is 1,024 earlier timelines, of any length. It counts how often the writer changed, as between an operator's command and the controller. A node that has
+**The bound** is 1,024 earlier timelines, of any length. It counts the processes that have written, and their writes with unknown outcomes. A node that has
 missed more cannot tell, and does the safe thing: it reports two histories and keeps everything. An operator then moves its `identity` file aside.
 
 **Recovery is the one exception.** It begins from the newest layout that the survivors have. The lost directory may have written a later one, which can still reach a

@@ -66,13 +66,19 @@ func leaderOf(replicas map[uint32]*api.ReplicaStatus) (leader *api.ReplicaStatus
 	return leader
 }
 
+// CheckGrown fails while a group has too few replicas to spare one, as after a recovery. Three are the fewest that can.
+func CheckGrown(layout *api.Layout, p *api.Partition) error {
+	if len(p.Nodes) < min(3, int(layout.Replicas), len(layout.Nodes)) {
+		return fmt.Errorf("partition %d has only %d of its %d replicas", p.Id, len(p.Nodes), layout.Replicas)
+	}
+	return nil
+}
+
 func checkCaughtUp(before, now *api.ClusterStatus) error {
 	earlier, later := replicasOf(before), replicasOf(now)
-	// Three replicas are the fewest that can spare one. A group has fewer after a recovery, until it is moved.
-	needed := min(3, int(now.Layout.Replicas), len(now.Layout.Nodes))
 	for _, p := range now.Layout.Partitions {
-		if len(p.Nodes) < needed {
-			return fmt.Errorf("partition %d has only %d of its %d replicas", p.Id, len(p.Nodes), now.Layout.Replicas)
+		if err := CheckGrown(now.Layout, p); err != nil {
+			return err
 		}
 		for _, node := range p.Nodes {
 			switch r := later[p.Id][node]; {

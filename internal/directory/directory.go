@@ -15,7 +15,6 @@ package directory
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -117,19 +116,23 @@ func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
 
 // Writer changes the layout. A process needs only one, and the fewer it has, the fewer timelines it begins.
 type Writer struct {
-	// Driver must be trusted with the directory.
-	Driver *driver.Driver
+	driver *driver.Driver
+	// turn holds the writer's timeline, except during a write.
+	turn chan timeline
+}
 
-	// last is the layout that it wrote last, until it tries to write a child of that. So it never makes two
-	// layouts with one timeline and version, even if an outcome is unknown or the directory goes back.
-	last atomic.Pointer[api.Ancestor]
+// NewWriter needs a driver that is trusted with the directory.
+func NewWriter(d *driver.Driver) *Writer {
+	w := &Writer{driver: d, turn: make(chan timeline, 1)}
+	w.turn <- timeline{}
+	return w
 }
 
 // Change applies edit to the newest layout, as often as it takes to win against other changes. An
 // edit that changes nothing writes nothing.
 func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
 	for {
-		parent, keyVersion, err := read(ctx, w.Driver)
+		parent, keyVersion, err := read(ctx, w.driver)
 		if err != nil {
 			return nil, err
 		}
@@ -140,7 +143,7 @@ func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) 
 		if proto.Equal(layout, parent) {
 			return layout, nil
 		}
-		switch err := w.write(ctx, layout, parent, keyVersion); {
+		switch err := w.write(ctx, layout, parent, keyVersion, false); {
 		case err == nil:
 			return layout, nil
 		case driver.Refusal(err).GetCode() != api.Code_CODE_CONFLICT:
@@ -149,29 +152,44 @@ func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) 
 	}
 }
 
-// Branch writes a layout that differs from the newest only in its history. It makes one attempt.
+// Branch writes a layout that differs from the newest only in that it begins a timeline. It makes one attempt.
 func (w *Writer) Branch(ctx context.Context) (*api.Layout, error) {
-	parent, keyVersion, err := read(ctx, w.Driver)
+	parent, keyVersion, err := read(ctx, w.driver)
 	if err != nil {
 		return nil, err
 	}
 	layout := proto.CloneOf(parent)
-	return layout, w.write(ctx, layout, parent, keyVersion)
+	return layout, w.write(ctx, layout, parent, keyVersion, true)
 }
 
 // write makes layout the child of parent, and puts it in the directory if the key still has that version.
-func (w *Writer) write(ctx context.Context, layout, parent *api.Layout, keyVersion uint64) error {
+func (w *Writer) write(ctx context.Context, layout, parent *api.Layout, keyVersion uint64, branch bool) error {
 	layout.Version = parent.Version + 1
 	if !proto.Equal(layout.Settings, parent.Settings) {
 		layout.Configured = layout.Version
 	}
-	if last := w.last.Swap(nil); last == nil || last.Timeline != parent.Timeline || last.Version != parent.Version {
+	var own timeline
+	select {
+	case own = <-w.turn:
+		defer func() { w.turn <- own }()
+	case <-ctx.Done():
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the directory has yet to answer an earlier change of the layout: try again")
+	}
+	if branch || !own.mayFollow(parent) {
 		Branch(layout, parent)
+	} else {
+		descend(layout, parent, own.id)
 	}
 	put := &api.Put{Key: layoutKey, Value: api.Encode(layout), IfVersion: &keyVersion}
-	_, err := w.Driver.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}})
-	if err == nil {
-		w.last.Store(&api.Ancestor{Timeline: layout.Timeline, Version: layout.Version})
+	_, err := w.driver.Do(ctx, &api.Command{Namespace: api.DirectoryNamespace, Effects: []*api.Effect{{Kind: &api.Effect_Put{Put: put}}}})
+	switch refusal := driver.Refusal(err); {
+	case err == nil:
+		own = timeline{id: layout.Timeline, written: layout.Version, tried: layout.Version}
+	case layout.Timeline != own.id: // It was not at stake.
+	case refusal.GetCode() == api.Code_CODE_CONFLICT && !refusal.OutcomeUnknown:
+		own.tried = layout.Version
+	default:
+		own = timeline{}
 	}
 	return err
 }

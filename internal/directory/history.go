@@ -10,11 +10,29 @@ import (
 
 // Branch makes next a child of parent, and the first layout of a new timeline.
 func Branch(next, parent *api.Layout) {
-	kept := parent.Ancestors[max(0, len(parent.Ancestors)+1-api.MaxAncestors):]
-	next.Ancestors = append(slices.Clone(kept), &api.Ancestor{Timeline: parent.Timeline, Version: parent.Version})
 	var id [8]byte
 	_, _ = rand.Read(id[:]) // never fails
-	next.Timeline = binary.BigEndian.Uint64(id[:])
+	descend(next, parent, binary.BigEndian.Uint64(id[:]))
+}
+
+// descend makes next a child of parent, in a timeline all of whose layouts parent includes.
+func descend(next, parent *api.Layout, timeline uint64) {
+	all := append(slices.Clone(parent.Ancestors), &api.Ancestor{Timeline: parent.Timeline, Version: parent.Version})
+	all = slices.DeleteFunc(all, func(a *api.Ancestor) bool { return a.Timeline == timeline })
+	next.Timeline, next.Ancestors = timeline, all[max(0, len(all)-api.MaxAncestors):]
+}
+
+// timeline is what a Writer knows of its own. Each layout in a timeline descends from the one before, though others may
+// have written in between. So the writer gives it up if the outcome of a write is unknown, or if the directory goes back.
+type timeline struct {
+	id uint64
+	// written is the version of its last layout, or 0 if there is none. tried is that, or a later one that met a conflict.
+	written, tried uint64
+}
+
+// mayFollow tells whether a child of parent may be in the timeline.
+func (t timeline) mayFollow(parent *api.Layout) bool {
+	return t.written != 0 && parent.Includes(t.id, t.written) && parent.Version >= t.tried
 }
 
 // Supersedes tells whether an operator has recovered the directory in one layout's history, and not in the other's.

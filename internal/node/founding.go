@@ -30,6 +30,9 @@ type emptiness struct {
 	reservedUntil time.Time
 	// caller is the last node that took this one for a peer.
 	caller string
+	// adopted is an identity that is on the disk, though the node has yet to become that member. founded belongs to it.
+	adopted *nodepb.Identity
+	founded bool
 }
 
 // Init founds a cluster on the nodes that init names, of which this need not be one.
@@ -43,6 +46,9 @@ type founding struct{ *Node }
 func (f founding) Reserve(_ context.Context, identity *nodepb.Identity) (*nodepb.Reservation, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.empty.adopted != nil {
+		return nil, errors.New("the node has yet to finish an earlier founding or restore, and goes on trying: see its log, and try again")
+	}
 	if f.isMemberOf(identity) {
 		return &nodepb.Reservation{}, nil
 	}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -93,9 +95,26 @@ func TestANodeBelievesADescendantHoweverManyVersionsItHasMissed(t *testing.T) {
 func TestANodeThatHasMissedTooManyTimelinesKeepsEverythingAndCanBeBroughtBack(t *testing.T) {
 	c := operate(t, nodetest.Options{Nodes: 3})
 	c.Stop(2)
-	for i := range api.MaxAncestors + 10 {
-		c.changeLayout(i % 2)
+	// It is as if the others had been restarted between any two changes.
+	c.Stop(0)
+	c.Stop(1)
+	var layout *api.Layout
+	for i := range 2 {
+		disk := folder.Folder{FS: vfs.Default, Dir: c.Dir(i)}
+		identity := sure(disk.LoadIdentity())
+		if i == 0 {
+			for layout = identity.Layout; layout.Version < api.MaxAncestors+10; {
+				next := proto.CloneOf(layout)
+				next.Version++
+				directory.Branch(next, layout)
+				layout = next
+			}
+		}
+		identity.Layout = layout
+		c.check(disk.SaveIdentity(identity))
+		c.Restart(i)
 	}
+	c.changeLayout(0)
 	if n := len(c.Node(0).Layout().Ancestors); n != api.MaxAncestors {
 		t.Fatalf("the layout has %d ancestors", n)
 	}

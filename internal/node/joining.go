@@ -23,6 +23,9 @@ const (
 	// The delay between attempts grows with the wait, or a thousand empty nodes would keep their seeds busy.
 	seekDelay    = 200 * time.Millisecond
 	maxSeekDelay = time.Second
+	// A node asks so many others, for so long, whether its place is still there.
+	maxAskedAround = 32
+	askAroundTime  = time.Second
 )
 
 // seekCluster asks around until the node is a member.
@@ -32,6 +35,10 @@ func (n *Node) seekCluster() {
 	began := time.Now()
 	for n.Layout() == nil {
 		n.mu.Lock()
+		if err := n.resumeAdoption(); err != nil && err.Error() != complaints[""] && n.ctx.Err() == nil {
+			complaints[""] = err.Error()
+			n.logger.Warn("cannot start as part of the cluster, and will keep trying", "error", err)
+		}
 		addrs := append(slices.Clone(n.cfg.Join), n.empty.caller)
 		n.mu.Unlock()
 		for _, addr := range addrs {
@@ -66,7 +73,7 @@ func (n *Node) free() bool {
 }
 
 func (n *Node) freeLocked() bool {
-	return n.Layout() == nil && n.ctx.Err() == nil && time.Now().After(n.empty.reservedUntil)
+	return n.Layout() == nil && n.ctx.Err() == nil && n.empty.adopted == nil && time.Now().After(n.empty.reservedUntil)
 }
 
 // join makes one attempt.
@@ -90,12 +97,34 @@ func (n *Node) join(addr string) error {
 		// be waiting for this very node, so a place can be taken up without it.
 		switch newest, err := n.apply(layout); {
 		case err == nil:
-			layout = newest
+			return n.takePlace(newest)
 		case layout.NodeAt(n.Addr()) == nil || driver.Refusal(err).GetCode() == api.Code_CODE_CONFLICT:
 			return err
 		}
 	}
+	if err := n.checkNotRemoved(layout); err != nil {
+		return err
+	}
 	return n.takePlace(layout)
+}
+
+// checkNotRemoved asks around before the node takes up a place on the word of one peer, whose layout may be old.
+// With the id of a removed node, it could never start again.
+func (n *Node) checkNotRemoved(layout *api.Layout) error {
+	own := layout.NodeAt(n.Addr())
+	if own == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, askAroundTime)
+	defer cancel()
+	removed := peers.Survey(layout.Nodes[:min(len(layout.Nodes), maxAskedAround)], func(other *api.Node) bool {
+		theirs, _ := n.peers.Cluster(other.Addr).GetLayout(ctx, &api.Empty{}) // One that does not answer knows nothing.
+		return theirs.GetClusterId() == layout.ClusterId && theirs.Removed(own.Id)
+	})
+	if slices.Contains(removed, true) {
+		return fmt.Errorf("that node takes this one for node %d, which has been removed: a new node needs --join, and the directory", own.Id)
+	}
+	return nil
 }
 
 // apply asks the directory for a place, and gives its layout.

@@ -1,10 +1,9 @@
-//go:build open
-
 package node_test
 
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,5 +41,28 @@ func TestANodeCatchesUpHoweverManyChangesOfTheLayoutItHasMissed(t *testing.T) {
 				t.Errorf("the node is back with its own disk, and serves nothing: %v\nit says: %s", err, status.GetDivergence())
 			}
 		})
+	}
+}
+
+// Changes that compete, within one node and between two, meet conflicts.
+func TestChangesThatCompeteBeginNoFurtherTimelines(t *testing.T) {
+	c := operate(t, nodetest.Options{Nodes: 3})
+	c.changeLayout(0)
+	var all sync.WaitGroup
+	for i := range 6 {
+		all.Go(func() {
+			for j := range 40 {
+				wish := &api.CreateToken{Name: fmt.Sprint("job-", i, "-", j), Right: api.Right_RIGHT_READ, Namespace: "default"}
+				if _, err := apiconnect.NewTokensClient(c.Client.At(c.Addrs[i%2])).Create(t.Context(), wish); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	all.Wait()
+	c.changeLayout(0)
+	// They are the founding's and the other node's. An election may cost a few more.
+	if ancestors := c.Node(0).Layout().Ancestors; len(ancestors) > 8 {
+		t.Errorf("the changes of two nodes have left %d timelines", len(ancestors))
 	}
 }

@@ -41,7 +41,21 @@ func (n *Node) adopt(identity *nodepb.Identity, founded bool) error {
 	if err := n.folder.SaveIdentity(identity); err != nil {
 		return fmt.Errorf("save the node's identity: %w", err)
 	}
-	return n.become(identity, founded)
+	n.empty.adopted, n.empty.founded = identity, founded
+	return n.resumeAdoption()
+}
+
+// resumeAdoption makes the node a member if it has saved an identity, as a restart would. It needs mu.
+func (n *Node) resumeAdoption() error {
+	if n.empty.adopted == nil || n.ctx.Err() != nil {
+		return n.ctx.Err()
+	}
+	if err := n.become(n.empty.adopted, n.empty.founded); err != nil {
+		n.empty.founded = false // The others may go on meanwhile.
+		return err
+	}
+	n.empty.adopted = nil
+	return nil
 }
 
 // become makes the node the member that its disk says it is.

@@ -173,7 +173,7 @@ func syncAndClose(file vfs.File, err error) error {
 func (f folder) readFile(name string, start, end int64) ([]byte, error) {
 	file, err := f.fs.Open(f.path(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, damaged("%s is missing", name)
+		return nil, fmt.Errorf("%w: %s is missing: %w", ErrDamaged, name, fs.ErrNotExist)
 	} else if err != nil {
 		return nil, err
 	}

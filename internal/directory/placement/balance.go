@@ -41,7 +41,7 @@ func (r *round) balanceReplicas() {
 
 // betterPlace is nil unless g's replica on from should go elsewhere. Zones count for more than load.
 func (s *survey) betterPlace(g *group, from *node) (to *node, why string) {
-	to = s.target(g, from, func(n *node) bool { return !n.ailing })
+	to = s.target(g, from, func(n *node) bool { return !n.ailing && !n.shunned })
 	if to == nil || !from.wanted() || !from.answers() {
 		return nil, ""
 	}

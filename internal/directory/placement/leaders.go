@@ -11,13 +11,19 @@ import (
 // forPreference is the reason for a move or a hand-over that serves Settings.LeaderZones.
 const forPreference = "leaders are preferred in that zone"
 
+// forLinks is the reason for a hand-over that goes around a cut link. It is followed after cutLinkMs.
+const (
+	forLinks  = "that node has links to more of its replicas"
+	cutLinkMs = 2000
+)
+
 // balanceLeaders hands leads to followers that are better placed for them. Such a node has had all of its
 // replicas well for the whole wait, so a lead that has left a failing node is not pulled back while it fails.
 // No node takes part in two hand-overs at once.
 func (r *round) balanceLeaders() {
 	engaged := map[*node]bool{}
 	for _, g := range r.groups {
-		if g.obstacle() != "" {
+		if g.leader == nil {
 			continue
 		}
 		from := g.leader
@@ -39,11 +45,19 @@ func (r *round) balanceLeaders() {
 
 // betterLeader is why a node should lead g in place of its leader, or empty if it should not.
 //
-// Health counts for most, then the operator's preference, then the load of the nodes, and last the number of leads in
-// each zone. No reason is followed at the cost of an earlier one, so hand-overs come to an end. Zones go by numbers
-// and not by load, because the aim is to limit what the loss of one interrupts, and a hot spot must not move leads.
+// Raft takes no detour, so a replica that the leader has no link to stays unwell. Links therefore count for most, and are
+// the only reason that does not wait for all to be well. Next is health, then the operator's preference, then the load
+// of the nodes, and last the number of leads in each zone. No reason is followed at the cost of an earlier one, so hand-overs
+// come to an end. Zones go by numbers and not by load, because the aim is to limit what the loss of one interrupts,
+// and a hot spot must not move leads.
 func (s *survey) betterLeader(g *group, to *node) (why string) {
 	from := g.leader
+	switch here, there := g.cutLinks(from), g.cutLinks(to); {
+	case there < here && g.unwell() != "" && g.well(to) && to.replica(g.Id).Ailment == nil:
+		return forLinks
+	case there > here || g.obstacle() != "":
+		return ""
+	}
 	switch here, there := g.prefers(from.Zone), g.prefers(to.Zone); {
 	case to.ailing || !to.wanted() || here && !there:
 		return ""
@@ -61,9 +75,26 @@ func (s *survey) betterLeader(g *group, to *node) (why string) {
 	return fmt.Sprintf("their zones lead %d and %d partitions", here, there)
 }
 
+// cutLinks counts the members of g to which a node has no direct link.
+func (g *group) cutLinks(n *node) (count int) {
+	for _, other := range g.members {
+		if other.answers() && (n.detoursTo(other) || other.detoursTo(n)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *node) detoursTo(other *node) bool {
+	return slices.ContainsFunc(n.status.GetDetours(), func(d *api.Detour) bool { return d.To == other.Id })
+}
+
 // waitFor is how long a reason must have held before it is followed. The operator's preference is a wish and
 // not a matter of balance, so it is followed even while the balancer is switched off.
 func (r *round) waitFor(why string) (ms int64) {
+	if why == forLinks {
+		return cutLinkMs
+	}
 	if ms = r.layout.Settings.BalanceAfterMs; ms == 0 && why == forPreference {
 		return api.DefaultSettings().BalanceAfterMs
 	}

@@ -58,7 +58,7 @@ func (r *round) finishMoves() {
 func (r *round) repair() {
 	for _, g := range r.groups {
 		// Until a split's new half has a leader, a silent node's log of the old one may be its only way to exist.
-		if from := g.broken(); from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
+		if from := g.broken(r.layout.Replicas); from != nil && (g.OtherHalf == 0 || r.group(g.OtherHalf).leader != nil) {
 			r.replace(g, from)
 		}
 	}
@@ -76,36 +76,44 @@ func (r *round) repair() {
 	}
 }
 
-// broken is a node whose replica is neither wanted nor of any use. Replacing it cannot weaken the
-// group, so that need not wait for the others to be well, nor for a move or split that it holds up.
-func (g *group) broken() *node {
+// broken is a node whose replica is of no use, and either is not wanted or has stalled an operation. Replacing it cannot
+// weaken the group, so that need not wait for the others to be well, nor for a move or split that it holds up.
+func (g *group) broken(replicas uint32) *node {
 	if g.leader == nil || g.Splitting || g.report.SlotEnd != g.SlotEnd {
 		return nil
 	}
 	for _, n := range g.members {
-		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n) && g.OtherHalf == 0) {
+		if !n.wanted() && (n.failure() != "" || n.answers() && !g.well(n)) {
 			return n
 		}
+	}
+	if len(g.stalled) > 0 && g.unsettled(replicas) {
+		return g.stalled[0]
 	}
 	return nil
 }
 
 func (r *round) replace(g *group, from *node) {
-	if len(g.members) > int(r.layout.Replicas) && from.silent() {
+	stalled, why := slices.Contains(g.stalled, from), "that node is "+choose(from.Lost, "lost", "being emptied")
+	if stalled && from.wanted() {
+		why = "the replica there has stalled: " + cmp.Or(g.trouble(from), "the layout cannot be saved")
+		r.shun(from)
+	}
+	if len(g.members) > int(r.layout.Replicas) && (from.failure() != "" || stalled) {
 		r.move(g, "it has too many replicas", []*node{from}, nil)
 	} else if to := r.freeTarget(g, from); to != nil && r.hasRoom(g) {
-		r.move(g, "that node is "+choose(from.Lost, "lost", "being emptied"), []*node{from}, []*node{to})
+		r.move(g, why, []*node{from}, []*node{to})
 	}
 }
 
 // freeTarget settles for a heavier node if the lightest is busy, but not for a worse zone.
 func (r *round) freeTarget(g *group, from *node) *node {
-	ideal := r.target(g, from, anyNode)
+	ideal := r.target(g, from, func(n *node) bool { return !n.shunned })
 	if ideal == nil {
-		return nil
+		return r.lastResort(g)
 	}
 	for _, fit := range []func(*node) bool{(*node).ready, (*node).hasRoom} {
-		if to := r.target(g, from, fit); to != nil && g.crowd(to.Zone, from) == g.crowd(ideal.Zone, from) {
+		if to := r.target(g, from, func(n *node) bool { return !n.shunned && fit(n) }); to != nil && g.crowd(to.Zone, from) == g.crowd(ideal.Zone, from) {
 			return to
 		}
 	}

@@ -21,8 +21,7 @@ const (
 func Concerned(layout *api.Layout) []uint32 {
 	concerned := map[uint32]bool{}
 	for _, g := range newSurvey(layout, nil).groups {
-		if g.moving() || g.SplitAt != 0 || g.OtherHalf != 0 || len(g.members) != int(layout.Replicas) ||
-			slices.ContainsFunc(g.members, func(n *node) bool { return !n.wanted() }) {
+		if g.unsettled(layout.Replicas) {
 			for _, id := range g.Hosts() {
 				concerned[id] = true
 			}
@@ -47,12 +46,12 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 	for _, n := range layout.Nodes {
 		if groups := held[n.Id]; len(groups) > 0 || n.Duty == api.Duty_DUTY_REMOVE {
 			kind := map[api.Duty]string{api.Duty_DUTY_HOST: "replace", api.Duty_DUTY_DRAIN: "drain", api.Duty_DUTY_REMOVE: "remove"}[n.Duty]
-			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waitingOf(groups, shortage))
+			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), s.waitingOf(groups, shortage))
 		}
 	}
 	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return len(g.Nodes) == int(layout.Replicas) && !g.Resizing })
 	if len(resized) > 0 {
-		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), waitingOf(resized, shortage))
+		list("replicas", layout.Replicas, fmt.Sprintf("%d of %d groups done", len(s.groups)-len(resized), len(s.groups)), s.waitingOf(resized, shortage))
 	}
 	for _, g := range s.groups {
 		if g.moving() {
@@ -89,7 +88,7 @@ func (s *survey) shortage() string {
 }
 
 // waitingOf is what stands between groups and the moves that they need.
-func waitingOf(groups []*group, shortage string) string {
+func (s *survey) waitingOf(groups []*group, shortage string) string {
 	if i := slices.IndexFunc(groups, (*group).moving); i >= 0 {
 		g := groups[i]
 		return fmt.Sprintf("the move of %v %s, and so for %s", g, g.course(), g.arrival())
@@ -100,7 +99,7 @@ func waitingOf(groups []*group, shortage string) string {
 			return fmt.Sprint("a leader of ", g)
 		case shortage != "":
 			return shortage
-		case obstacle != "" && g.broken() == nil:
+		case obstacle != "" && g.broken(s.layout.Replicas) == nil:
 			return obstacle
 		}
 	}

@@ -7,6 +7,7 @@
 //
 //	survey.go      the layout joined to the statuses, on which all the rest works
 //	moves.go       moves that the layout calls for; balance.go, those that even out the load
+//	stalls.go      how long a replica that is not well may hold up an operation
 //	leaders.go     which replica leads: preferred zones, and even shares for nodes and zones
 //	splits.go      the stages of a split
 //	wishes.go      an operator's edits; recovery.go, the one after a lost majority
@@ -41,9 +42,10 @@ type Decision struct {
 type HandOver struct{ Partition, From, To uint32 }
 
 // Planner remembers only how long each of its findings has held, so that it acts on none that
-// passes. A new one, which is the zero value, counts afresh.
+// passes, and on which nodes replicas have stalled. A new one, which is the zero value, counts afresh.
 type Planner struct {
-	held map[finding]time.Duration
+	held    map[finding]time.Duration
+	shunned []uint32
 }
 
 // finding is something that will be acted on if it lasts.
@@ -59,6 +61,8 @@ type round struct {
 	elapsed      time.Duration
 	before, held map[finding]time.Duration
 	changed      bool
+	// shunned has the nodes on which replicas have stalled, the latest last.
+	shunned []uint32
 }
 
 // Decide changes neither layout nor statuses. elapsed is the time since the last call.
@@ -67,7 +71,9 @@ type round struct {
 func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Duration) Decision {
 	next := proto.CloneOf(layout)
 	next.Version++
-	r := &round{survey: newSurvey(next, statuses), elapsed: elapsed, before: p.held, held: map[finding]time.Duration{}}
+	r := &round{survey: newSurvey(next, statuses), elapsed: elapsed, before: p.held, held: map[finding]time.Duration{}, shunned: p.shunned}
+	r.recallShunned()
+	r.findStalls()
 	r.markLost()
 	r.finishMoves()
 	r.advanceSplits()
@@ -76,7 +82,7 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.proposeSplits()
 	r.balanceReplicas()
 	r.balanceLeaders()
-	p.held = r.held
+	p.held, p.shunned = r.held, r.shunned
 	if r.changed {
 		r.Layout = next
 	}

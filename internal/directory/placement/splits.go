@@ -33,9 +33,9 @@ func (r *round) advanceSplits() {
 				g.OtherHalf, other.OtherHalf = 0, 0
 				r.change("the split into %v and %v is over", g, other)
 			}
-		case g.Splitting && g.unwell() != "":
+		case g.Splitting && (g.unwell() != "" || len(g.stalled) > 0):
+			r.change("the split of %v is put off, and waits for %s", g, g.unready())
 			g.Splitting, g.Readied = false, 0
-			r.change("the split of %v is put off, and waits for %s", g, g.unwell())
 		case g.Splitting:
 			if r.lasted(finding{what: "getting ready", partition: g.Id}, readyingMs) && g.unaware() == nil {
 				r.divide(g)
@@ -65,11 +65,15 @@ func (r *round) reserveID(g *group) {
 // A fork must reach no such node, since a recovery that had only its layout to go by could not repeat the division.
 func (g *group) unaware() *node {
 	for _, n := range g.members {
-		if n.answers() && n.status.SavedLayoutVersion < g.Readied {
+		if g.isUnaware(n) {
 			return n
 		}
 	}
 	return nil
+}
+
+func (g *group) isUnaware(n *node) bool {
+	return n.answers() && n.status.SavedLayoutVersion < g.Readied
 }
 
 // divide is the split's commit point.

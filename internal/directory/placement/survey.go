@@ -41,6 +41,8 @@ type node struct {
 	// ailing is set if a replica that it has had for some time is not well, or any has an ailment.
 	// Neither balance nor a preferred zone gives such a node anything.
 	ailing bool
+	// shunned is set if a replica has lately stalled on it.
+	shunned bool
 }
 
 type group struct {
@@ -53,6 +55,8 @@ type group struct {
 	weight, leadWeight float64
 	// leaderZones are those in which it should be led. The directory has none.
 	leaderZones []string
+	// stalled are the members whose replicas have been waited for long enough.
+	stalled []*node
 }
 
 func newSurvey(layout *api.Layout, statuses Statuses) *survey {
@@ -106,9 +110,9 @@ func (s *survey) newGroup(p *api.Partition) *group {
 }
 
 // countMove adds g's move to those under way, or takes it away again. One that has no leader or
-// waits for a silent node costs nothing, and must not hold up the others.
+// waits for a silent node or a failed disk costs nothing, and must not hold up the others.
 func (s *survey) countMove(g *group, n int) {
-	if !g.moving() || g.leader == nil || slices.ContainsFunc(g.Arriving, func(id uint32) bool { return !s.nodes[id].answers() }) {
+	if !g.moving() || g.leader == nil || slices.ContainsFunc(g.Arriving, func(id uint32) bool { return !s.nodes[id].works() }) {
 		return
 	}
 	s.moves += n
@@ -198,6 +202,12 @@ func (g *group) inZone(zone string, apartFrom *node) (count int) {
 }
 
 func (g *group) moving() bool { return len(g.Arriving)+len(g.Leaving) > 0 }
+
+// unsettled is true while an operation concerns g, which should have so many replicas.
+func (g *group) unsettled(replicas uint32) bool {
+	return g.moving() || g.SplitAt != 0 || g.OtherHalf != 0 || len(g.members) != int(replicas) ||
+		slices.ContainsFunc(g.members, func(n *node) bool { return !n.wanted() })
+}
 
 func (g *group) well(n *node) bool { return g.trouble(n) == "" }
 

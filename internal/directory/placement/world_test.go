@@ -32,6 +32,8 @@ type world struct {
 	unheard map[uint32]bool
 	// unsaved nodes answer, but cannot save the layout.
 	unsaved map[uint32]bool
+	// full nodes answer, but their replicas are stopped.
+	full map[uint32]bool
 	// rate and size give what the slots [from, to) carry.
 	rate, size func(from, to uint32) uint64
 	// Statuses are renewed with this chance in each round.
@@ -74,6 +76,7 @@ func newWorld(t tester, partitions, replicas int, zones ...string) *world {
 	}
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), layout: layout, groups: map[uint32]*group{}, down: map[uint32]bool{}, unheard: map[uint32]bool{},
+		full: map[uint32]bool{},
 		rate: nothing, size: nothing, freshness: 1, statuses: placement.Statuses{}, lastNode: uint32(len(zones)),
 	}
 	w.found()
@@ -170,7 +173,7 @@ func (w *world) round() (decided bool) {
 }
 
 func (w *world) up(nodes []uint32) []uint32 {
-	return slices.DeleteFunc(slices.Clone(nodes), func(id uint32) bool { return w.down[id] })
+	return slices.DeleteFunc(slices.Clone(nodes), func(id uint32) bool { return w.down[id] || w.full[id] })
 }
 
 func (w *world) advance(p *api.Partition) {
@@ -178,7 +181,7 @@ func (w *world) advance(p *api.Partition) {
 	if g == nil {
 		return
 	}
-	if g.leader != 0 && len(w.down) == 0 && g.placed == p.Placed && g.slotEnd == p.SlotEnd {
+	if g.leader != 0 && len(w.down)+len(w.full) == 0 && g.placed == p.Placed && g.slotEnd == p.SlotEnd {
 		return
 	}
 	up := w.up(g.voters)
@@ -191,7 +194,7 @@ func (w *world) advance(p *api.Partition) {
 	case g.slotEnd != p.SlotEnd:
 		w.groups[p.OtherHalf] = &group{voters: slices.Clone(g.voters), placed: g.placed, slot: p.SlotEnd, slotEnd: g.slotEnd}
 		g.slotEnd = p.SlotEnd
-	case g.placed != p.Placed && !slices.ContainsFunc(p.Nodes, func(id uint32) bool { return w.down[id] && !slices.Contains(g.voters, id) }):
+	case g.placed != p.Placed && !slices.ContainsFunc(p.Nodes, func(id uint32) bool { return (w.down[id] || w.full[id]) && !slices.Contains(g.voters, id) }):
 		if g.voters, g.placed = slices.Clone(p.Nodes), p.Placed; !slices.Contains(g.voters, g.leader) {
 			g.leader = 0
 		}
@@ -223,8 +226,14 @@ func (w *world) report() {
 
 func (w *world) replica(partition uint32, g *group, node uint32) *api.ReplicaStatus {
 	r := &api.ReplicaStatus{Partition: partition, Role: "learner"}
+	if w.full[node] {
+		return &api.ReplicaStatus{Partition: partition, Role: "stopped", Problem: "no space left on device"}
+	}
 	if slices.Contains(g.voters, node) {
 		r.Role, r.Placed, r.Slot, r.SlotEnd = "follower", g.placed, g.slot, g.slotEnd
+	}
+	if r.Role == "learner" {
+		r.Leader = g.leader
 	}
 	if g.leader == node {
 		r.Role = "leader"
@@ -288,14 +297,14 @@ func (w *world) check(next *api.Layout) {
 			unwell := slices.DeleteFunc(slices.Clone(old.Nodes), func(id uint32) bool { return w.saysItVotes(id, p.Id) })
 			mends := slices.ContainsFunc(unwell, func(id uint32) bool { return !slices.Contains(p.Nodes, id) })
 			require(mends || len(unwell) == 0, "%v moves while %v are not well", p, unwell)
-			require(p.OtherHalf == 0 || w.statuses[p.Leaving[len(p.Leaving)-1]].Error != "", "%v moves while it is split", p)
+			require(p.OtherHalf == 0 || slices.Contains(unwell, p.Leaving[len(p.Leaving)-1]), "%v moves while it is split", p)
 		}
 	}
 	require(slot == api.DirectorySlot+1, "the slots end at %d", slot)
 }
 
 func (w *world) saysItVotes(node, partition uint32) bool {
-	return slices.ContainsFunc(w.statuses[node].GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.Role != "learner" })
+	return slices.ContainsFunc(w.statuses[node].GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.TakesPart() })
 }
 
 // counts are how many replicas of data partitions each node has, and how many it leads.

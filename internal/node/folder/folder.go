@@ -4,6 +4,7 @@
 //	identity       the node's id and its copy of the layout (identity.go)
 //	cluster-ID     empty, and says whose replicas these are
 //	probe          written to find out whether the disk works
+//	reserve-N      room for saving the identity on a full disk (reserve.go)
 //	partition-N    a replica, whose contents are package replica's business
 //	deleted-N      a replica that is being deleted
 //	restoring-ID   the copies of a backup that is being restored (staging.go)
@@ -27,6 +28,7 @@ const (
 	lockFile      = "lock"
 	probeFile     = "probe"
 	identityFile  = "identity"
+	reservePrefix = "reserve-"
 	clusterPrefix = "cluster-"
 	replicaPrefix = "partition-"
 	trashPrefix   = "deleted-"

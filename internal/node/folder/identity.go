@@ -43,11 +43,27 @@ func (f Folder) LoadIdentity() (*nodepb.Identity, error) {
 	return identity, nil
 }
 
-// SaveIdentity is atomic and durable.
-func (f Folder) SaveIdentity(identity *nodepb.Identity) error {
+// SaveIdentity is atomic and durable. On a full disk it takes its room from the first file of the reserve.
+func (f Folder) SaveIdentity(identity *nodepb.Identity) error { return f.saveIdentity(identity, 1) }
+
+// SaveIdentityToMakeRoom is SaveIdentity before a deletion, and may use up all of the reserve.
+func (f Folder) SaveIdentityToMakeRoom(identity *nodepb.Identity) error {
+	return f.saveIdentity(identity, reserveFiles)
+}
+
+func (f Folder) saveIdentity(identity *nodepb.Identity, spendable int) error {
 	body := api.Encode(identity)
-	sum := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
-	if err := durable.WriteFile(f.FS, f.path(identityFile), append(sum, body...)); err != nil {
+	data := append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
+	err := durable.WriteFile(f.FS, f.path(identityFile), data)
+	for i := 0; i < spendable && IsFull(err); i++ {
+		if f.FS.Remove(f.reserve(i)) == nil {
+			err = durable.WriteFile(f.FS, f.path(identityFile), data)
+		}
+	}
+	if err == nil || IsFull(err) {
+		f.fillReserve(len(data))
+	}
+	if err != nil {
 		return err
 	}
 	return syncUpward(f.FS, f.Dir)

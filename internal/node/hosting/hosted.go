@@ -212,12 +212,15 @@ func (h *Hosted) Refound(ctx context.Context, recoveries uint32) (over bool) {
 	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries) }) == nil && <-answer
 }
 
-// MayFork tells whether the replica may yet make the new half that begins at a slot. It may, if it does not answer.
-func (h *Hosted) MayFork(ctx context.Context, slot uint32) bool {
+// WillFork tells whether the replica has yet to make the new half that begins at a slot. It fails unless that answers at once.
+func (h *Hosted) WillFork(ctx context.Context, slot uint32) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
 	answer := make(chan bool, 1)
-	return h.call(ctx, func(l *loop) { answer <- l.partition.WillFork(slot) }) != nil || <-answer
+	if err := h.call(ctx, func(l *loop) { answer <- l.partition.WillFork(slot) }); err != nil {
+		return false, err
+	}
+	return <-answer, nil
 }
 
 // HasMember tells whether the replica is open, and its folder holds a member of its group.

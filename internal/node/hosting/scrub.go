@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -24,7 +26,7 @@ import (
 const (
 	// DefaultScrubEvery is the longest time between the starts of two scrubs, unless one takes longer than that.
 	DefaultScrubEvery = 24 * time.Hour
-	// firstScrubDelay follows the opening of a replica. When it was last scrubbed is not saved, so it begins with one.
+	// firstScrubDelay follows the opening of a replica. Its files may have changed while it was closed, so it begins with a scrub.
 	firstScrubDelay = 2 * time.Second
 	// scrubAgain follows a scrub that broke off.
 	scrubAgain = 10 * time.Second
@@ -41,8 +43,10 @@ type scrubs struct {
 	mu sync.Mutex
 	// began is when the last scrub began, and passed the same of the last that found everything whole.
 	began, passed time.Time
-	damage        error
-	rebuilding    bool
+	// unreadSince is as passed, but outlasts restarts. It is only for the metrics, since it depends on the wall clock.
+	unreadSince time.Time
+	damage      error
+	rebuilding  bool
 	// wanted holds a token if another scrub is to begin at once.
 	wanted chan struct{}
 }
@@ -66,6 +70,8 @@ func (h *Hosted) Scrub(maxAge time.Duration) {
 
 // keepScrubbing lasts as long as this life of the replica.
 func (l *loop) keepScrubbing() {
+	since, noted := l.loadScrubTime()
+	l.scrubs.locked(func() { l.scrubs.unreadSince = since })
 	for delay := firstScrubDelay; ; {
 		select {
 		case <-time.After(delay):
@@ -75,6 +81,9 @@ func (l *loop) keepScrubbing() {
 		}
 		if !l.await(l.ctx, func(*loop) bool { return l.serving }) {
 			return
+		}
+		if !noted {
+			noted = l.saveScrubTime(l.began)
 		}
 		began := time.Now()
 		l.scrubs.locked(func() {
@@ -94,7 +103,8 @@ func (l *loop) keepScrubbing() {
 			l.logger.Warn("a scrub broke off, and will be repeated", "error", err)
 			delay = scrubAgain
 		default:
-			l.scrubs.locked(func() { l.scrubs.passed = began })
+			l.saveScrubTime(began)
+			l.scrubs.locked(func() { l.scrubs.passed, l.scrubs.unreadSince = began, began })
 			// Replicas that were started together drift apart.
 			every := cmp.Or(l.cfg.ScrubEvery, DefaultScrubEvery)
 			delay = every - rand.N(every/4+1) - time.Since(began)
@@ -109,7 +119,9 @@ func (l *loop) scrub() (damaged *scrub.Part, err error) {
 		return nil, errors.New("the replica has no files open")
 	}
 	fs := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS)
-	for _, part := range parts {
+	// It begins anywhere, so that a replica whose lives are all shorter than a scrub has each of its parts read in some.
+	first := rand.N(len(parts))
+	for _, part := range slices.Concat(parts[first:], parts[:first]) {
 		if err := l.check(fs, part); err != nil {
 			// A sector that cannot be read is the commonest damage of all.
 			if replica.IsDamage(err) || errors.Is(err, syscall.EIO) {
@@ -164,7 +176,8 @@ func (l *loop) repair(part *scrub.Part, damage error) {
 	mayRebuild := func() bool { return l.cfg.MayRebuild(l.ctx, l.Hosted, found) }
 	fs, checked := l.cfg.ScrubPace.FS(l.ctx, l.cfg.Replica.FS), found
 	// No stall makes the log's synced bytes look wrong. If they are right later, they have been written anew, and the disk is no better.
-	mayPass := !errors.Is(damage, raftlog.ErrDamaged) || errors.Is(damage, syscall.EIO)
+	// A file that could not be found or read has shown no bytes at all.
+	mayPass := !errors.Is(damage, raftlog.ErrDamaged) || errors.Is(damage, syscall.EIO) || errors.Is(damage, os.ErrNotExist)
 	for l.needs(*part) {
 		may := mayRebuild()
 		if mayPass && (may || time.Since(checked) > min(checked.Sub(found), maxRecheckPause)) {
@@ -203,9 +216,9 @@ func (s *scrubs) report(status *api.ReplicaStatus) {
 	}
 }
 
-// measure gives the age of the last scrub that passed, or else the time since opened.
+// measure gives the age of the last scrub that passed, also in an earlier life, or else the time since opened.
 func (s *scrubs) measure(opened time.Time) (age time.Duration, damaged bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Since(cmp.Or(s.passed, opened)), s.damage != nil
+	return time.Since(cmp.Or(s.unreadSince, opened)), s.damage != nil
 }

@@ -28,7 +28,7 @@ type Vitals struct {
 	replica.Status
 	partition.Work
 	StateBytes uint64
-	// ScrubAge counts from the start of the last scrub that passed, or else from the opening. Damaged says that one has failed since.
+	// ScrubAge counts from the start of the last scrub that passed, or else from the first opening. Damaged says that one has failed since.
 	ScrubAge time.Duration
 	Damaged  bool
 	// Only a leader has a backlog and a census. CensusCut says that the census is not whole.
@@ -72,7 +72,7 @@ func (l *loop) status() *api.ReplicaStatus {
 	if s.Mismatch != "" {
 		status.Problem = s.Mismatch
 	}
-	status.Awaited = s.Awaited
+	status.Awaited, status.SnapshotFilesLeft = s.Awaited, uint32(s.SnapshotFilesLeft)
 	l.scrubs.report(status)
 	return status
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/peers"
 )
 
@@ -31,7 +32,9 @@ type diskProbe struct {
 // suspectDisk asks for a probe if the node's status is cause for one.
 func (m *Member) suspectDisk(layout *api.Layout, status *api.NodeStatus) {
 	lost := slices.ContainsFunc(layout.Nodes, func(n *api.Node) bool { return n.Id == m.ID && n.Lost })
-	if lost || slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Problem != "" }) {
+	// The layout is saved before a replica is started, so a failed disk may leave no replica to have a problem.
+	missing := slices.ContainsFunc(layout.PartitionsOn(m.ID), func(p *api.Partition) bool { return m.Replicas.Get(p.Id) == nil })
+	if lost || missing || slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Problem != "" }) {
 		signal(m.disk.wanted)
 	}
 }
@@ -53,8 +56,10 @@ func (m *Member) probeDisk(ctx context.Context) {
 		began := time.Now()
 		d.began.Store(&began)
 		switch err := m.cfg.Folder.Probe(); {
+		// A process that is short of file handles or of memory has learned nothing about its disk.
+		case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM):
 		// A full disk needs room and not a replacement. Moving its replicas could fill the next one.
-		case err != nil && !errors.Is(err, syscall.ENOSPC):
+		case err != nil && !folder.IsFull(err):
 			d.failure.Store(new("its disk has failed: " + err.Error()))
 		case time.Since(began) > hungTime:
 			d.failure.Store(new("its disk has failed: a small write took over " + hungTime.String()))

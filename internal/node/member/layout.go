@@ -136,14 +136,20 @@ func (m *Member) register(ctx context.Context) {
 }
 
 // SaveLayout returns once the newest layout is on the disk.
-func (m *Member) SaveLayout() error {
+func (m *Member) SaveLayout() error { return m.save(m.cfg.Folder.SaveIdentity) }
+
+// SaveLayoutToMakeRoom is SaveLayout before replicas are deleted. It may use up all of the folder's reserve.
+func (m *Member) SaveLayoutToMakeRoom() error { return m.save(m.cfg.Folder.SaveIdentityToMakeRoom) }
+
+func (m *Member) save(write func(*nodepb.Identity) error) error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
 	identity := &nodepb.Identity{Node: m.ID, Layout: m.Layout(), Halted: m.Halted()}
 	if identity.Layout == m.saved.GetLayout() && identity.Halted == m.saved.GetHalted() {
 		return nil
 	}
-	if err := m.cfg.Folder.SaveIdentity(identity); err != nil {
+	if err := write(identity); err != nil {
+		signal(m.disk.wanted)
 		return err
 	}
 	m.saved = identity

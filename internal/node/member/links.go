@@ -63,10 +63,11 @@ func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
 	}
 }
 
-// dialPeer takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it.
+// dialPeer takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it
+// and the controller can move the lead.
 func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
 	conn, err := m.dial(ctx, node, detour.Way{}, partition, peerLink)
-	if errors.Is(err, context.DeadlineExceeded) {
+	if refusal := new(*transport.Refusal); err != nil && !errors.As(err, refusal) && !errors.Is(err, context.Canceled) {
 		m.detours.Check(node)
 	}
 	return conn, err

@@ -61,7 +61,7 @@ type Member struct {
 	Keyring  *access.Keyring
 	// Driver carries the requests of gRPC and JSON clients, and trusted the node's own, as to the directory.
 	Driver, trusted *driver.Driver
-	writer          directory.Writer
+	writer          *directory.Writer
 
 	cfg Config
 	// life ends before Close.
@@ -128,7 +128,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		m.Close()
 		return nil, err
 	}
-	m.writer.Driver = m.trusted
+	m.writer = directory.NewWriter(m.trusted)
 	m.Replicas.Start(life)
 	return m, nil
 }

@@ -3,6 +3,7 @@ package member
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -101,6 +102,9 @@ func (m *Member) AwaitCaughtUp(ctx context.Context) error {
 // balancer must still send clients to the nodes, for the sake of their other partitions.
 func (m *Member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) {
 	layout, own := m.Layout(), m.Status(ctx)
+	if err := checkGrown(layout); err != nil {
+		return nil, err
+	}
 	var others []uint32
 	for _, r := range own.Replicas {
 		if r.Leader == 0 {
@@ -122,6 +126,29 @@ func (m *Member) lookAtOwnPart(ctx context.Context) (*api.ClusterStatus, error) 
 	return status, nil
 }
 
+// checkGrown fails while any group is on too few nodes to spare one, since the next node to stop may be one of those.
+// It does not if too few nodes are left for groups to grow. That too waits for an operator.
+func checkGrown(layout *api.Layout) error {
+	hosts := 0
+	for _, n := range layout.Nodes {
+		if n.Duty == api.Duty_DUTY_HOST && !n.Lost {
+			hosts++
+		}
+	}
+	if hosts < int(layout.Replicas) {
+		return nil
+	}
+	for _, p := range layout.Partitions {
+		if err := directory.CheckGrown(layout, p); err != nil {
+			return err
+		}
+		if len(p.Hosts())-len(p.Arriving) < min(3, len(p.Nodes)) {
+			return fmt.Errorf("partition %d is still growing", p.Id)
+		}
+	}
+	return nil
+}
+
 // heldUpByQuarantine tells whether this node's replica of a partition knows no leader, and it or another is quarantined.
 func heldUpByQuarantine(status *api.ClusterStatus, own *api.NodeStatus, partition uint32) bool {
 	led := func(r *api.ReplicaStatus) bool { return r.Partition == partition && r.Leader != 0 }
@@ -135,7 +162,7 @@ func (m *Member) controlFrom(partition uint32, hosted *hosting.Hosted) {
 	if partition != directory.ID {
 		return
 	}
-	control := func(ctx context.Context) { directory.Control(ctx, controlled{m}, &m.writer, m.cfg.Logger) }
+	control := func(ctx context.Context) { directory.Control(ctx, controlled{m}, m.writer, m.cfg.Logger) }
 	m.running.Go(func() { hosted.WhileLeading(m.life, control) })
 }
 

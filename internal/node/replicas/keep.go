@@ -24,7 +24,7 @@ func (s *Set) Keep(ctx context.Context) {
 		_, outdated := s.cfg.Layouts.WatchLayout()
 		strays, unborn, err := s.settle(ctx)
 		if len(strays) > 0 {
-			err = s.deleteStrays(ctx, strays)
+			err = errors.Join(err, s.deleteStrays(ctx, strays))
 		}
 		err = errors.Join(err, s.cfg.Folder.EmptyTrash())
 		if err != nil && ctx.Err() == nil {
@@ -87,9 +87,14 @@ func (s *Set) unwanted(layout *api.Layout, partition uint32) bool {
 }
 
 // awaitsFork spares a new half the snapshot that it would ask for if it were started empty. It needs a turn.
+// A parent that does not answer is waited for only until the split is over.
 func (s *Set) awaitsFork(ctx context.Context, p *api.Partition) bool {
 	parent := s.running[p.Parent]
-	return p.Parent != 0 && parent != nil && s.running[p.Id] == nil && parent.MayFork(ctx, p.Slot)
+	if p.Parent == 0 || parent == nil || s.running[p.Id] != nil {
+		return false
+	}
+	will, err := parent.WillFork(ctx, p.Slot)
+	return will || err != nil && p.OtherHalf == p.Parent
 }
 
 // deliver starts a new half from its parent's fork.
@@ -122,7 +127,7 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 	}
 	return s.inTurn(ctx, func() (err error) {
 		// With an older layout and no folder, a restarted node would hide that the group has moved on (journal/old-disks.md).
-		if err := s.cfg.Layouts.SaveLayout(); err != nil {
+		if err := s.cfg.Layouts.SaveLayoutToMakeRoom(); err != nil {
 			return fmt.Errorf("save the layout before deleting replicas: %w", err)
 		}
 		for _, id := range strays {

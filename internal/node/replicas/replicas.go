@@ -56,6 +56,8 @@ type Layouts interface {
 	// FetchLayout takes up the directory's own.
 	FetchLayout(context.Context) (*api.Layout, error)
 	SaveLayout() error
+	// SaveLayoutToMakeRoom is SaveLayout before a deletion, and should work on a full disk.
+	SaveLayoutToMakeRoom() error
 	// Halted is not empty while the node must run no replica, and delete none. WatchLayout tells of a change.
 	Halted() string
 }

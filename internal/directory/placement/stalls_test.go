@@ -1,0 +1,143 @@
+package placement_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
+)
+
+func TestAMoveGoesOnToAnotherNodeWhileItsTargetsStall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4, 3, "a", "b", "c")
+	w.join("c", "c", "c", "c", "c", "a") // The only sound spare is in a worse zone.
+	for id := uint32(4); id <= 8; id++ {
+		w.full[id] = true
+	}
+	w.layout.Settings.BalanceAfterMs = 0
+	w.down[3] = true
+	w.settle(patient)
+	for _, p := range w.layout.Partitions {
+		if !slices.Equal(slices.Sorted(slices.Values(p.Hosts())), []uint32{1, 2, 9}) {
+			t.Fatalf("%v after %q", p, w.notes)
+		}
+	}
+
+	// The nodes are not shunned for ever.
+	clear(w.full)
+	w.layout.Settings.BalanceAfterMs = minute
+	w.settle(2 * patient)
+	w.requireDone()
+}
+
+func TestEachShunnedNodeGetsItsTurnIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
+	for mended := uint32(4); mended <= 6; mended++ {
+		w := newWorld(t, 1, 3, "", "", "")
+		w.join("", "", "")
+		w.full = map[uint32]bool{4: true, 5: true, 6: true}
+		w.layout.Settings.BalanceAfterMs = 0
+		w.must(w.setDuty(3, api.Duty_DUTY_DRAIN))
+		w.run(3 * patient)
+		delete(w.full, mended)
+		w.settle(patient)
+		w.requireDone()
+	}
+}
+
+func TestAStalledReplicaIsReplacedOnlyIfAnOperationWaitsForIt(t *testing.T) {
+	t.Parallel()
+	split := func(w *world) { w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1})) }
+	for name, begin := range map[string]func(*world){
+		"a drain of another node": func(w *world) { w.must(w.setDuty(1, api.Duty_DUTY_DRAIN)) },
+		"fewer replicas":          func(w *world) { w.must(placement.SetReplicas(w.layout, 1)) },
+		"more replicas":           func(w *world) { w.must(placement.SetReplicas(w.layout, 5)) },
+		"a split":                 split,
+		"a split that has been divided": func(w *world) {
+			clear(w.full)
+			for split(w); w.layout.Partition(2) == nil; {
+				w.round()
+			}
+			w.full[3] = true
+		},
+		"a split that a node cannot save": func(w *world) {
+			clear(w.full)
+			w.unsaved = map[uint32]bool{3: true}
+			split(w)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 3, "", "", "")
+			w.layout.Settings.BalanceAfterMs = 0
+			w.join("", "", "")
+			w.full[3] = true
+			if w.run(patient); len(w.notes) > 0 {
+				t.Fatalf("a full disk alone leads to %q", w.notes)
+			}
+			begin(w)
+			w.settle(patient)
+			w.requireDone()
+		})
+	}
+}
+
+// decideFor shows the planner the same statuses again and again, and gives its first decision.
+func (w *world) decideFor(rounds int) placement.Decision {
+	for range rounds {
+		if d := w.planner.Decide(w.layout, w.statuses, time.Second); len(d.Notes) > 0 {
+			return d
+		}
+	}
+	return placement.Decision{}
+}
+
+func TestACopyMayTakeAnyTime(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		replica *api.ReplicaStatus
+		stalls  bool
+	}{
+		{&api.ReplicaStatus{Role: "joining", SnapshotFilesLeft: 88}, false},
+		{&api.ReplicaStatus{Role: "learner", Leader: 1}, false},
+		{&api.ReplicaStatus{Role: "learner"}, true},
+		{&api.ReplicaStatus{Role: "joining"}, true},
+	} {
+		w := newWorld(t, 1, 3, "", "", "")
+		w.join("", "")
+		w.layout.Settings.BalanceAfterMs = 0
+		w.must(w.setDuty(3, api.Duty_DUTY_DRAIN))
+		w.round()
+		w.report()
+		for _, r := range slices.Concat(w.statuses[4].Replicas, w.statuses[5].Replicas) {
+			r.Role, r.Leader, r.SnapshotFilesLeft = c.replica.Role, c.replica.Leader, c.replica.SnapshotFilesLeft
+		}
+		if d := w.decideFor(290); len(d.Notes) > 0 {
+			t.Errorf("%v: too soon: %q", c.replica, d.Notes)
+		}
+		if d := w.decideFor(patient); len(d.Notes) > 0 != c.stalls {
+			t.Errorf("%v: %q", c.replica, d.Notes)
+		}
+	}
+}
+
+func TestTheLeadLeavesACutLinkAndStaysAway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, "a", "b", "c")
+	w.must(placement.PreferZones(w.layout, []string{"a"}))
+	lead := func(leader uint32) {
+		w.groups[0].leader, w.groups[1].leader = 3, leader
+		w.report()
+		w.statuses[2].Detours = []*api.Detour{{To: 1, Via: 3}}
+	}
+	lead(1)
+	w.statuses[2].Replicas[0].Problem = "waiting for a majority to elect a leader"
+	if d := w.decideFor(10); !slices.Equal(d.HandOvers, []placement.HandOver{{Partition: 1, From: 1, To: 3}}) {
+		t.Fatalf("%q", d.Notes)
+	}
+	lead(3)
+	if d := w.decideFor(patient); len(d.Notes) > 0 {
+		t.Errorf("%q", d.Notes)
+	}
+}

@@ -1,0 +1,14 @@
+# Lead 27: a quota counted as a failed disk
+
+**How it showed.** A node that was over its quota, or out of file handles, reported a failed disk, and so would have been marked as lost.
+
+**Cause.** Every error of the probe but `ENOSPC` counted as a failure.
+
+**Fix.** `EDQUOT` counts as a full disk. A probe that lacks file handles or memory leaves the verdict as it was.
+
+**Test.** `TestAQuotaOrALackOfFileHandlesIsNoFailedDisk`.
+
+**Cost.** None is known.
+
+**Still open (L27).** The same lead said that an idle store never frees dead blob files, and `TestAnIdleStoreFreesTheRoomOfValuesThatWereDeleted` shows it. Room comes back by compactions, which only further flushes bring about.
+No fix was built. The store does not read what it deletes, so it cannot tell beforehand whether a compaction would pay, and one of the whole store would hold up writes that resume meanwhile.
