@@ -31,7 +31,7 @@ A struct with data beside an embedded encoding is encoded twice and decoded once
 
 - A result that embeds a `Pending` beside other data is refused, and so is a `sync.Map` that has been used.
 - A null is no longer read into a struct that embeds a `time.Time`, unless that writes it back as null. Nor is `"null"` read into a field tagged `,string` that cannot hold it.
-- The TypeScript SDK kept the buffer of a user's codec too, and stored a `Date` without its own fields. It now copies the first, and refuses the second. It still trusts a `toJSON` of the user's or of a library, inherited or not.
+- The TypeScript SDK kept the buffer of a user's codec too, and stored a `Date` without its own fields. It now copies the first, and refuses the second.
 
 ## Review
 
@@ -39,4 +39,9 @@ A second reader found one more form. A struct that inherits only `UnmarshalJSON`
 
 The refusal of a struct whose own methods omit a field stays. It is loud, and a tag ends it. Telling the two apart by comparing bytes would let a loss through for any encoding whose bytes vary.
 
-**Still open:** in TypeScript, a subclass's fields are lost to a `toJSON` that it inherits (`TestTypeScriptDoesNotLoseFieldsToAnInheritedToJSON`). Nothing tells which fields the base class knew of. To refuse every inherited `toJSON` that leaves out a field would also refuse models that inherit one in order to leave out their bookkeeping.
+## An inherited `toJSON`
+
+In TypeScript, a subclass's fields were lost to a `toJSON` that it inherited. Such an object is now refused if it has a field that is neither in what the method gives, nor read by it. A proxy
+notes the reads. A `toJSON` of the object's own class may still leave out what it likes, so a model that inherits one in order to leave out its bookkeeping needs `toJSON() { return super.toJSON(); }`, which
+the error asks for. A subclass's private `#fields` cannot be seen from outside, and are not checked. The cost is a third call of an inherited `toJSON` whose form lacks a field.
+The tests are `TestTypeScriptDoesNotLoseFieldsToAnInheritedToJSON` and `lost-values.test.ts`.

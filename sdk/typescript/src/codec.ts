@@ -142,7 +142,11 @@ function refuseLosses(value: unknown, isOwnForm = false): void {
     const [field] = Object.keys(value);
     if (field !== undefined) throw new Error(`JSON would keep only the text of a ${builtIn.name}, and not its field "${field}"`);
   }
-  if (!isOwnForm && "toJSON" in value && typeof value.toJSON === "function") return refuseLosses(value.toJSON(""), true);
+  if (!isOwnForm && "toJSON" in value && typeof value.toJSON === "function") {
+    const form: unknown = value.toJSON("");
+    refuseOverlookedFields(value, value.toJSON, form);
+    return refuseLosses(form, true);
+  }
   if (Array.isArray(value)) return value.forEach((element) => refuseLosses(element));
   if (value instanceof Promise) throw new Error("it holds a promise: await that first");
   const parts = Object.values(value);
@@ -155,6 +159,29 @@ function refuseLosses(value: unknown, isOwnForm = false): void {
     throw new Error(`a ${value.constructor?.name} would be stored as {}, since it has no public field: give it toJSON, or give a codec`);
   }
   for (const part of parts) if (typeof part !== "function") refuseLosses(part); // An object may lose its methods.
+}
+
+/**
+ * A `toJSON` of the object or of its own class may leave out what it likes. One that comes from a base class was written without a
+ * thought for the subclass, so each field must be in the form that it has given, or be one that it reads.
+ */
+function refuseOverlookedFields(value: object, toJSON: Function, form: unknown): void {
+  if (Object.hasOwn(value, "toJSON") || Object.hasOwn(Object.getPrototypeOf(value), "toJSON")) return;
+  const overlooked = new Set<string | symbol>();
+  for (const [field, part] of Object.entries(value)) {
+    const isKept = typeof form === "object" && form !== null && Object.hasOwn(form, field);
+    if (!isKept && part !== undefined && typeof part !== "function") overlooked.add(field);
+  }
+  if (overlooked.size === 0) return;
+  try {
+    toJSON.call(new Proxy(value, { get: (target, field, proxy) => (overlooked.delete(field), Reflect.get(target, field, proxy)) }), "");
+  } catch {
+    // A proxy has no private fields. What the method has not read by then counts as overlooked.
+  }
+  const [field] = overlooked;
+  if (field === undefined) return;
+  const name = value.constructor?.name;
+  throw new Error(`a ${name} would be stored without its field "${String(field)}" by a toJSON that it inherits: give ${name} its own`);
 }
 
 /** It does not compare with Object.prototype, since each vm context has its own, and some test runners use those. */

@@ -25,6 +25,44 @@ test("what toJSON gives is checked too", () => {
   assert.equal(Buffer.from(json.encode([itself, new Date(0)])).toString(), '[{"cents":1},"1970-01-01T00:00:00.000Z"]');
 });
 
+test("an inherited toJSON may not overlook a field", () => {
+  const stored = (value: unknown) => Buffer.from(json.encode(value)).toString();
+  class Money {
+    cents = 2500;
+    toJSON(): unknown {
+      return `${this.cents} cents`;
+    }
+  }
+  class Euros extends Money {}
+  class Refund extends Money {
+    reason?: string = "broken";
+  }
+  class Discreet extends Refund {
+    override toJSON() {
+      return super.toJSON();
+    }
+  }
+  assert.throws(() => stored({ lines: [new Refund()] }), /Refund would be stored without its field "reason"/);
+  for (const whole of [new Euros(), new Discreet(), Object.assign(new Refund(), { reason: undefined })]) {
+    assert.equal(stored(whole), '"2500 cents"');
+  }
+
+  class Model {
+    #id = 7;
+    toJSON() {
+      return { id: this.#id, ...("name" in this && { name: this.name }) };
+    }
+  }
+  class User extends Model {
+    name = "Ada";
+  }
+  class Admin extends User {
+    rights = ["all"];
+  }
+  assert.equal(stored(new User()), '{"id":7,"name":"Ada"}');
+  assert.throws(() => stored(new Admin()), /"rights"/);
+});
+
 test("a large counter is read and written with its exact digits", async (t) => {
   const client = await open(t);
   await keys("", text).put(client, "big", "1152921504606847000");
