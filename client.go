@@ -115,6 +115,7 @@ func Connect(ctx context.Context, options ...Options) (*Client, error) {
 	}
 	d, err := driver.Connect(ctx, driver.Options{
 		Addrs: addrs, Client: reach, Zone: cmp.Or(opts.Zone, os.Getenv("KEELSON_ZONE")), OneConnection: opts.OneConnection || oneConnection,
+		CallersStopwatch: worker.CallersStopwatch,
 	})
 	if err != nil {
 		return nil, publicError(err)

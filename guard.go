@@ -1,7 +1,6 @@
 package keelson
 
 import (
-	"bytes"
 	"context"
 	"runtime"
 	"strings"
@@ -112,7 +111,7 @@ func enclosingUse(ctx context.Context) *clientUse {
 	if !worker.OnStack(txFrame) {
 		return nil
 	}
-	use, known := clientUses.byGoroutine.LoadOrStore(goroutineID(), new(clientUse))
+	use, known := clientUses.byGoroutine.LoadOrStore(worker.GoroutineID(), new(clientUse))
 	if !known {
 		clientUses.count.Add(1)
 	}
@@ -156,7 +155,7 @@ func (tx *Tx) checkClientUse() error {
 	if clientUses.count.Load() == 0 {
 		return err
 	}
-	if use, found := clientUses.byGoroutine.LoadAndDelete(goroutineID()); found {
+	if use, found := clientUses.byGoroutine.LoadAndDelete(worker.GoroutineID()); found {
 		clientUses.count.Add(-1)
 		if err == nil {
 			err = tx.judge(use.(*clientUse))
@@ -214,10 +213,4 @@ func overwrittenBy(effect *api.Effect) string {
 func strayWriteError(where string) error {
 	return invalidf("a write through the Client was made inside %s, where it would apply again at each attempt: "+
 		"use the method that ends in Tx, with the Tx or its Outbox", where)
-}
-
-// goroutineID cuts the number out of the "goroutine 7 [running]:" with which a stack trace begins.
-func goroutineID() string {
-	trace := make([]byte, 64)
-	return string(bytes.Fields(trace[:runtime.Stack(trace, false)])[1])
 }

@@ -17,14 +17,17 @@ import (
 type StepOptions struct {
 	// Timeout ends the context of each attempt. The default is 30 seconds. If the code has not returned a
 	// second after that, the attempt has failed: the code is left running, and its result is dropped.
+	//
+	// It counts only the code's own time. While Keelson keeps a request waiting for more than 10 ms, as in an outage or for
+	// a turn on a busy key, the clock stands still, and the context's deadline moves later. That holds for requests under the
+	// step's context, and for those of the step's own goroutine under any context, unless they ask to wait, as a Pop does.
 	Timeout time.Duration
 	// MaxAttempts makes the error of that attempt the step's outcome. Attempts that were cut short by
 	// a conflict or by the death of a worker are not counted, since most deaths have nothing to do with the
 	// step. If the last attempt kills a worker that ran nothing else, the run is paused with [ErrCrashed].
 	//
-	// Nor is an attempt counted that times out after Keelson has kept its requests waiting for a quarter of Timeout,
-	// as in an outage or for a turn on a busy key. The step is then put off, and tried again. Requests that are
-	// answered within a twentieth of Timeout are the code's own time.
+	// Nor is an attempt counted that is ended because Keelson has kept one request waiting for all of Timeout, and for at
+	// least five seconds. The step is then put off, and tried again.
 	MaxAttempts int
 	// The delay between attempts doubles from FirstDelay up to MaxDelay, less up to half at random.
 	// The defaults are 100 ms and a minute. During a long one the run is in no worker's memory.

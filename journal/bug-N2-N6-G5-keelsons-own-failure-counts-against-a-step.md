@@ -13,6 +13,8 @@ one link, and the record of that failure go out on another.
 
 ## Fix
 
+This is the first fix, whose thresholds [are gone](bug-N2b-N2c-the-clock-stands-still.md).
+
 Each attempt notes the longest that Keelson has kept one of its requests waiting, be it through the `Tx` or through a client, in a commit or in a call. If the attempt times out, and that was a quarter of its
 time-out, or the worker's own renewals are unanswered, the step is put off, which counts as no attempt. Code that is too slow by itself still fails.
 
@@ -35,8 +37,6 @@ Each request reads the clock and looks into its context once more, which was not
 A second reader slowed each answer by 150 ms. A step that only read twenty keys then failed for good, since no single read took a quarter of its 2 s. Both SDKs now add up the waits that take a twentieth of
 the time-out or more: `TestManySlowRequestsUseUpNoAttempt`, and its twin in `turn-timeout.test.ts`. Quicker ones are left out, or code that polls would never fail: `TestCodeThatPollsUntilItsTimeOutUsesUpItsAttempts`.
 
-Two cases were reproduced, and are known issues. A short wait still tips over code that needs nearly all of its time-out (N2b). And code that hangs after a long wait at every attempt never uses one up (N2c).
-No threshold closes both, since at the deadline code that hangs looks the same as code that is about to return. It would take a second attempt with a later deadline, which changes what `Timeout` promises, and was not tried.
-In Go, a request that is not made under the step's context is still not seen.
+Two more cases were reproduced, N2b and N2c. [Their fix](bug-N2b-N2c-the-clock-stands-still.md) has replaced both thresholds.
 
 With their fixes taken out, both tests of an outage failed, and the shortened test of G5 failed six times of six.

@@ -151,6 +151,7 @@ func (d *Driver) awaitNearDeadline(ctx context.Context, attempt time.Duration) {
 		select {
 		case <-ctx.Done():
 		case <-d.life.Done():
+		case <-time.After(2 * attempt): // The deadline of a step's code moves while that waits here.
 		}
 	}
 }

@@ -48,6 +48,8 @@ type Options struct {
 	Shared bool
 	// ReplyRoom is for a Driver that works for many clients, and gives the room of the one that a request is for, or nil.
 	ReplyRoom func(context.Context) ReplyRoom
+	// CallersStopwatch, if set, gives the Stopwatch for a request whose context has none, or nil.
+	CallersStopwatch func() *Stopwatch
 }
 
 // ReplyRoom bounds the memory that replies take. One that it does not admit is dropped as it arrives, and is

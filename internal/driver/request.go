@@ -45,7 +45,7 @@ type sending struct {
 // do also tells whether a copy of the command went unanswered.
 func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.Reply, repeated bool, _ error) {
 	if cmd.WaitMs == 0 {
-		defer noteWait(ctx, time.Now())
+		defer d.beginWait(ctx).endWait()
 	}
 	turn := how.turn
 	defer turn.Pass()
@@ -147,7 +147,7 @@ func (d *Driver) Ask(ctx context.Context, q *api.Query) (*api.Reply, error) {
 		return nil, err
 	}
 	if q.WaitMs == 0 {
-		defer noteWait(ctx, time.Now())
+		defer d.beginWait(ctx).endWait()
 	}
 	var pause Backoff
 	for {

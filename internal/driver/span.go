@@ -51,7 +51,7 @@ func eachPart[T any](ctx context.Context, d *Driver, s span, fn func(context.Con
 		return nil, err
 	}
 	results := make([][]T, len(parts))
-	group, ctx := errgroup.WithContext(ctx)
+	group, ctx := errgroup.WithContext(d.withCallersStopwatch(ctx))
 	for i, part := range parts {
 		group.Go(func() error {
 			result, err := fn(ctx, part)

@@ -2,21 +2,75 @@ package driver
 
 import (
 	"context"
+	"sync"
 	"time"
 )
 
-// Stopwatch hears how long the cluster has kept each request under a context waiting, whether or not it answered in the end.
-// It hears nothing of requests that ask to wait, such as a parked pop. A context has it under StopwatchKey.
-type Stopwatch interface {
-	Waited(time.Duration)
+// usualWait is how much of each wait is the price of making a request, and so is not held against the cluster.
+// Without it, code that does nothing but poll would hardly ever use up its time.
+const usualWait = 10 * time.Millisecond
+
+// A Stopwatch measures for how long the cluster has held up the requests under a context, which has it under StopwatchKey.
+// That is the time in which one is outstanding and none has begun within usualWait, so overlapping waits count once.
+// Requests that ask to wait, such as a parked pop, do not count.
+type Stopwatch struct {
+	mu        sync.Mutex
+	waits     int
+	lastBegan time.Time
+	earlier   time.Duration
 }
 
-// StopwatchKey is the key of a context's Stopwatch.
+// StopwatchKey is the key of a context's *Stopwatch. With a nil one, nothing is measured.
 type StopwatchKey struct{}
 
-// noteWait is deferred by whatever waits for the cluster.
-func noteWait(ctx context.Context, began time.Time) {
-	if stopwatch, ok := ctx.Value(StopwatchKey{}).(Stopwatch); ok {
-		stopwatch.Waited(time.Since(began))
+// Read gives the time that has been measured, and how much of it belongs to a stall that is still going on.
+func (s *Stopwatch) Read(now time.Time) (total, stall time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stall = s.stall(now)
+	return s.earlier + stall, stall
+}
+
+func (s *Stopwatch) stall(now time.Time) time.Duration {
+	if s.waits == 0 {
+		return 0
 	}
+	return max(now.Sub(s.lastBegan)-usualWait, 0)
+}
+
+// beginWait is called by whatever waits for the cluster, which defers endWait on the result.
+func (d *Driver) beginWait(ctx context.Context) *Stopwatch {
+	s, ok := ctx.Value(StopwatchKey{}).(*Stopwatch)
+	if !ok && d.opts.CallersStopwatch != nil {
+		s = d.opts.CallersStopwatch()
+	}
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	s.earlier += s.stall(now)
+	s.waits, s.lastBegan = s.waits+1, now
+	return s
+}
+
+func (s *Stopwatch) endWait() {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.waits == 1 {
+		s.earlier += s.stall(time.Now())
+	}
+	s.waits--
+}
+
+// withCallersStopwatch is for requests that other goroutines make on the caller's behalf.
+func (d *Driver) withCallersStopwatch(ctx context.Context) context.Context {
+	if d.opts.CallersStopwatch == nil || ctx.Value(StopwatchKey{}) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, StopwatchKey{}, d.opts.CallersStopwatch())
 }

@@ -109,7 +109,7 @@ func (l *turnLine) unlock() { l.driver.turnLines.mu.Unlock() }
 
 // take is TakeTurn in a line. It releases the mutex.
 func (l *turnLine) take(ctx context.Context, swap Swap) (*api.KeyValue, *Turn, error) {
-	defer noteWait(ctx, time.Now())
+	defer l.driver.beginWait(ctx).endWait()
 	h, inLine := l.wait(ctx, len(l.waiting))
 	for h.key == nil {
 		q := l.hintQuery()

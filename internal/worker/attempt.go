@@ -138,13 +138,12 @@ func canceledFailure() *api.Failure {
 // execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
 func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
 	e := &execution{step: s, policy: policy}
-	e.parent, e.deadline = s.beginAttempt(), time.Now().Add(policy.Timeout)
-	e.slow = policy.Timeout / 20
+	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}
 	defer func() { e.end(recover(), &attempt) }()
-	attempt = code(&e.lazyDeadline)
+	attempt = e.callListed(code)
 	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
 	return attempt
 }

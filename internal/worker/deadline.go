@@ -2,69 +2,143 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"keelson.dev/keelson/internal/driver"
 )
 
-// lazyDeadline is context.WithDeadline, made only once somebody asks for more than the deadline.
-// Most attempts never do, and a timer for each would cost more than their code.
-type lazyDeadline struct {
-	parent   context.Context // has no deadline
-	deadline time.Time
-	// slow is the shortest wait that is held against Keelson. Quicker requests are the code's own work, however many it makes.
-	slow time.Duration
+const (
+	// minStallPatience is the least for which an attempt sits out one stall of the cluster, however short its time-out.
+	minStallPatience = 5 * time.Second
+	// stallCheckEvery is the shortest pause between two looks at an attempt whose clock stands still.
+	stallCheckEvery = 10 * time.Millisecond
+)
+
+// attemptClock is the context of a step's code, and ends when the code has had its time. The clock stands still while the
+// cluster holds up the code's requests, so the deadline only ever moves later. If one stall lasts as long as
+// the time-out, the context ends too, so that the step can be put off and leave the worker's memory.
+//
+// The timer is made only once somebody asks for more than the deadline. Most attempts never do, and a timer for each would
+// cost more than their code.
+type attemptClock struct {
+	parent    context.Context // has no deadline
+	began     time.Time
+	timeout   time.Duration
+	stopwatch driver.Stopwatch
+	// unlisted says that CallersStopwatch cannot find the attempt.
+	unlisted bool
 
 	mu     sync.Mutex
 	made   context.Context
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
+	timer  *time.Timer
 	ended  bool
-	// waited is for how long Keelson has kept slow requests under the context waiting, of which the last ended at waitEnded.
-	waited    time.Duration
-	waitEnded time.Time
+	// expiredAt is when the time was up, if it is. stalled says that a stall was why.
+	expiredAt time.Time
+	stalled   bool
 }
 
-func (c *lazyDeadline) Deadline() (time.Time, bool) { return c.deadline, true }
-func (c *lazyDeadline) Done() <-chan struct{}       { return c.context().Done() }
-func (c *lazyDeadline) Err() error                  { return c.context().Err() }
+func (c *attemptClock) Deadline() (time.Time, bool) {
+	deadline, _, _ := c.read()
+	return deadline, true
+}
 
-// Value makes the context its own driver.Stopwatch.
-func (c *lazyDeadline) Value(key any) any {
+func (c *attemptClock) Done() <-chan struct{} { return c.context().Done() }
+
+func (c *attemptClock) Err() error {
+	err := c.context().Err()
+	if err != nil && errors.Is(context.Cause(c.made), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
+
+// AfterFunc spares each derived context a goroutine.
+func (c *attemptClock) AfterFunc(f func()) (stop func() bool) {
+	return context.AfterFunc(c.context(), f)
+}
+
+func (c *attemptClock) Value(key any) any {
 	if key == (driver.StopwatchKey{}) {
-		return c
+		return &c.stopwatch
 	}
-	return c.context().Value(key)
+	made := c.context()
+	value := made.Value(key)
+	// That is how package context finds a cause. But a derived context would also attach itself there, and
+	// then end with context.Canceled at the time-out, where otherwise it asks Err.
+	if value == any(made) && !errors.Is(c.Err(), context.Canceled) {
+		return nil
+	}
+	return value
 }
 
-// Waited counts no time twice, though waits may overlap.
-func (c *lazyDeadline) Waited(d time.Duration) {
-	if d < c.slow {
-		return
-	}
+// read gives the deadline as it stands, and how soon the time can be up. That is not positive if it is.
+func (c *attemptClock) read() (deadline time.Time, soonest time.Duration, stalled bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waited = max(c.waited+min(d, time.Since(c.waitEnded)), d)
-	c.waitEnded = time.Now()
-}
-
-func (c *lazyDeadline) context() context.Context {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.made == nil {
-		c.made, c.cancel = context.WithDeadline(c.parent, c.deadline)
-		if c.ended {
-			c.cancel()
+	now := time.Now()
+	if c.expiredAt.IsZero() {
+		held, stall := c.stopwatch.Read(now)
+		if c.unlisted {
+			more, other := unlistedStopwatch.Read(now)
+			held, stall = held+more, max(stall, other)
 		}
+		deadline = c.began.Add(c.timeout).Add(held)
+		left, patience := deadline.Sub(now), max(c.timeout, minStallPatience)-stall
+		switch {
+		case left <= 0:
+			c.expiredAt = deadline
+		case patience <= 0:
+			c.expiredAt, c.stalled = now, true
+		case stall > 0:
+			return deadline, min(max(left, stallCheckEvery), patience), false
+		default:
+			return deadline, left, false
+		}
+	}
+	return c.expiredAt, c.expiredAt.Sub(now), c.stalled
+}
+
+func (c *attemptClock) context() context.Context {
+	c.mu.Lock()
+	isNew := c.made == nil
+	if isNew {
+		c.made, c.cancel = context.WithCancelCause(c.parent)
+		if c.ended {
+			c.cancel(nil)
+		}
+	}
+	c.mu.Unlock()
+	if isNew {
+		c.check()
 	}
 	return c.made
 }
 
-func (c *lazyDeadline) end() {
+// check ends the context if the time is up, and otherwise comes back when it may be.
+func (c *attemptClock) check() {
+	_, soonest, _ := c.read()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.ended:
+	case soonest <= 0:
+		c.cancel(context.DeadlineExceeded)
+	default:
+		c.timer = time.AfterFunc(soonest, c.check)
+	}
+}
+
+func (c *attemptClock) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ended = true
-	if c.made != nil {
-		c.cancel()
+	if c.cancel != nil {
+		c.cancel(nil)
+	}
+	if c.timer != nil {
+		c.timer.Stop()
 	}
 }

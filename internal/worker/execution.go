@@ -22,7 +22,7 @@ import (
 // rest of the workflow's code is stuck behind the call. The next activation goes on from that record. If the
 // code ever returns, its goroutine ends, and its result is dropped.
 type execution struct {
-	lazyDeadline
+	attemptClock
 	step   *step
 	policy Policy
 
@@ -151,7 +151,7 @@ func (x *executions) clear(ctx context.Context) {
 // that rests on a stale read is only a conflict, which end puts in the attempt.
 func (e *execution) end(cause any, attempt *Attempt) {
 	s, r := e.step, e.step.run
-	e.lazyDeadline.end()
+	e.attemptClock.end()
 	if s.interrupted != nil {
 		*attempt, s.interrupted = *s.interrupted, nil
 		defer attempt.Turn.Pass()
@@ -170,15 +170,17 @@ func (e *execution) end(cause any, attempt *Attempt) {
 	}
 }
 
-// wasHeldUp tells whether the time is up and Keelson is to blame: it has kept the code's requests waiting for a quarter of that time,
-// as in an outage or for a turn on a busy key, or it has left the worker's renewals unanswered.
+// wasHeldUp tells whether the time is up and Keelson is to blame: one stall has outlasted the attempt's patience, as in an outage or
+// for a turn on a busy key, or the worker's renewals are unanswered, so that even the requests which ask to wait may have been held up.
 func (e *execution) wasHeldUp() bool {
-	if time.Now().Before(e.deadline) {
-		return false
-	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.waited >= e.policy.Timeout/4 || e.step.run.lease.timeLeft() <= 0
+	_, soonest, stalled := e.read()
+	return stalled || soonest <= 0 && e.step.run.lease.timeLeft() <= 0
+}
+
+// untilAbandoned is how soon the code may have to be abandoned.
+func (e *execution) untilAbandoned() time.Duration {
+	_, soonest, _ := e.read()
+	return soonest + stopGrace
 }
 
 // watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a
@@ -186,15 +188,14 @@ func (e *execution) wasHeldUp() bool {
 // It does so too if the worker has been cut off for so long that it has probably lost the run.
 func (e *execution) watch() {
 	s, r := e.step, e.step.run
-	began, giveUp := e.deadline.Add(-e.policy.Timeout), e.deadline.Add(stopGrace)
-	for check := began.Add(holdCheckEvery); time.Now().Before(giveUp); check = time.Now().Add(holdCheckEvery) {
+	for check := e.began.Add(holdCheckEvery); e.untilAbandoned() > 0; check = time.Now().Add(holdCheckEvery) {
 		select {
 		case <-e.left:
 			return
-		case <-time.After(min(time.Until(check), time.Until(giveUp))):
+		case <-time.After(min(time.Until(check), e.untilAbandoned())):
 		}
 		if s.kind == api.StepKind_STEP_KIND_CALL && r.ctx.Err() == nil {
-			asking, cancel := context.WithTimeout(r.ctx, min(leaseTime, time.Until(giveUp)))
+			asking, cancel := context.WithTimeout(r.ctx, min(leaseTime, e.untilAbandoned()))
 			_, err := s.askOutcome(asking, 0, false)
 			cutOff := asking.Err() != nil && r.lease.timeLeft() < -cutOffGrace
 			cancel()

@@ -12,7 +12,7 @@ func TestAStepIsNotUsedAgainOnceItHasAWatcher(t *testing.T) {
 	s := newStep(api.StepKind_STEP_KIND_COMMIT, "slow")
 	s.Branch = &Branch{run: &run{worker: new(worker)}}
 	all, e := &s.run.worker.executions, &execution{step: s}
-	e.deadline = time.Now().Add(time.Hour)
+	e.began, e.timeout = time.Now(), time.Hour
 	all.add(e)
 	all.watchAll()
 	all.returned(e)

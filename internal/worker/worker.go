@@ -13,6 +13,7 @@
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - prefetch.go, ahead.go and visit.go are short cuts: for a run's first reads, its last call, and a step on a busy key.
 //   - execution.go watches a step's code that takes long, and stuck.go the code between steps.
+//   - deadline.go and stray.go keep a step's waits for the cluster from counting toward its time-out.
 //   - probation.go isolates a run that may have killed a worker.
 //
 // observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.
@@ -114,7 +115,8 @@ type worker struct {
 // Run serves workflows until ctx ends, and then hands its runs over. It fails only if the cluster
 // will never accept this worker, or the driver is closed.
 func Run(ctx context.Context, config Config) error {
-	ctx, stop := context.WithCancel(ctx)
+	hasWorkers.Store(true)
+	ctx, stop := context.WithCancel(context.WithValue(ctx, driver.StopwatchKey{}, (*driver.Stopwatch)(nil))) // Its own requests are no step's.
 	defer stop()
 	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}

@@ -24,15 +24,18 @@ const RESULT_OF_EFFECT = /\{"resultOfEffect":(\d+)\}/g;
 
 /** How a commit or a call is tried. By default a throw leads to another attempt, without end. See `PermanentError`. */
 export interface StepOptions {
-  /** Makes an attempt fail, and aborts its signal. The default is 30 seconds. */
+  /**
+   * Makes an attempt fail, and aborts its signal. The default is 30 seconds. It counts only the code's own time: while Keelson keeps a
+   * request waiting for more than 10 ms, as in an outage or for a turn on a busy key, the clock stands still. It does not for a request
+   * that asks to wait, such as a pop.
+   */
   timeoutMs?: number;
   /**
    * Makes the error of that attempt the step's outcome. Attempts that were cut short by a conflict or by the death of a worker are not
    * counted, since most deaths have nothing to do with the step. If the last attempt kills a worker that ran nothing else, the run is paused.
    *
-   * Nor is an attempt counted that times out after Keelson has kept its requests waiting for a quarter of `timeoutMs`, as in an
-   * outage or for a turn on a busy key. The step is then put off, and tried again. Requests that are answered within a twentieth of
-   * `timeoutMs` are the code's own time.
+   * Nor is an attempt counted that is ended because Keelson has kept one request waiting for all of `timeoutMs`, and for at least five
+   * seconds. The step is then put off, and tried again.
    */
   maxAttempts?: number;
   /**

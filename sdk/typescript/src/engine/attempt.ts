@@ -8,6 +8,11 @@ import type { Condition, Effect } from "../gen/api/command_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
 import type { Execution } from "./execution.js";
 
+/** So much of each wait is the price of making a request. Without that, code that only polls would hardly ever use up its time. */
+const USUAL_WAIT_MS = 10;
+/** An attempt sits out one stall for as long as its time-out, and at least this long. Then its step is put off. */
+const MIN_STALL_PATIENCE_MS = 5000;
+
 /** How a step's code is tried. */
 export interface Policy {
   timeoutMs: number;
@@ -64,36 +69,26 @@ export class Attempt extends Halt {
   /** Stops waiting for the code if it has blocked its own run, as by a step inside it. The run would otherwise be held until the time-out. */
   blocked?: (run: object) => void;
 
-  /** The code's waits for the cluster that have not ended, the oldest first. */
-  #waits?: Set<{ began: number }>;
-  /** The shortest wait that is held against Keelson. Quicker requests are the code's own work, however many it makes. */
-  #slowMs = 0;
-  /** For how long Keelson has kept slow requests waiting, and when the last of them ended. */
-  #waitedMs = 0;
-  #waitEndedMs = -Infinity;
+  /** How many of the code's waits for the cluster have not ended, and when the last one began. */
+  #waits = 0;
+  #lastBeganMs = 0;
+  /** The length of the stalls that are over. The attempt's clock stands still during those. */
+  #stalledMs = 0;
 
   beginWait(): () => void {
-    const wait = { began: performance.now() };
-    (this.#waits ??= new Set()).add(wait);
+    const now = performance.now();
+    this.#stalledMs += this.#stallMs(now);
+    this.#waits++;
+    this.#lastBeganMs = now;
     return () => {
-      this.#waits!.delete(wait);
-      this.#countWait(wait.began);
+      if (this.#waits === 1) this.#stalledMs += this.#stallMs(performance.now());
+      this.#waits--;
     };
   }
 
-  /** It counts no time twice, though waits may overlap. */
-  #countWait(beganMs: number): void {
-    const now = performance.now();
-    if (now - beganMs < this.#slowMs) return;
-    this.#waitedMs = Math.max(this.#waitedMs + now - Math.max(beganMs, this.#waitEndedMs), now - beganMs);
-    this.#waitEndedMs = now;
-  }
-
-  /** Whether Keelson has kept the code's requests waiting for so long, as in an outage or for a turn on a busy key. */
-  #hasWaited(ms: number): boolean {
-    const [oldest] = this.#waits ?? [];
-    if (oldest) this.#countWait(oldest.began);
-    return this.#waitedMs >= ms;
+  /** For how long the cluster has now been holding the code up, as in an outage or for a turn on a busy key. */
+  #stallMs(now: number): number {
+    return this.#waits === 0 ? 0 : Math.max(now - this.#lastBeganMs - USUAL_WAIT_MS, 0);
   }
 
   /** A step's code may use the client, since no replay runs it. */
@@ -115,7 +110,7 @@ export class Attempt extends Halt {
   static make(run: Execution, name: string, timeoutMs: number, code: (attempt: Attempt) => Promise<Product>): Promise<Product> {
     return new Promise((resolve) => {
       const attempt = new Attempt();
-      attempt.#slowMs = timeoutMs / 20;
+      const beganMs = performance.now();
       const { workload } = run.lease!.config;
       let abandoned = false;
       let settled = false;
@@ -127,15 +122,23 @@ export class Attempt extends Halt {
         else end(product);
       };
       attempt.blocked = (which) => which === run && settle(failedWith(new Error("the step's code has blocked its run")));
-      const timeOut = () => {
+      const timeOut = (stalled: boolean) => {
         const reason = new DOMException(`the attempt took longer than ${timeoutMs} ms`, "TimeoutError");
         abandoned = true;
         workload.countAbandoned(name, 1);
-        const heldUp = attempt.#hasWaited(timeoutMs / 4) || !run.lease!.isSure;
+        const heldUp = stalled || !run.lease!.isSure;
         end({ ...failedWith(reason), heldUp, conditions: attempt.reads?.slice() });
         attempt.abort(reason);
       };
-      const timer = setTimeout(timeOut, Math.min(timeoutMs, MAX_TIMER_MS));
+      const check = () => {
+        const now = performance.now();
+        const stallMs = attempt.#stallMs(now);
+        const leftMs = beganMs + timeoutMs + attempt.#stalledMs + stallMs - now;
+        const patienceMs = Math.max(timeoutMs, MIN_STALL_PATIENCE_MS) - stallMs;
+        if (leftMs <= 0 || patienceMs <= 0) return timeOut(leftMs > 0);
+        timer = setTimeout(check, Math.min(Math.max(leftMs, stallMs && USUAL_WAIT_MS), patienceMs, MAX_TIMER_MS));
+      };
+      let timer = setTimeout(check, Math.min(timeoutMs, MAX_TIMER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
       enclosing.run(attempt, code, attempt).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
