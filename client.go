@@ -70,6 +70,7 @@ type Options struct {
 	// OneConnection keeps the Client from opening further connections, straight to the nodes that lead the
 	// partitions which it uses. Those save a round trip on each call. The Client does without them anyway where it cannot
 	// reach the nodes, so this is only to spare it the tries. It is also set by KEELSON_ONE_CONNECTION=1.
+	// A Client that renews leases, as a worker or a consumer does, still opens a second connection to the same address for that.
 	OneConnection bool
 	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN, unless Certs is set.
 	Token string

@@ -37,6 +37,10 @@ type call struct {
 	hasDeadline bool
 	// failedDirectly is set once an attempt has failed on a direct link. The others then take the main one.
 	failedDirectly bool
+	// renews is set for a renewal, which takes the lease link.
+	renews bool
+	// excusesLink is set if the call is large, and its last link may have been left only for that.
+	excusesLink bool
 	// onSent, if set, is called whenever the call has its place on a connection.
 	onSent func()
 	// room, if set, must admit a large reply.
@@ -189,13 +193,12 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 		c.maybeApplied = c.wire.Command != nil
 	}
 	if lost {
-		if !c.link.retired.Load() {
-			c.patience = min(2*c.patience, maxPatience)
-		}
+		c.noteLost()
 		c.link.noteOutcome(lane, false)
 		d.notePath(lane, c, a, nil)
 		return nil
 	}
+	c.excusesLink = false
 	d.notePath(lane, c, a, reply)
 	// A refusal that does not come from the log knows nothing of earlier copies.
 	if reply.Error != nil && a.index == 0 && c.maybeApplied {

@@ -12,7 +12,7 @@ import (
 
 // Times are counted in sweeps here, as everywhere in the supervisor.
 const (
-	// maxLinks bounds the links that are open or being dialed. Only a new main link, and one
+	// maxLinks bounds the links that are open or being dialed. Only a new main link, the lease link, and one
 	// that has failed and is about to be closed, can come on top.
 	maxLinks = 32
 	// A node is worth a link once it has given minUses prompt answers as a leader, within one usePeriod.
@@ -39,8 +39,9 @@ type directLinks struct {
 }
 
 type dialResult struct {
-	node uint32
-	link *link // nil if the dial has failed
+	node      uint32
+	forLeases bool
+	link      *link // nil if the dial has failed
 }
 
 // redial says when a node may next be dialed.
@@ -95,7 +96,7 @@ func (s *supervisor) planLinks() {
 
 	s.main.neededAt = s.now
 	for _, l := range s.links {
-		if l != s.main && (s.opts.OneConnection || s.now-l.neededAt > idleLinkSweeps) {
+		if l != s.main && !l.forLeases && (s.opts.OneConnection || s.now-l.neededAt > idleLinkSweeps) {
 			s.drain(l)
 		}
 	}
@@ -111,7 +112,7 @@ func (s *supervisor) planLinks() {
 
 // makeRoomFor gives up the least used link, if a node without one is used much more.
 func (s *supervisor) makeRoomFor(node uint32) {
-	others := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l == s.main })
+	others := slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l == s.main || l.forLeases })
 	if len(others) == 0 {
 		return
 	}
@@ -181,21 +182,29 @@ func (s *supervisor) startDial(node uint32) bool {
 		return false
 	}
 	s.dialing[node] = true
+	s.dialInBackground(addr, dialResult{node: node})
+	return true
+}
+
+func (s *supervisor) dialInBackground(addr string, result dialResult) {
 	s.running.Go(func() {
-		l, _ := s.open(s.life, addr) // The main link does the work meanwhile, and would meet any error that a user must hear of.
+		result.link, _ = s.open(s.life, addr) // The main link does the work meanwhile, and would meet any error that a user must hear of.
 		select {
-		case s.dialed <- dialResult{node, l}:
+		case s.dialed <- result:
 		case <-s.life.Done():
-			if l != nil {
-				_ = l.conn.Close()
+			if result.link != nil {
+				_ = result.link.conn.Close()
 			}
 		}
 	})
-	return true
 }
 
 // finishDial refuses a link that has reached another node than it was meant to, as through a load balancer.
 func (s *supervisor) finishDial(result dialResult) {
+	if result.forLeases {
+		s.finishLeaseDial(result.link)
+		return
+	}
 	delete(s.dialing, result.node)
 	l := result.link
 	if l != nil && l.node == result.node && s.paths.Load().byNode[l.node] == nil {

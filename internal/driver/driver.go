@@ -7,7 +7,8 @@
 //   - request.go has Do and Ask, on which all else is built. call.go repeats a request until it is
 //     settled, lane.go has what is kept for each partition, and session.go numbers commands.
 //   - link.go is one connection, and path.go chooses the one for each attempt. supervisor.go decides when to
-//     leave a node, and dial.go finds the next. direct.go opens and closes further links, straight to leaders.
+//     leave a node, and dial.go finds the next. direct.go opens and closes further links, straight to leaders,
+//     and leaselink.go one for renewals.
 //   - span.go and lister.go divide work among partitions. keys.go, watch.go, streams.go, queues.go,
 //     pop.go, finder.go, runs.go and limits.go do so for one kind of thing each.
 //   - turn.go and retry_right.go keep the writers of a busy key out of each other's way.
@@ -39,7 +40,7 @@ type Options struct {
 	Client trust.Client
 	// Zone is where this process runs, or "" if that is not known.
 	Zone string
-	// OneConnection has every call go through the main link, and opens no others to leaders.
+	// OneConnection has every call but a renewal go through the main link, and opens no others to leaders.
 	OneConnection bool
 	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)
@@ -105,6 +106,8 @@ type Driver struct {
 	// effectsHeard counts the answers that told of a step's effects. Those may lie in another partition than
 	// the one that answered, whose index is then unknown. So the next stale read in each is made linearizable.
 	effectsHeard atomic.Uint64
+	// renewedUrgently is set if a renewal has wanted the lease link since the last sweep.
+	renewedUrgently atomic.Bool
 	// prefetches is set once a claim has brought keys.
 	prefetches atomic.Bool
 	// popLatency is how long it has lately taken to log a pop and hear of it.

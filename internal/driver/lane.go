@@ -126,6 +126,7 @@ func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 	l.mu.Unlock()
 	l.abortAttempts(func(c *call) bool {
 		c.link.pending = true
+		c.link.excused = c.link.excused || c.excusesLink
 		c.link.awaited = c.link.awaited || c.wait == 0 && !c.wire.Stale
 		if c.swept {
 			c.sweepsLeft -= sweeps

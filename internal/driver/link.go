@@ -16,9 +16,11 @@ type link struct {
 	node     uint32
 	conn     *transport.Conn
 	greeting *api.Answer
-	early    [][]byte      // what came along with the greeting
-	broken   chan struct{} // closed when nothing more will be received
-	replaced chan struct{} // closed once the link is retired and closed, so that a sender will find another
+	// forLeases is set for the lease link, which never becomes another kind.
+	forLeases bool
+	early     [][]byte      // what came along with the greeting
+	broken    chan struct{} // closed when nothing more will be received
+	replaced  chan struct{} // closed once the link is retired and closed, so that a sender will find another
 	// version is that of the last layout that its node has sent.
 	version atomic.Uint64
 	trouble streak
@@ -26,12 +28,14 @@ type link struct {
 	worked, retired atomic.Bool
 	// refused is set from when its node has sent a direct call away until its next success.
 	refused atomic.Bool
-	// warned is set once its node has said that it may be cut off.
+	// warned is set once its node has said that it may be cut off, or a renewal has failed on the lease link.
 	warned atomic.Bool
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.
 	pending, awaited bool
+	// excused says that it found a call whose size may be why nothing works.
+	excused bool
 	// workedAt is the last sweep that found a success, or else openedAt. neededAt is the last at which it was
 	// the main link, or its node was in use as a leader.
 	openedAt, workedAt, neededAt int64
@@ -89,8 +93,8 @@ func (d *Driver) closeOutdatedLinks() {
 	if paths == nil {
 		return
 	}
-	for _, l := range append(slices.Collect(maps.Values(paths.byNode)), paths.main) {
-		if d.isOutdated(l) {
+	for _, l := range append(slices.Collect(maps.Values(paths.byNode)), paths.main, paths.forLeases) {
+		if l != nil && d.isOutdated(l) {
 			_ = l.conn.Close()
 		}
 	}
@@ -129,7 +133,9 @@ func (l *link) noteOutcome(lane *lane, worked bool) {
 	case l.retired.Load():
 	case worked:
 		l.trouble.end()
-		lane.trouble.end()
+		if !l.forLeases { // The partition's other calls cannot go that way.
+			lane.trouble.end()
+		}
 		if !l.worked.Load() {
 			l.worked.Store(true)
 		}
@@ -141,7 +147,9 @@ func (l *link) noteOutcome(lane *lane, worked bool) {
 		}
 	default:
 		l.trouble.begin()
-		lane.trouble.begin()
+		if !l.forLeases {
+			lane.trouble.begin()
+		}
 	}
 }
 

@@ -18,6 +18,8 @@ type paths struct {
 	main *link
 	// byNode has the main link too.
 	byNode map[uint32]*link
+	// forLeases is the lease link, or nil.
+	forLeases *link
 }
 
 // leaderHint is what a Driver believes of who leads a partition. A wrong belief only costs time.
@@ -34,12 +36,15 @@ func (d *Driver) choosePath(lane *lane, c *call) *link {
 		return paths.main
 	}
 	leader := lane.leader.node.Load()
+	if leader == 0 {
+		c.wire.Suspect = lane.leader.suspect.Load()
+	}
+	if l := paths.forLeases; c.renews && l != nil && !l.hasFailed() {
+		return l
+	}
 	if l := paths.byNode[leader]; l != nil && l != paths.main && !c.failedDirectly {
 		c.wire.Direct = true
 		return l
-	}
-	if leader == 0 {
-		c.wire.Suspect = lane.leader.suspect.Load()
 	}
 	return paths.main
 }
@@ -47,6 +52,9 @@ func (d *Driver) choosePath(lane *lane, c *call) *link {
 // notePath learns from how an attempt has ended. The reply is nil if it was lost.
 func (d *Driver) notePath(lane *lane, c *call, a answer, reply *api.Reply) {
 	switch failed := reply == nil || reply.Error.GetCode() == api.Code_CODE_UNAVAILABLE; {
+	case failed && c.link.forLeases: // Its node may be unable to reach just this partition.
+		c.link.warned.Store(true)
+		nudge(d.linkFailed)
 	case failed && c.wire.Direct:
 		c.failedDirectly = true
 		lane.leader.forget(c.link.node)

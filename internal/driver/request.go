@@ -121,6 +121,10 @@ func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how s
 	session := lane.assignID(cmd)
 	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockOffsetMs.Load()
 	c.wire.Command, c.wire.AbandonOnClose, c.into = c.encode(cmd), how.abandonOnClose, how.into
+	var urgent bool
+	if c.renews, urgent = renewalIn(cmd); urgent && !d.opts.Shared {
+		d.renewedUrgently.Store(true)
+	}
 	if turn != nil {
 		c.onSent = func() { turn.passAfter(cmd) }
 	}

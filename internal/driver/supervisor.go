@@ -32,6 +32,7 @@ type supervisor struct {
 	// mainPatience is nodePatience for the present main link.
 	mainPatience time.Duration
 	directLinks
+	leaseLink leaseLinkPlan
 }
 
 // supervise keeps the Driver connected until it is closed, and closes it if its token has ended.
@@ -70,7 +71,7 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 	s.now += sweeps
 	s.finders.sweep()
 	for _, l := range s.links {
-		l.pending, l.awaited = false, false
+		l.pending, l.awaited, l.excused = false, false, false
 	}
 	routes, partitionStuck := s.routes.Load(), false
 	for _, lane := range routes.lanes {
@@ -94,13 +95,17 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 		s.mainPatience = nodePatience
 	}
 	s.leave(func(l *link) bool {
+		if l.excused {
+			l.trouble.end()
+		}
 		trouble := l.trouble.tick()
 		if l != s.main {
 			return trouble > nodePatience || routes.layout.Removed(l.node)
 		}
-		return (trouble > s.mainPatience || partitionStuck) && len(routes.layout.Nodes) > 1
+		return (trouble > s.mainPatience || partitionStuck && !l.excused) && len(routes.layout.Nodes) > 1
 	})
 	s.planLinks()
+	s.planLeaseLink()
 	return busy
 }
 
@@ -118,6 +123,10 @@ func (s *supervisor) leave(hasFailed func(*link) bool) {
 		return
 	}
 	for _, l := range failed {
+		if l.forLeases {
+			s.backOffLeaseLink(l.workedAt-l.openedAt > usePeriod)
+			continue
+		}
 		s.backOff(l.node, l.workedAt-l.openedAt > usePeriod)
 		for _, lane := range s.routes.Load().lanes {
 			lane.leader.forget(l.node)
@@ -176,7 +185,8 @@ func (s *supervisor) replaceMain() {
 // isProven tells whether a link has just worked, or just been opened. One that is merely open may well lead to a
 // node that has lost the lead by being cut off, and which would be of no use for the main link.
 func (s *supervisor) isProven(l *link) bool {
-	return !l.draining && !l.hasFailed() && !l.refused.Load() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
+	return !l.forLeases && !l.draining && !l.hasFailed() &&
+		!l.refused.Load() && (l.worked.Load() || s.now-l.workedAt <= provenSweeps)
 }
 
 // add takes a new link into use.
@@ -193,7 +203,11 @@ func (s *supervisor) add(l *link) {
 func (s *supervisor) publish() {
 	next := &paths{main: s.main, byNode: map[uint32]*link{}}
 	for _, l := range s.links {
-		if !l.draining && (l == s.main || l.node != s.main.node) {
+		switch {
+		case l.draining:
+		case l.forLeases:
+			next.forLeases = l
+		case l == s.main || l.node != s.main.node:
 			next.byNode[l.node] = l
 		}
 	}

@@ -43,6 +43,8 @@ type frontRules struct {
 	wrongClocks int
 	// balanced has layouts name addresses that lead nowhere, so that the first front is like a load balancer.
 	balanced bool
+	// narrow has each connection carry only narrowBytesPerSecond toward its node.
+	narrow bool
 	// onAnswer, if set, may change an answer before the client gets it.
 	onAnswer func(*api.Call, *api.Answer) verdict
 }
@@ -63,6 +65,9 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 	for i, node := range c.Nodes {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { f.serve(c, i, w, r) }))
 		f.addrs[node.Addr] = server.Listener.Addr().String()
+		if rules.narrow {
+			server.Listener = narrowListener{server.Listener}
+		}
 		servers = append(servers, server)
 	}
 	f.first = f.addrs[c.Nodes[0].Addr]

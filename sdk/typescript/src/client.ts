@@ -45,7 +45,8 @@ export interface ConnectOptions {
   /**
    * Keeps the client from opening further connections, straight to the nodes that lead the partitions which it uses. Those save a round
    * trip on each call. The client does without them anyway where it cannot reach the nodes, so this is only to spare it the tries. It is
-   * also set by KEELSON_ONE_CONNECTION=1.
+   * also set by KEELSON_ONE_CONNECTION=1. A client that renews leases, as a worker or a consumer does, still opens a second connection to
+   * the same address for that.
    */
   oneConnection?: boolean;
   /** Gives the client its rights in a secured cluster. The default is $KEELSON_TOKEN. Without TLS it never leaves the machine. */

@@ -21,6 +21,10 @@ export interface Sendable extends Call {
   patienceMs: number;
   /** An attempt has failed on a direct link, so the others take the main one. */
   mainOnly: boolean;
+  /** It only renews a lease, and so takes the lease link. If it is urgent, that is opened for it. */
+  renewal?: "urgent" | "idle";
+  /** It is large, and its last link may have been left only for that. */
+  excusesLink: boolean;
 }
 
 /** One sending of a call. */
@@ -118,11 +122,12 @@ export class Connection implements Owner {
   }
 
   #choose(call: Sendable): Link | undefined {
-    const { main, byNode } = this.#links;
+    const { main, byNode, forLeases } = this.#links;
+    if (call.renewal === "urgent") this.#links.needLeaseLink();
     // A stale read takes the main link, whose node is near, and knows a replica that is.
     const leader = call.kind === "stale query" ? undefined : this.#leaders.get(call.partition);
-    const link = (leader && !leader.failed && !call.mainOnly && byNode.get(leader.node)) || main;
-    call.direct = link !== main;
+    const link = (call.renewal && forLeases) || (leader && !leader.failed && !call.mainOnly && byNode.get(leader.node)) || main;
+    call.direct = link !== main && link !== forLeases;
     call.suspect = leader?.failed ? leader.node : 0;
     return link;
   }
@@ -158,7 +163,7 @@ export class Connection implements Owner {
     // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
     if (code !== Code.OVERLOADED && call.kind !== "stale query") {
       this.#links.noteSuccess(link);
-      if (this.#troubleMs.size > 0) this.#troubleMs.delete(call.partition);
+      if (this.#troubleMs.size > 0 && !link.isForLeases) this.#troubleMs.delete(call.partition);
     }
     if (!answer.leader || answer.partition !== call.partition) return;
     const known = this.#leaders.get(call.partition);
@@ -176,7 +181,9 @@ export class Connection implements Owner {
 
   #noteFailure(call: Sendable, link: Link): void {
     link.troubleMs ??= 0;
-    if (call.direct) {
+    if (link.isForLeases) {
+      this.#links.leave(link); // Its node may be unable to reach just this partition.
+    } else if (call.direct) {
       call.mainOnly = true;
       const leader = this.#leaders.get(call.partition);
       if (leader?.node === link.node) leader.failed = true;
@@ -186,7 +193,7 @@ export class Connection implements Owner {
   }
 
   lost(link: Link): void {
-    for (const leader of this.#leaders.values()) leader.failed ||= leader.node === link.node;
+    for (const leader of this.#leaders.values()) leader.failed ||= leader.node === link.node && !link.isForLeases;
     for (const [tag, attempt] of this.#attempts) {
       if (attempt.link !== link) continue;
       attempt.call.mainOnly ||= !!attempt.call.direct;
@@ -199,23 +206,29 @@ export class Connection implements Owner {
     for (const [tag, { link }] of this.#attempts) if (!link) this.#cut(tag);
   }
 
+  /** The renewals that are under way may be stuck, and move to it. */
+  gotLeaseLink(): void {
+    for (const [tag, { call }] of this.#attempts) if (call.renewal) this.#cut(tag);
+  }
+
   #sweep(): void {
-    const busy = new Set<Link>();
+    const [busy, excused] = [new Set<Link>(), new Set<Link>()];
     for (const [tag, attempt] of this.#attempts) {
       const { call, link } = attempt;
       if (!link) continue;
       busy.add(link);
+      if (call.excusesLink && !link.unsent.has(tag)) excused.add(link);
       // A node that is cut off takes seconds to refuse, so waiting counts.
       if (call.waitMs === 0 && call.kind !== "stale query") link.troubleMs ??= 0;
       if (link.unsent.has(tag) || (attempt.ageMs += SWEEP_MS) < call.waitMs + call.patienceMs + SWEEP_MS) continue;
-      this.#noteFailure(call, link);
       this.#end(tag, attempt, "timed out");
+      this.#noteFailure(call, link);
     }
     let stuck = false;
     for (const [partition, ms] of this.#troubleMs) {
       this.#troubleMs.set(partition, ms + SWEEP_MS);
       stuck ||= ms > PARTITION_PATIENCE_MS;
     }
-    this.#links.sweep(busy, stuck);
+    this.#links.sweep(busy, excused, stuck);
   }
 }

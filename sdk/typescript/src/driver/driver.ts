@@ -147,6 +147,7 @@ export class Driver {
           firstSentMs,
         });
         request = new Request(this, lane, pop ? "pop" : "command", command, encode(CommandSchema, command), byWorker, signal);
+        request.renewal = renewalIn(command);
         const first = request.attempt();
         turn?.sent(command);
         reply = request.judge(await first);
@@ -268,6 +269,14 @@ function tellsOfSteps({ kind, results, error }: Reply): boolean {
   if (kind.case === "step") return !!kind.value.event?.effects.length || kind.value.event?.kind === StepKind.WAIT; // It may be for a child.
   if (kind.case === "listRuns") return kind.value.runs.some(({ status }) => status >= RunStatus.COMPLETED);
   return kind.case === "history" || kind.case === "countRuns" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
+}
+
+/** Whether a command only renews a lease: a worker's, a job's or a group member's. That is urgent unless the lease dozes or ends. */
+function renewalIn({ effects, conditions, step }: Command): Request["renewal"] {
+  if (effects.length !== 1 || conditions.length > 0 || step) return undefined;
+  const { kind } = effects[0]!;
+  if (kind.case === "renew") return kind.value.dozeMs || kind.value.giveUp ? "idle" : "urgent";
+  return kind.case === "extend" || kind.case === "syncGroup" ? "urgent" : undefined;
 }
 
 function isLonePop({ effects, conditions, step, idempotencyKey }: Command): boolean {

@@ -62,6 +62,8 @@ export class Link {
   readonly unsent = new YoungMap<number, Call>();
   /** That of the last layout which the node has sent. */
   version = 0n;
+  /** It carries only renewals, and never becomes another kind of link. */
+  isForLeases = false;
   /** For how long nothing has worked through it. */
   troubleMs?: number;
   /** Its node has sent a direct call away since its last success, and so may be cut off. */

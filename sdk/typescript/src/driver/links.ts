@@ -2,6 +2,9 @@
 //
 // Any node forwards any call, so one link, the main one, always will do. A direct link to a node that leads a partition saves a round
 // trip. Those are opened in the background, and nothing depends on them. Either kind of link can become the other.
+//
+// A connection carries its messages in order, so on a narrow network a renewal could wait behind a large write for longer than its
+// lease lasts. Renewals therefore get a link of their own, the lease link. Without it they travel like any other call.
 
 import { Backoff } from "../async.js";
 import { KeelsonError, refuse } from "../errors.js";
@@ -20,7 +23,7 @@ export const SWEEP_MS = 250;
 const NODE_PATIENCE_MS = 750;
 /** The main link is also left if one partition has not worked for this long. */
 export const PARTITION_PATIENCE_MS = 10_000;
-/** Bounds the links that are open or being dialed. Only a new main link can come on top. */
+/** Bounds the links that are open or being dialed. Only a new main link and the lease link can come on top. */
 const MAX_LINKS = 32;
 /** A node is worth a link once it has given so many prompt answers as a leader within one period. So an idle worker has only one link. */
 const MIN_USES = 4;
@@ -48,6 +51,8 @@ export interface Owner {
   lost(link: Link): void;
   /** Hears that the main link has been replaced. */
   moved(): void;
+  /** Hears that there is a new lease link. */
+  gotLeaseLink(): void;
   close(reason: unknown): void;
 }
 
@@ -61,6 +66,7 @@ interface Redial {
 export class Links {
   /** There is none while a broken one is being replaced. */
   main?: Link;
+  forLeases?: Link;
   /** Why the last dialing for a main link was refused, if that is something for a person to mend. */
   barred?: KeelsonError;
   /** The links on which attempts may begin, the main one included. The others wait for their last answers. */
@@ -75,6 +81,10 @@ export class Links {
   readonly #redials = new Map<number, Redial>();
   /** Spaces out the tries for a main link in the client's own zone, whichever nodes they go to. */
   #nearRedial?: Redial;
+  /** Until when the lease link is worth having. */
+  #leaseLinkNeededMs = 0;
+  #leaseRedial?: Redial;
+  #dialingForLeases = false;
 
   constructor(
     private readonly owner: Owner,
@@ -91,7 +101,11 @@ export class Links {
     for (const link of this.#all) link.close();
     this.#all.clear();
     this.byNode.clear();
-    this.main = undefined;
+    this.main = this.forLeases = undefined;
+  }
+
+  needLeaseLink(): void {
+    this.#leaseLinkNeededMs = this.#nowMs + IDLE_LINK_MS;
   }
 
   noteSuccess(link: Link): void {
@@ -122,14 +136,18 @@ export class Links {
     else this.#drop(link);
   }
 
-  /** Lets one sweep's time pass. `busy` has the links with attempts on them. */
-  sweep(busy: Set<Link>, partitionStuck: boolean): void {
+  /** Lets one sweep's time pass. `busy` has the links with attempts on them, and `excused` those with a call whose size may be why nothing works. */
+  sweep(busy: Set<Link>, excused: Set<Link>, partitionStuck: boolean): void {
     this.#nowMs += SWEEP_MS;
     for (const link of this.#all) {
+      if (excused.has(link)) {
+        link.troubleMs = undefined;
+        continue;
+      }
       const troubleMs = link.troubleMs === undefined ? 0 : (link.troubleMs += SWEEP_MS);
       if (link !== this.main) {
         if (troubleMs > NODE_PATIENCE_MS) this.#drop(link);
-        else if (this.byNode.get(link.node) !== link && !busy.has(link)) (link.close(), this.#all.delete(link));
+        else if (this.byNode.get(link.node) !== link && link !== this.forLeases && !busy.has(link)) (link.close(), this.#all.delete(link));
       } else if ((troubleMs > this.#mainPatienceMs || partitionStuck) && !this.#replacing && this.owner.layout.nodes.length > 1) {
         partitionStuck = false;
         this.#mainPatienceMs = Math.min(2 * this.#mainPatienceMs, PARTITION_PATIENCE_MS);
@@ -137,12 +155,30 @@ export class Links {
       }
     }
     if (this.main && !this.#replacing) this.#plan(this.main);
+    if (this.main) this.#planLeaseLink(this.main);
+  }
+
+  /** Opens the lease link, to the main link's address, or drains it. */
+  #planLeaseLink({ addr }: Link): void {
+    if (this.#nowMs >= this.#leaseLinkNeededMs) return void (this.forLeases = undefined);
+    if (this.forLeases || this.#dialingForLeases || this.#nowMs < (this.#leaseRedial?.atMs ?? 0)) return;
+    const { layout, life } = this.owner;
+    this.#dialingForLeases = true;
+    void race([addr], this.reach.credentials, layout, life).then((link) => {
+      this.#dialingForLeases = false;
+      if (Array.isArray(link)) return void (this.#leaseRedial = this.#later(this.#leaseRedial));
+      if (life.aborted) return link.close();
+      link.isForLeases = true;
+      this.#add(link);
+      this.owner.gotLeaseLink();
+    });
   }
 
   #add(link: Link): void {
     link.openedMs = link.workedMs = link.neededMs = this.#nowMs;
     this.#all.add(link);
-    this.byNode.set(link.node, link); // An older link to that node is thereby drained.
+    if (link.isForLeases) this.forLeases = link;
+    else this.byNode.set(link.node, link); // An older link to that node is thereby drained.
     this.owner.receive(link, link.greeting);
     link.serve(
       (answer) => this.owner.receive(link, answer),
@@ -153,6 +189,7 @@ export class Links {
   /** Lets no more attempts begin on a link. To close it at once would put the outcomes of those on it in doubt. */
   #drain(link: Link): void {
     if (this.byNode.get(link.node) === link) this.byNode.delete(link.node);
+    if (this.forLeases === link) this.forLeases = undefined;
   }
 
   /** Closes a link that has failed. */
@@ -160,8 +197,13 @@ export class Links {
     if (!this.#all.delete(link)) return;
     this.#drain(link);
     link.close();
-    if (link.workedMs - link.openedMs > USE_PERIOD_MS) this.#redials.delete(link.node); // It had long been well.
-    this.#backOff(link.node);
+    const wasWell = link.workedMs - link.openedMs > USE_PERIOD_MS;
+    if (link.isForLeases) {
+      this.#leaseRedial = this.#later(wasWell ? undefined : this.#leaseRedial);
+    } else {
+      if (wasWell) this.#redials.delete(link.node);
+      this.#backOff(link.node);
+    }
     const wasMain = link === this.main;
     if (wasMain) this.main = undefined;
     this.owner.lost(link);

@@ -14,6 +14,12 @@ import { REQUEST_BYTES, type Lane } from "./lane.js";
  */
 const FIRST_PATIENCE_MS = 2500;
 const MAX_PATIENCE_MS = 20_000;
+/**
+ * A large call can itself take so long to send that its attempt, and its link, are given up before it has arrived. So its patience may
+ * grow with its size, and the next link is not left for its silence while that lasts.
+ */
+const BULKY_BYTES = 64 << 10;
+const SLOWEST_BYTES_PER_MS = 16;
 
 /**
  * One request, through all of its attempts. Its owner passes the outcome of each `attempt` to `judge`, until that gives a reply or
@@ -25,6 +31,8 @@ export class Request implements Sendable {
   readonly waitMs: number;
   patienceMs = FIRST_PATIENCE_MS;
   mainOnly = false;
+  renewal?: Sendable["renewal"];
+  excusesLink = false;
   direct = false;
   suspect = 0;
   /** Some copy of a command may have been applied without our hearing of it. */
@@ -82,7 +90,10 @@ export class Request implements Sendable {
   judge(outcome: Answered | Unanswered): Reply | undefined {
     const writes = isCommand(this.kind);
     this.doubt ||= writes && (typeof outcome === "string" ? outcome !== "unsent" : outcome.answer.resent);
-    if (outcome === "timed out") this.patienceMs = Math.min(2 * this.patienceMs, MAX_PATIENCE_MS);
+    if (outcome !== "unsent") this.excusesLink = outcome === "cut" && this.body.length >= BULKY_BYTES;
+    if (outcome === "timed out" || (outcome === "cut" && this.excusesLink)) {
+      this.patienceMs = Math.min(2 * this.patienceMs, MAX_PATIENCE_MS + this.body.length / SLOWEST_BYTES_PER_MS);
+    }
     if (typeof outcome === "string") return undefined;
     const { answer, reply } = outcome;
     const refusal = (this.#refusal = reply.error);
