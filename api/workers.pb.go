@@ -647,6 +647,8 @@ type Activation struct {
 	// After a continue-as-new: the version of the code that has made the input, or a higher one. A worker with a lower version must
 	// block the run if it would drop a part of the input in decoding it.
 	InputVersion uint32 `protobuf:"varint,74,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	// The run keeps losing workers in a parallel step. So each commit in a branch must be opened before its code starts, as a call is.
+	OpenCommitsFirst bool `protobuf:"varint,75,opt,name=open_commits_first,json=openCommitsFirst,proto3" json:"open_commits_first,omitempty"`
 	// Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
 	Prefetched    []*Prefetched `protobuf:"bytes,80,rep,name=prefetched,proto3" json:"prefetched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -814,6 +816,13 @@ func (x *Activation) GetInputVersion() uint32 {
 		return x.InputVersion
 	}
 	return 0
+}
+
+func (x *Activation) GetOpenCommitsFirst() bool {
+	if x != nil {
+		return x.OpenCommitsFirst
+	}
+	return false
 }
 
 func (x *Activation) GetPrefetched() []*Prefetched {
@@ -2172,7 +2181,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe7\x05\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x95\x06\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2196,7 +2205,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12(\n" +
 	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\x12%\n" +
 	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x12#\n" +
-	"\rinput_version\x18J \x01(\rR\finputVersion\x126\n" +
+	"\rinput_version\x18J \x01(\rR\finputVersion\x12,\n" +
+	"\x12open_commits_first\x18K \x01(\bR\x10openCommitsFirst\x126\n" +
 	"\n" +
 	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
 	"prefetched\"\xba\x01\n" +

@@ -590,6 +590,18 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.OpenCommitsFirst {
+		i--
+		if m.OpenCommitsFirst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.InputVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputVersion))
 		i--
@@ -2185,6 +2197,9 @@ func (m *Activation) SizeVT() (n int) {
 	}
 	if m.InputVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputVersion))
+	}
+	if m.OpenCommitsFirst {
+		n += 3
 	}
 	if len(m.Prefetched) > 0 {
 		for _, e := range m.Prefetched {
@@ -4401,6 +4416,26 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenCommitsFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpenCommitsFirst = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)
@@ -8843,6 +8878,26 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 75:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenCommitsFirst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpenCommitsFirst = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)

@@ -23,10 +23,10 @@ One more commit for each call of such a run, until its main line gets on. It tak
 ## Relatives
 
 - A run that lets go in order to wait has no call under way, so it is rightly cleared then.
-- The code of a `Commit` is not opened first. One that slowly kills its worker beside a branch that goes on is still not caught.
+- The code of a `Commit` could do the same, and is now caught in the same way: see below.
 
 ## Review
 
 A second reader ran real workers that die a second into the code of a `Commit`. Alone, the run was paused after 6 deaths. Beside a branch that goes on it had killed 14, and looked healthy.
-That is a known issue (`TestACommitThatKillsItsWorkersIsPausedThoughAnotherBranchGoesOn`). A fix needs both SDKs to open such steps first. A bound on how often other branches
-may set the growth back would need neither, but could pause a sound run whose workers are often killed.
+Both SDKs now open such a run's commits first too, when its activation has the new field `open_commits_first`, and home marks them as it does calls. That costs one more entry for each commit in
+a branch of such a run. The tests are `TestACommitThatKillsItsWorkersIsPausedThoughAnotherBranchGoesOn` and, for both SDKs, `TestASuspectsCommitsInBranchesAreOpenedFirst`.

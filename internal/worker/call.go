@@ -61,6 +61,11 @@ func (s *step) openFirst() *api.Command {
 	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm && !s.compensating {
 		return nil
 	}
+	return s.commandToOpen()
+}
+
+// commandToOpen gives a command that only opens the step.
+func (s *step) commandToOpen() *api.Command {
 	cmd := s.command()
 	cmd.Step.Retry = &api.Retry{Postponed: true}
 	s.opening = cmd.Step

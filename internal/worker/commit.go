@@ -28,6 +28,9 @@ func (b *Branch) Commit(
 	return b.doStep(s, func() *api.Event {
 		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
 		return s.attemptUntilRecorded(func(conflict *api.Error) (*api.Command, *api.StepOutcome) {
+			if s.run.OpenCommitsFirst && s.path != "" && s.open == nil && s.opening == nil { // Its code may be what kills the run's workers.
+				return s.commandToOpen(), nil
+			}
 			if conflict != nil {
 				if why := s.awaitRerun(conflict, lost); why != "" {
 					return s.postponed(cmp.Or(conflict.Current.GetKey(), name), why), nil

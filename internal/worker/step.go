@@ -23,7 +23,7 @@ type step struct {
 	occurrence uint32
 	// called is set once a call's code has been run in this activation.
 	called bool
-	// opening is what has opened a call ahead of its code, if anything.
+	// opening is what has opened the step ahead of its code, if anything.
 	opening *api.Step
 	// open is set if an earlier activation left the step open.
 	open  *api.OpenStep

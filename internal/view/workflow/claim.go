@@ -334,7 +334,8 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.News = r.News
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
 		a.InputVersion = r.InputVersion
-		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowCalls()
+		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts()
+		a.OpenCommitsFirst = r.mustShowAttempts()
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace
 		a.Probation = r.probationTerms()

@@ -21,7 +21,7 @@ import (
 //  3. Many runs crash together, so after one crash a worker begins with only a few such runs, and after two, with only
 //     one, with nothing else running. Only crashes in that isolation count as attempts, and lead to a pause.
 //  4. Code may take longer to kill its worker than the probation lasts. So the next probation is longer if the lease
-//     expires after one was survived, with no step recorded. Other branches' steps do not count while a call keeps being cut short.
+//     expires after one was survived, with no step recorded. Other branches' steps do not count while a step's code keeps being cut short.
 //
 // A run that has lost no lease pays nothing for this. journal/crashing-runs.md has the options that were not taken.
 const (
@@ -83,7 +83,8 @@ func (r *run) loseLease() {
 		losses.Late = min(losses.Late+1, maxLateLosses)
 	}
 	for _, o := range r.Open {
-		o.Interrupted = o.Step.Kind == api.StepKind_STEP_KIND_CALL && !pending(o)
+		hasCode := o.Step.Kind == api.StepKind_STEP_KIND_CALL || o.Step.Kind == api.StepKind_STEP_KIND_COMMIT
+		o.Interrupted = hasCode && !pending(o)
 	}
 	r.release(true)
 	if crashed && (losses.Crashes >= pauseAfter || losses.Crashes > aloneAfter && lastAttempt) {
@@ -100,7 +101,7 @@ func (r *run) endProbation() {
 
 // noteProgress is for a step that has come from the run's worker. One of the main line clears the run, unless it is
 // only put off. One of a branch does not, since another branch may be about to crash, but it makes a later loss
-// no reason for a longer probation, unless another branch is still in a call that an earlier loss has cut short.
+// no reason for a longer probation, unless another branch is still in a step that an earlier loss has cut short.
 func (r *run) noteProgress(step *api.Step) {
 	if r.Losses == nil || step.Retry.GetPostponed() {
 		return
@@ -115,9 +116,9 @@ func (r *run) noteProgress(step *api.Step) {
 	}
 }
 
-// mustShowCalls tells whether the run's calls are to be opened before they begin. Home could otherwise not know
+// mustShowAttempts tells whether the run's calls and commits are to be opened before they begin. Home could otherwise not know
 // of a branch that never gets to record anything. A run pays for that only from its second loss on.
-func (r *run) mustShowCalls() bool { return r.Losses.GetLeases() > 1 && len(r.Branches) > 0 }
+func (r *run) mustShowAttempts() bool { return r.Losses.GetLeases() > 1 && len(r.Branches) > 0 }
 
 // crashFailure tells an operator of the evidence, and what comes of it.
 func (r *run) crashFailure(consequence string) *api.Failure {

@@ -1355,7 +1355,7 @@ type Open struct {
 	LostAtMs int64 `protobuf:"varint,124,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
-	// Of a call: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
+	// Of a call or a commit: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
 	Interrupted bool `protobuf:"varint,60,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// Of a wait: a signal has come while the time was uncertain, perhaps after the deadline. This is when to look again.
 	UndecidedUntilMs int64 `protobuf:"varint,70,opt,name=undecided_until_ms,json=undecidedUntilMs,proto3" json:"undecided_until_ms,omitempty"`

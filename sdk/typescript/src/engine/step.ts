@@ -134,7 +134,12 @@ export class Step {
       const slot = this.#site ? routeSlot(namespace, this.#site) : nameSlot(namespace, this.#run.id);
       return this.#try(policy, (attempt) => code(slot, attempt)).then((product) => this.#judge(policy, product));
     };
+    let mustOpen = this.#run.activation.openCommitsFirst && !!this.place.branch && !this.open;
     return this.#persist((conflict) => {
+      if (mustOpen) {
+        mustOpen = false;
+        return this.#command({ retry: { postponed: true } }); // Its code may be what kills the run's workers.
+      }
       if (!conflict) return attempt();
       if (++this.conflicts % MAX_CONFLICTS !== 0) return lost(conflict).then(attempt);
       return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`, conflict.current?.key);
