@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
 	"errors"
@@ -81,7 +82,7 @@ func writeText(to *jsontext.Encoder, value textInTwoWays) error {
 func droppedPart[T any](data []byte, decoded T) string {
 	var before, after any
 	again, err := encodeForRun(decoded)
-	if err != nil || json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
+	if err != nil || bytes.Equal(data, again) || json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
 		return ""
 	}
 	return missingPart("input", before, after)

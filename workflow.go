@@ -48,9 +48,11 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
-		if version := main.InputVersion(); version > opts.Version {
+		// With the same version, nothing tells a field that newer code has added from one that this code has given up.
+		if version := main.InputVersion(); version != nil && *version >= opts.Version {
 			if part := droppedPart(data, in); part != "" {
-				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s", version, part))
+				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s: "+
+					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}
 		}
 		result, err := encodeResult(fn(run, in))

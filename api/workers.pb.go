@@ -644,9 +644,9 @@ type Activation struct {
 	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
 	// The highest version among this worker, and the earlier holders that may have begun a call which is not recorded.
 	NewestVersion uint32 `protobuf:"varint,73,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
-	// After a continue-as-new: the version of the code that has made the input, or a higher one. A worker with a lower version must
-	// block the run if it would drop a part of the input in decoding it.
-	InputVersion uint32 `protobuf:"varint,74,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	// After a continue-as-new: the version of the code that has made the input, or a higher one. Unless its own is higher still,
+	// a worker must block the run if it would drop a part of the input in decoding it.
+	InputVersion *uint32 `protobuf:"varint,74,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	// The run keeps losing workers in a parallel step. So each commit in a branch must be opened before its code starts, as a call is.
 	OpenCommitsFirst bool `protobuf:"varint,75,opt,name=open_commits_first,json=openCommitsFirst,proto3" json:"open_commits_first,omitempty"`
 	// Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
@@ -812,8 +812,8 @@ func (x *Activation) GetNewestVersion() uint32 {
 }
 
 func (x *Activation) GetInputVersion() uint32 {
-	if x != nil {
-		return x.InputVersion
+	if x != nil && x.InputVersion != nil {
+		return *x.InputVersion
 	}
 	return 0
 }
@@ -2181,7 +2181,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x95\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xac\x06\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2204,12 +2204,13 @@ const file_api_workers_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
 	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12(\n" +
 	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\x12%\n" +
-	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x12#\n" +
-	"\rinput_version\x18J \x01(\rR\finputVersion\x12,\n" +
+	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x12(\n" +
+	"\rinput_version\x18J \x01(\rH\x00R\finputVersion\x88\x01\x01\x12,\n" +
 	"\x12open_commits_first\x18K \x01(\bR\x10openCommitsFirst\x126\n" +
 	"\n" +
 	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
-	"prefetched\"\xba\x01\n" +
+	"prefetchedB\x10\n" +
+	"\x0e_input_version\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
 	"\tisolation\x18\x01 \x01(\x0e2$.keelson.v1.ProbationTerms.IsolationR\tisolation\x12\x1b\n" +
 	"\tlength_ms\x18\x02 \x01(\x03R\blengthMs\"G\n" +
@@ -2405,6 +2406,7 @@ func file_api_workers_proto_init() {
 	file_api_keys_proto_init()
 	file_api_queues_proto_init()
 	file_api_runs_proto_init()
+	file_api_workers_proto_msgTypes[7].OneofWrappers = []any{}
 	file_api_workers_proto_msgTypes[9].OneofWrappers = []any{
 		(*Probation_Begin)(nil),
 		(*Probation_Attempt_)(nil),

@@ -602,8 +602,8 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd8
 	}
-	if m.InputVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputVersion))
+	if m.InputVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InputVersion))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -2195,8 +2195,8 @@ func (m *Activation) SizeVT() (n int) {
 	if m.NewestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestVersion))
 	}
-	if m.InputVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputVersion))
+	if m.InputVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InputVersion))
 	}
 	if m.OpenCommitsFirst {
 		n += 3
@@ -4401,7 +4401,7 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
 			}
-			m.InputVersion = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4411,11 +4411,12 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InputVersion |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.InputVersion = &v
 		case 75:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenCommitsFirst", wireType)
@@ -8863,7 +8864,7 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
 			}
-			m.InputVersion = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8873,11 +8874,12 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InputVersion |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.InputVersion = &v
 		case 75:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenCommitsFirst", wireType)

@@ -18,7 +18,7 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 12 | HTTP ignores query strings and empty headers, and leaves out a session. | Real, and fixed. |
 | 13 | Twin schedules, negative intervals, octal flags, and a sleep that is cut to a century. | The first three are fixed. The sleep is still cut, as the limits say. |
 | 14 | A token that is made through a fast clock lives longer. | Real, and fixed. |
-| 15 | Older code drops fields of an input after a continue-as-new. | Real. Fixed where the version was raised, and not where a field was added without that. |
+| 15 | Older code drops fields of an input after a continue-as-new. | Real, and [fixed](bug-lead15-older-code-drops-fields-of-an-input.md), also where the version was not raised. |
 | 16 | `cluster split` reports a dropped split as done. | Real, and fixed. |
 | 17 | A follower that passes a fork by snapshot is never proven. | Reproduced and [fixed](bug-P5-lead17-kills-in-a-split.md). |
 | 18 | A replica that failed to start is not tried again. | Real in both parts, and fixed. |
@@ -32,6 +32,6 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | All four are real. [The last three are fixed](bug-lead26-scrapes-flows-and-terminals.md), and the certificate is the known issue L26. |
 | 27 | A quota counts as a failed disk, and an idle store keeps dead blob files. | Both are real. The first is fixed, and the second is open as L27. |
 | 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real by reading, and not fixed. It gives "outcome unknown". W3 is its relative. |
-| 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Not examined. |
+| 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Real, and the price of bounded memory. [The guide now says so](bug-lead29-a-calls-key-outlives-its-record.md). |
 | 30 | The report of a recovery does not say that a refused write can come back. | Real, and the report now says so. |
 | 31 | The limits and the guide to encryption are out of date. | Real, and both pages are corrected. |

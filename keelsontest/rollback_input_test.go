@@ -23,7 +23,13 @@ func TestOlderCodeDropsNothingOfAnInputThatNewerCodeHasMade(t *testing.T) {
 		Round int
 		Items []item
 	}
-	for name, credit := range map[string]int{"the new field has a value": 7, "it has none": 0} {
+	for name, test := range map[string]struct {
+		credit       int
+		older, newer uint32
+	}{
+		"the new field has a value": {7, 1, 2}, "it has none": {0, 1, 2}, "the version was not raised": {7, 1, 1}, "there are no versions": {7, 0, 0},
+	} {
+		credit := test.credit
 		t.Run(name, func(t *testing.T) {
 			env := keelsontest.New(t)
 			v1, v2 := keelson.NewWorkflow[older, int]("account"), keelson.NewWorkflow[newer, int]("account")
@@ -33,7 +39,7 @@ func TestOlderCodeDropsNothingOfAnInputThatNewerCodeHasMade(t *testing.T) {
 						return 0, v2.ContinueAsNew(newer{Round: 1, Items: []item{{"a", credit}}})
 					}
 					return in.Items[0].Credit, keelson.Sleep(run, "month", time.Hour)
-				}, keelson.HandleOptions{Version: 2})
+				}, keelson.HandleOptions{Version: test.newer})
 			}
 			deployNewer()
 			_, err := v2.Start(t.Context(), env.Client, "r", newer{})
@@ -46,7 +52,7 @@ func TestOlderCodeDropsNothingOfAnInputThatNewerCodeHasMade(t *testing.T) {
 				}
 				in.Round++
 				return 0, v1.ContinueAsNew(in)
-			}, keelson.HandleOptions{Version: 1})
+			}, keelson.HandleOptions{Version: test.older})
 			if _, err = v1.Await(t.Context(), env.Client, "r"); credit == 0 {
 				check(t, err) // There is nothing to lose, so the rollback holds nothing up.
 				return
@@ -59,4 +65,28 @@ func TestOlderCodeDropsNothingOfAnInputThatNewerCodeHasMade(t *testing.T) {
 			want(t, "the credit", got, credit)
 		})
 	}
+}
+
+func TestCodeWithAHigherVersionMayDropAFieldOfAnInput(t *testing.T) {
+	t.Parallel()
+	type older struct{ Round, Credit int }
+	type newer struct{ Round int }
+	env := keelsontest.New(t)
+	v0, v1 := keelson.NewWorkflow[older, int]("account"), keelson.NewWorkflow[newer, int]("account")
+	v0.Handle(env.Deploy(), func(run *keelson.Run, in older) (int, error) {
+		if in.Round == 0 {
+			return 0, v0.ContinueAsNew(older{Round: 1, Credit: 7})
+		}
+		return 0, keelson.Sleep(run, "month", time.Hour)
+	})
+	_, err := v0.Start(t.Context(), env.Client, "r", older{})
+	check(t, err)
+	env.Sleep(time.Minute)
+
+	v1.Handle(env.Deploy(), func(run *keelson.Run, in newer) (int, error) {
+		return in.Round, keelson.Sleep(run, "month", time.Hour)
+	}, keelson.HandleOptions{Version: 1})
+	round, err := v1.Await(t.Context(), env.Client, "r")
+	check(t, err)
+	want(t, "the round", round, 1)
 }

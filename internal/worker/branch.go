@@ -77,8 +77,8 @@ func (b *Branch) busyWith() identity { return b.swapBusy(free, false) }
 // RunID is the id of the branch's run.
 func (b *Branch) RunID() string { return b.run.Hold.RunId }
 
-// InputVersion is that of the code which has made the run's input by continuing as new, or 0.
-func (b *Branch) InputVersion() uint32 { return b.run.InputVersion }
+// InputVersion is that of the code which has made the run's input by continuing as new. It is nil for a first input.
+func (b *Branch) InputVersion() *uint32 { return b.run.InputVersion }
 
 // Canceled tells whether the run is known to have been canceled. It can differ at a replay.
 func (b *Branch) Canceled() bool { return b.run.canceled.Load() }

@@ -145,7 +145,7 @@ type Run struct {
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
 	// See Activation.input_version.
-	InputVersion uint32 `protobuf:"varint,141,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	InputVersion *uint32 `protobuf:"varint,141,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	// The places at which a site has refused a request, and which are not yet written.
 	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
 	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
@@ -661,8 +661,8 @@ func (x *Run) GetCallInDoubt() bool {
 }
 
 func (x *Run) GetInputVersion() uint32 {
-	if x != nil {
-		return x.InputVersion
+	if x != nil && x.InputVersion != nil {
+		return *x.InputVersion
 	}
 	return 0
 }
@@ -2202,7 +2202,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xd2\x15\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xe9\x15\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2279,10 +2279,11 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
 	"\breleased\x18| \x01(\bR\breleased\x12\x19\n" +
 	"\bdoubt_ms\x18} \x01(\x03R\adoubtMs\x12#\n" +
-	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12$\n" +
-	"\rinput_version\x18\x8d\x01 \x01(\rR\finputVersion\x12J\n" +
+	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12)\n" +
+	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
-	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\"k\n" +
+	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequestsB\x10\n" +
+	"\x0e_input_version\"k\n" +
 	"\fRefusedPlace\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x04R\trecovered\x12\x14\n" +
@@ -2506,6 +2507,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 	if File_internal_view_workflow_workflowpb_rows_proto != nil {
 		return
 	}
+	file_internal_view_workflow_workflowpb_rows_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

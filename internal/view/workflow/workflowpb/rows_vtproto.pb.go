@@ -60,8 +60,8 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.InputVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputVersion))
+	if m.InputVersion != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InputVersion))
 		i--
 		dAtA[i] = 0x8
 		i--
@@ -2575,8 +2575,8 @@ func (m *Run) SizeVT() (n int) {
 	if m.CallInDoubt {
 		n += 3
 	}
-	if m.InputVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputVersion))
+	if m.InputVersion != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InputVersion))
 	}
 	if m.AwaitsTimeUnder != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitsTimeUnder))
@@ -5124,7 +5124,7 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
 			}
-			m.InputVersion = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5134,11 +5134,12 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InputVersion |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.InputVersion = &v
 		case 172:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsTimeUnder", wireType)
@@ -10610,7 +10611,7 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InputVersion", wireType)
 			}
-			m.InputVersion = 0
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10620,11 +10621,12 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.InputVersion |= uint32(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.InputVersion = &v
 		case 172:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsTimeUnder", wireType)
