@@ -1,16 +1,19 @@
 package keelson
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
@@ -171,9 +174,18 @@ type requestDetails struct {
 	Offset         uint64 `json:"offset,omitempty"`
 }
 
+// recorder encodes one failure. An error's details hold those of the errors within it, so a chain would have the same
+// error encoded over and over, if the recorder did not remember the outcome.
+type recorder struct{ known []knownDetails }
+
+type knownDetails struct {
+	of   any
+	data []byte
+}
+
 // causeOf returns what is recorded of one error in a chain, or nil if it has no code. It panics if the
 // error cannot be recorded, which blocks the run until its code is mended.
-func causeOf(err error) *api.Cause {
+func (r *recorder) causeOf(err error) *api.Cause {
 	var code string
 	var details any
 	switch e := err.(type) { //nolint:errorlint // each link of a chain is a cause of its own
@@ -194,10 +206,14 @@ func causeOf(err error) *api.Cause {
 		}
 		return nil
 	}
-	data, problem := marshalDetails(details)
+	if i := slices.IndexFunc(r.known, func(k knownDetails) bool { return reflect.DeepEqual(k.of, details) }); i >= 0 {
+		return &api.Cause{Code: code, Details: r.known[i].data}
+	}
+	data, problem := r.marshalDetails(details)
 	if problem != nil {
 		panic(fmt.Sprintf("keelson: the fields of the error %q cannot be recorded as JSON: %v", code, problem))
 	}
+	r.known = append(r.known, knownDetails{details, data})
 	return &api.Cause{Code: code, Details: data}
 }
 
@@ -210,11 +226,55 @@ type recordedError struct {
 type recordedCause struct {
 	Code    string          `json:"code"`
 	Details json.RawMessage `json:"details,omitempty"`
+	// Within stands in for details that an earlier cause has among its own, and is that one's index. Without it,
+	// each link of a chain would multiply the size.
+	Within *int `json:"within,omitempty"`
+}
+
+// detailsOf gives the details of the cause with a code, or nil.
+func (e *recordedError) detailsOf(code string) json.RawMessage {
+	for i, cause := range e.Causes {
+		if cause.Code != code {
+			continue
+		}
+		if at := cause.Within; at != nil && *at >= 0 && *at < i {
+			return detailsWithin(e.Causes[*at].Details, code)
+		}
+		return cause.Details
+	}
+	return nil
+}
+
+// detailsWithin gives the details of a code from the first recordedError in some JSON that has them, or nil.
+func detailsWithin(data json.RawMessage, code string) json.RawMessage {
+	var parts []json.RawMessage
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(data, &fields) != nil {
+		_ = json.Unmarshal(data, &parts) // Anything but a list has none.
+	}
+	if recorded := new(recordedError); fields["causes"] != nil && json.Unmarshal(data, recorded) == nil {
+		return recorded.detailsOf(code)
+	}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		parts = append(parts, fields[name])
+	}
+	for _, part := range parts {
+		if details := detailsWithin(part, code); details != nil {
+			return details
+		}
+	}
+	return nil
+}
+
+// sameJSON ignores only how the two are spaced and escaped.
+func sameJSON(a, b jsontext.Value) bool {
+	a, b = a.Clone(), b.Clone()
+	return a.Format() == nil && b.Format() == nil && bytes.Equal(a, b)
 }
 
 // marshalDetails fails for an error that [Failure.As] could not rebuild.
-func marshalDetails(details any) ([]byte, error) {
-	withErrors := jsonv2.WithMarshalers(jsonv2.JoinMarshalers(jsonv2.MarshalFunc(writeError), ownMarshalers))
+func (r *recorder) marshalDetails(details any) ([]byte, error) {
+	withErrors := jsonv2.WithMarshalers(jsonv2.JoinMarshalers(jsonv2.MarshalFunc(r.writeError), ownMarshalers))
 	data, err := marshalWith(jsonv2.JoinOptions(jsonOptions, withErrors), details)
 	if err != nil {
 		return nil, err
@@ -234,14 +294,21 @@ func unmarshalDetails(data []byte, into any) error {
 	return cmp.Or(checkNumbers(t, data), checkNulls(t, data))
 }
 
-func writeError(field *error) ([]byte, error) {
+func (r *recorder) writeError(field *error) ([]byte, error) {
 	if *field == nil {
 		return []byte("null"), nil
 	}
-	failure := encodeFailure(*field)
+	failure := r.encode(*field)
 	recorded := recordedError{Message: failure.Message}
 	for _, cause := range failure.Causes {
-		recorded.Causes = append(recorded.Causes, recordedCause{cause.Code, cause.Details})
+		next := recordedCause{Code: cause.Code, Details: cause.Details}
+		holdsIt := func(earlier recordedCause) bool {
+			return len(cause.Details) > 0 && sameJSON(jsontext.Value(detailsWithin(earlier.Details, cause.Code)), cause.Details)
+		}
+		if at := slices.IndexFunc(recorded.Causes, holdsIt); at >= 0 {
+			next.Details, next.Within = nil, &at
+		}
+		recorded.Causes = append(recorded.Causes, next)
 	}
 	return json.Marshal(recorded)
 }
@@ -253,37 +320,39 @@ func readError(data []byte, field *error) error {
 	}
 	failure := &api.Failure{Message: recorded.Message}
 	for _, cause := range recorded.Causes {
-		failure.Causes = append(failure.Causes, &api.Cause{Code: cause.Code, Details: cause.Details})
+		failure.Causes = append(failure.Causes, &api.Cause{Code: cause.Code, Details: recorded.detailsOf(cause.Code)})
 	}
 	*field = decodeFailure(failure)
 	return nil
 }
 
 // appendCauses walks an error's chain in the order of errors.As, and keeps the first error with each code.
-func appendCauses(causes []*api.Cause, err error) []*api.Cause {
+func (r *recorder) appendCauses(causes []*api.Cause, err error) []*api.Cause {
 	isNew := func(code string) bool {
 		return !slices.ContainsFunc(causes, func(c *api.Cause) bool { return c.Code == code })
 	}
 	// An error's details hold those of its causes, so making them for every link of a long chain would take very long.
 	if coded, ok := err.(Coded); !ok || isNew(coded.FailureCode()) { //nolint:errorlint // each link is a cause of its own
-		if cause := causeOf(err); cause != nil && isNew(cause.Code) {
+		if cause := r.causeOf(err); cause != nil && isNew(cause.Code) {
 			causes = append(causes, cause)
 		}
 	}
 	switch e := err.(type) { //nolint:errorlint // this is the walk along the chain
 	case interface{ Unwrap() error }:
-		causes = appendCauses(causes, e.Unwrap())
+		causes = r.appendCauses(causes, e.Unwrap())
 	case interface{ Unwrap() []error }:
 		for _, inner := range e.Unwrap() {
-			causes = appendCauses(causes, inner)
+			causes = r.appendCauses(causes, inner)
 		}
 	}
 	return causes
 }
 
-func encodeFailure(err error) *api.Failure {
+func encodeFailure(err error) *api.Failure { return new(recorder).encode(err) }
+
+func (r *recorder) encode(err error) *api.Failure {
 	failure := worker.NewFailure(api.Failure_KIND_APPLICATION, err.Error())
-	failure.Causes = appendCauses(nil, err)
+	failure.Causes = r.appendCauses(nil, err)
 	return failure
 }
 

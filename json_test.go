@@ -135,7 +135,7 @@ func (misspelled) FailureCode() string { return "misspelled" }
 
 func TestTheFieldsOfAnErrorAreNotChangedEither(t *testing.T) {
 	defer func() { _ = recover() }() // In a workflow, the panic blocks the run.
-	t.Errorf("they were recorded as %s", causeOf(misspelled{"caf\xe9"}).Details)
+	t.Errorf("they were recorded as %s", new(recorder).causeOf(misspelled{"caf\xe9"}).Details)
 }
 
 type looseError struct {
@@ -149,11 +149,11 @@ func (looseError) FailureCode() string { return "loose" }
 
 func TestAnErrorsDetailsGetTheChecksOfAnyValue(t *testing.T) {
 	for _, value := range []any{map[float64]int{1: 1}, []any{map[any]int{1: 1, "1": 2}}, int64(1<<60 + 1)} {
-		if data, err := marshalDetails(looseError{Err: ErrTimeout, Value: value}); err == nil {
+		if data, err := new(recorder).marshalDetails(looseError{Err: ErrTimeout, Value: value}); err == nil {
 			t.Errorf("%#v was recorded as %s, and would come back as something else", value, data)
 		}
 	}
-	if _, err := marshalDetails(looseError{Err: ErrTimeout, Value: int64(1 << 60), Count: 1<<60 + 1}); err != nil {
+	if _, err := new(recorder).marshalDetails(looseError{Err: ErrTimeout, Value: int64(1 << 60), Count: 1<<60 + 1}); err != nil {
 		t.Error(err)
 	}
 	if got, ok := errors.AsType[looseError](&Failure{Code: "loose", Details: []byte(`{"Count":null}`)}); ok {

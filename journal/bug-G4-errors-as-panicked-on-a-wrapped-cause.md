@@ -27,4 +27,6 @@ Fields of other interface types that cannot be read, unexported fields and an em
 ## Review
 
 A second reader put maps with float and interface keys into a field of the type `any`, and they were refused. But a whole number beyond 2^53 there came back rounded, and a null was read into an `int` as 0. Details now get those two checks as well (`TestAnErrorsDetailsGetTheChecksOfAnyValue`).
-Each coded error in a chain holds the details of those within it, so two codes that wrap each other in turn grow fast: 12 KB at a depth of 10, and 1.5 MB at 20, which is over the limit. That was left as it is.
+Each coded error in a chain holds the details of those within it, so two codes that wrapped each other in turn grew fast: 12 KB at a depth of 10, and 1.5 MB at 20, which is over the limit.
+A cause in a field now refers to an earlier one that has the same details among its own, and each error is encoded only once. A chain of 40 takes under 20 KB, and every link comes back
+(`TestErrorsThatWrapEachOtherInTurnStaySmallAndComeBackWhole`). That adds the field `within` to such a cause's JSON.

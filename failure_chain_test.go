@@ -1,0 +1,58 @@
+package keelson
+
+import (
+	"errors"
+	"testing"
+)
+
+type (
+	oddError struct {
+		Depth int
+		Err   error
+	}
+	evenError struct {
+		Depth  int
+		Within []struct{ Err error }
+	}
+)
+
+func (e *oddError) Error() string     { return "<odd> " + e.Err.Error() }
+func (e *oddError) Unwrap() error     { return e.Err }
+func (*oddError) FailureCode() string { return "odd" }
+func (e evenError) Error() string     { return "even" }
+func (e evenError) Unwrap() error     { return e.Within[0].Err }
+func (evenError) FailureCode() string { return "even" }
+
+// Each error's details hold those of both codes within it, which would grow as the Fibonacci numbers do.
+func TestErrorsThatWrapEachOtherInTurnStaySmallAndComeBackWhole(t *testing.T) {
+	const depth = 40
+	for name, recordsEach := range map[string]bool{"made at once": false, "recorded at each level": true} {
+		t.Run(name, func(t *testing.T) {
+			err := ErrTimeout
+			for level := 1; level <= depth; level++ {
+				if level%2 == 1 {
+					err = &oddError{level, err}
+				} else {
+					err = evenError{level, []struct{ Err error }{{err}}}
+				}
+				failure := encodeFailure(err)
+				if size := failure.SizeVT(); size > 500*level {
+					t.Fatalf("%d errors take %d bytes", level, size)
+				}
+				if recordsEach || level == depth {
+					err = decodeFailure(failure)
+				}
+			}
+			for level := depth; level > 0; level-- {
+				even, foundEven := errors.AsType[evenError](err)
+				odd, foundOdd := errors.AsType[*oddError](err)
+				if !foundOdd || odd.Depth != level-1+level%2 || foundEven != (level > 1) || even.Depth != level-level%2 || !errors.Is(err, ErrTimeout) {
+					t.Fatalf("at level %d the errors are %+v and %+v", level, even, odd)
+				}
+				if err = odd.Err; level%2 == 0 {
+					err = even.Within[0].Err
+				}
+			}
+		})
+	}
+}
