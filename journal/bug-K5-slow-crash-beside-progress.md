@@ -28,5 +28,5 @@ One more commit for each call of such a run, until its main line gets on. It tak
 ## Review
 
 A second reader ran real workers that die a second into the code of a `Commit`. Alone, the run was paused after 6 deaths. Beside a branch that goes on it had killed 14, and looked healthy.
-Both SDKs now open such a run's commits first too, when its activation has the new field `open_commits_first`, and home marks them as it does calls. That costs one more entry for each commit in
+Both SDKs now open such a run's commits first too, when its activation has the new field `open_commits_first`, and home marks them as it does calls. The marks have moved from the open step to the run's losses, since a claim closes an open commit. That costs one more entry for each commit in
 a branch of such a run. The tests are `TestACommitThatKillsItsWorkersIsPausedThoughAnotherBranchGoesOn` and, for both SDKs, `TestASuspectsCommitsInBranchesAreOpenedFirst`.

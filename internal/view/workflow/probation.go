@@ -82,9 +82,12 @@ func (r *run) loseLease() {
 	} else if losses.Survived {
 		losses.Late = min(losses.Late+1, maxLateLosses)
 	}
+	losses.Interrupted = nil
 	for _, o := range r.Open {
 		hasCode := o.Step.Kind == api.StepKind_STEP_KIND_CALL || o.Step.Kind == api.StepKind_STEP_KIND_COMMIT
-		o.Interrupted = hasCode && !pending(o)
+		if hasCode && !pending(o) {
+			losses.Interrupted = append(losses.Interrupted, o.Step.Place)
+		}
 	}
 	r.release(true)
 	if crashed && (losses.Crashes >= pauseAfter || losses.Crashes > aloneAfter && lastAttempt) {
@@ -106,12 +109,10 @@ func (r *run) noteProgress(step *api.Step) {
 	if r.Losses == nil || step.Retry.GetPostponed() {
 		return
 	}
-	if o := r.openAt(step.Place); o != nil {
-		o.Interrupted = false
-	}
+	r.Losses.Interrupted = slices.DeleteFunc(r.Losses.Interrupted, func(p *api.Place) bool { return samePlace(p, step.Place) })
 	if step.Place.Branch == "" {
 		r.Losses = nil
-	} else if r.Losses.Survived && step.Retry == nil && !slices.ContainsFunc(r.Open, (*pb.Open).GetInterrupted) {
+	} else if r.Losses.Survived && step.Retry == nil && len(r.Losses.Interrupted) == 0 {
 		r.Losses.Survived, r.Losses.Late = false, 0
 	}
 }

@@ -143,15 +143,24 @@ func TestAProbationBeginsWithNewsOfACancel(t *testing.T) {
 }
 
 func TestOnlyACallThatKeepsBeingCutShortOutweighsTheStepsOfOtherBranches(t *testing.T) {
-	for name, callsEnd := range map[string]bool{"the call kills its workers": false, "the calls end, and workers are killed": true} {
+	for name, test := range map[string]struct{ commits, end bool }{
+		"the call kills its workers": {}, "the calls end, and workers are killed": {end: true},
+		"the commit kills its workers": {commits: true}, "the commits end, and workers are killed": {commits: true, end: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c, id := lostOnce(t)
-			calls := 0
+			calls, callsEnd := 0, test.end
+			render := func() *api.Command {
+				if test.commits {
+					return commit("render")
+				}
+				return call("render", "")
+			}
 			for deaths := 0; deaths < 12 && c.describe(id).Status != paused; deaths++ {
 				c.loseWith(func(h *held) {
 					open := func() {
-						if opening := retry("render", 0); h.OpenCallsFirst {
-							opening.Step.Retry = &api.Retry{Postponed: true}
+						if opening := retry("render", 0); h.OpenCallsFirst && !test.commits || h.OpenCommitsFirst {
+							opening.Step.Kind, opening.Step.Retry = render().Step.Kind, &api.Retry{Postponed: true}
 							h.step(fmt.Sprint("0.0/", calls), opening)
 						}
 					}
@@ -161,7 +170,7 @@ func TestOnlyACallThatKeepsBeingCutShortOutweighsTheStepsOfOtherBranches(t *test
 						h.survive()
 					}
 					if callsEnd {
-						h.step(fmt.Sprint("0.0/", calls), call("render", ""))
+						h.step(fmt.Sprint("0.0/", calls), render())
 						calls++
 						open()
 					}

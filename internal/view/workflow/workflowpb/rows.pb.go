@@ -816,10 +816,12 @@ type Losses struct {
 	// How many expired after a probation had been survived. Each makes the next probation longer.
 	Late uint32 `protobuf:"varint,3,opt,name=late,proto3" json:"late,omitempty"`
 	// These say what the present holder has told of its probation.
-	OnProbation   bool   `protobuf:"varint,4,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
-	Survived      bool   `protobuf:"varint,5,opt,name=survived,proto3" json:"survived,omitempty"`
-	Step          string `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
-	LastAttempt   bool   `protobuf:"varint,7,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	OnProbation bool   `protobuf:"varint,4,opt,name=on_probation,json=onProbation,proto3" json:"on_probation,omitempty"`
+	Survived    bool   `protobuf:"varint,5,opt,name=survived,proto3" json:"survived,omitempty"`
+	Step        string `protobuf:"bytes,6,opt,name=step,proto3" json:"step,omitempty"`
+	LastAttempt bool   `protobuf:"varint,7,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	// The calls and commits that were under way at the last loss, and have ended no attempt since. See probation.go.
+	Interrupted   []*api.Place `protobuf:"bytes,20,rep,name=interrupted,proto3" json:"interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +903,13 @@ func (x *Losses) GetLastAttempt() bool {
 		return x.LastAttempt
 	}
 	return false
+}
+
+func (x *Losses) GetInterrupted() []*api.Place {
+	if x != nil {
+		return x.Interrupted
+	}
+	return nil
 }
 
 // Mailbox counts the rows of unread signals that lie under its number.
@@ -1355,8 +1364,6 @@ type Open struct {
 	LostAtMs int64 `protobuf:"varint,124,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
-	// Of a call or a commit: a lease was lost during an attempt, and no attempt has ended since. See probation.go.
-	Interrupted bool `protobuf:"varint,60,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// Of a wait: a signal has come while the time was uncertain, perhaps after the deadline. This is when to look again.
 	UndecidedUntilMs int64 `protobuf:"varint,70,opt,name=undecided_until_ms,json=undecidedUntilMs,proto3" json:"undecided_until_ms,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1501,13 +1508,6 @@ func (x *Open) GetLostAtMs() int64 {
 func (x *Open) GetRelative() bool {
 	if x != nil {
 		return x.Relative
-	}
-	return false
-}
-
-func (x *Open) GetInterrupted() bool {
-	if x != nil {
-		return x.Interrupted
 	}
 	return false
 }
@@ -2291,7 +2291,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\vKeptTimeout\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12)\n" +
-	"\x05doubt\x18\x03 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\xc4\x01\n" +
+	"\x05doubt\x18\x03 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\"\xf9\x01\n" +
 	"\x06Losses\x12\x16\n" +
 	"\x06leases\x18\x01 \x01(\rR\x06leases\x12\x18\n" +
 	"\acrashes\x18\x02 \x01(\rR\acrashes\x12\x12\n" +
@@ -2299,7 +2299,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fon_probation\x18\x04 \x01(\bR\vonProbation\x12\x1a\n" +
 	"\bsurvived\x18\x05 \x01(\bR\bsurvived\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\tR\x04step\x12!\n" +
-	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\"\x8d\x01\n" +
+	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\x123\n" +
+	"\vinterrupted\x18\x14 \x03(\v2\x11.keelson.v1.PlaceR\vinterrupted\"\x8d\x01\n" +
 	"\aMailbox\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\rR\x06unread\x12!\n" +
@@ -2332,7 +2333,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xdd\x04\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xbb\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2352,8 +2353,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x1c\n" +
 	"\n" +
 	"lost_at_ms\x18| \x01(\x03R\blostAtMs\x12\x1a\n" +
-	"\brelative\x182 \x01(\bR\brelative\x12 \n" +
-	"\vinterrupted\x18< \x01(\bR\vinterrupted\x12,\n" +
+	"\brelative\x182 \x01(\bR\brelative\x12,\n" +
 	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
@@ -2478,28 +2478,29 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	1,  // 18: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
 	25, // 19: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
 	20, // 20: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	8,  // 21: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	26, // 22: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	27, // 23: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	24, // 24: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	14, // 25: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	28, // 26: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 27: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	29, // 28: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	30, // 29: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	20, // 30: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	26, // 31: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	21, // 32: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	21, // 33: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	24, // 34: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	8,  // 35: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 36: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	31, // 37: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 21: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	8,  // 22: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	26, // 23: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	27, // 24: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	24, // 25: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	14, // 26: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	28, // 27: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 28: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	29, // 29: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	30, // 30: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	20, // 31: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	26, // 32: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	21, // 33: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	21, // 34: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	24, // 35: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	8,  // 36: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 37: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	31, // 38: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
