@@ -14,7 +14,10 @@ The simulator's two tests with a vouch now have an operator who resumes held run
 may be refused ([K6](bug-K6-a-group-skips-records-after-a-recovery.md)). That includes a cluster that has shrunk to one node, which needs a vouch after each reboot. The command's output and the runbook say so.
 A group that goes through 4,096 terms without one entry is taken for vouched, at the same cost.
 
-**Relatives.** A vouch does not start the recheck of messages that a recovery does, since only the layout can tell other partitions to. A step that was between two partitions in the entries that were given up is not looked for.
+**Relatives.** A step whose request or outcome a vouch had given up stayed out for ever, since only a recovery began the recheck. A vouched partition now rechecks and voids its workers' leases as a recovered one does,
+and a message that goes from partition to partition has all others recheck. `TestAStepThatAVouchHasLostAtItsSiteIsTriedAgain` and `TestARunIsPausedIfAVouchHasLostTheOutcomeOfItsStep` failed without that.
+It costs one message and one recheck in every partition for each that is vouched for, and a run that was held waits until its lease has run out. The message waits at a partition that is down.
+Two other rules go by the layout's count of recoveries, and so still do nothing at a vouch: a site skips no request that it may have answered in its lost entries, and limits do not count their permits anew. That was read from the code, and not reproduced.
 
 ## Two vouches that know nothing of each other
 

@@ -135,7 +135,12 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0], CommandWork: out.CommandWork[:0],
 	}
 
+	lastLoss := tx.LastLoss()
 	tx.Begin(at, term)
+	if tx.LastLoss() != lastLoss && tx.Config().LayoutVersion != 0 {
+		tx.Enter("")
+		workflow.NoteVouch(tx)
+	}
 	tx.HoldRetention(entry.SettingsKnownUntilMs)
 	tx.Claiming = entry.Claiming
 	out.Split = entry.Split != nil

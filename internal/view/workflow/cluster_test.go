@@ -48,6 +48,8 @@ type partition struct {
 	store    *store.Store
 	machine  *view.Machine
 	requests uint64
+	// skippedTerms puts its term ahead of the others'.
+	skippedTerms uint64
 	// Sees each entry and what it gave.
 	follower func(at state.Time, term uint64, entry []byte, applied *view.Applied)
 }
@@ -110,14 +112,14 @@ func (c *cluster) apply(p int, entry *viewpb.Entry) *view.Applied {
 	}
 	data := api.Encode(entry)
 	began := time.Now()
-	applied, err := part.machine.Apply(c.at, c.term, data)
+	applied, err := part.machine.Apply(c.at, c.term+part.skippedTerms, data)
 	c.longest = max(c.longest, time.Since(began))
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.mostWork = max(c.mostWork, applied.Work)
 	if part.follower != nil {
-		part.follower(c.at, c.term, data, applied)
+		part.follower(c.at, c.term+part.skippedTerms, data, applied)
 	}
 	c.woken = append(c.woken, applied.Woken...)
 	return applied

@@ -12,7 +12,7 @@ import (
 )
 
 // A recovered partition has lost its last entries, and with them messages that it had taken or had yet
-// to send. So after a recovery every partition rechecks whatever waits for a message:
+// to send. So after a recovery, or a vouch, every partition rechecks whatever waits for a message:
 //
 //   - A run that waits for another's end follows it again, which is always answered.
 //   - A probe follows each remote step to its site and back. Messages keep their order, so if the step is
@@ -54,17 +54,37 @@ func NoteLostEntries(tx *state.Tx) {
 
 // BeginRecheck follows a recovery anywhere in the cluster.
 func BeginRecheck(tx *state.Tx) {
-	var recheck pb.Recheck
-	tx.Load(recheckKey, &recheck)
-	tx.Reschedule(state.Deadlines, recheckKey, recheck.ScheduledMs, tx.Now)
-	recheck.From = state.Key{byte(rechecked[0])}
-	recheck.ScheduledMs = tx.Now
-	tx.Save(recheckKey, &recheck)
-	if recheck.LostEntries {
+	if restartRecheck(tx).LostEntries {
 		// Every hold ends at once, since workers may know more of their runs than is left. But a worker may start a
 		// step's code for as long as it believes in its lease, so the runs are freed only when that runs out.
 		tx.VoidLeases()
 		tx.NoteOwnRecovery()
+	}
+}
+
+func restartRecheck(tx *state.Tx) *pb.Recheck {
+	recheck := new(pb.Recheck)
+	tx.Load(recheckKey, recheck)
+	tx.Reschedule(state.Deadlines, recheckKey, recheck.ScheduledMs, tx.Now)
+	recheck.From = state.Key{byte(rechecked[0])}
+	recheck.ScheduledMs = tx.Now
+	tx.Save(recheckKey, recheck)
+	return recheck
+}
+
+// NoteVouch is for the first entry after a vouch. The layout does not tell of that as it does of a recovery, so a message has all partitions recheck.
+func NoteVouch(tx *state.Tx) {
+	if tx.Owns(api.DirectorySlot) {
+		return
+	}
+	NoteLostEntries(tx)
+	BeginRecheck(tx)
+	askToRecheck(tx, 0)
+}
+
+func askToRecheck(tx *state.Tx, slot uint32) {
+	if slot < api.Slots {
+		send(tx, slot, &pb.Message{Kind: &pb.Message_Recheck{Recheck: true}})
 	}
 }
 

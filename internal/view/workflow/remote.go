@@ -46,6 +46,9 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 		passProbe(tx, kind.Probe, execute)
 	case *pb.Message_Vacated:
 		queue.Vacate(tx, kind.Vacated)
+	case *pb.Message_Recheck:
+		restartRecheck(tx)
+		askToRecheck(tx, tx.Config().SlotEnd)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
 )
 
 // A run that continues as new keeps no row of its children, so it cannot tell them again that it no longer waits.
@@ -44,8 +43,7 @@ func TestFollowersThatAnswerARollCallCountAgainAndHearOfTheEnd(t *testing.T) {
 		return h
 	}
 	waiting := times(api.MaxFollowers, func(i int) *held { return join(fmt.Sprint("waits", i)) })
-	c.term += format.LoneVouchTerms // After a recovery they would follow again unasked.
-	c.pass(1)
+	c.recoverFrom(site, c.copyOf(site)) // Once home has heard of it, they would follow again unasked.
 	waiting = append(waiting, join("begins the roll call"))
 	want(t, "steps of one that is refused", c.describe(join("too many").id()).Steps, 2)
 	for _, h := range waiting {

@@ -36,6 +36,7 @@ type Message struct {
 	//	*Message_Notice
 	//	*Message_Probe
 	//	*Message_Vacated
+	//	*Message_Recheck
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// Goes with the origin.
 	Trace *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -144,6 +145,15 @@ func (x *Message) GetVacated() *viewpb.OrderPlace {
 	return nil
 }
 
+func (x *Message) GetRecheck() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Recheck); ok {
+			return x.Recheck
+		}
+	}
+	return false
+}
+
 func (x *Message) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -194,6 +204,11 @@ type Message_Vacated struct {
 	Vacated *viewpb.OrderPlace `protobuf:"bytes,30,opt,name=vacated,proto3,oneof"`
 }
 
+type Message_Recheck struct {
+	// A vouch may have cost some partition entries. Each passes this on to the one with the next slots.
+	Recheck bool `protobuf:"varint,31,opt,name=recheck,proto3,oneof"`
+}
+
 func (*Message_Request) isMessage_Kind() {}
 
 func (*Message_Outcome) isMessage_Kind() {}
@@ -205,6 +220,8 @@ func (*Message_Notice) isMessage_Kind() {}
 func (*Message_Probe) isMessage_Kind() {}
 
 func (*Message_Vacated) isMessage_Kind() {}
+
+func (*Message_Recheck) isMessage_Kind() {}
 
 // Request takes a step from its home to its site.
 type Request struct {
@@ -965,7 +982,7 @@ var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescr
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\xec\x03\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\x88\x04\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
@@ -974,7 +991,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06notice\x18\x05 \x01(\v2\x1d.keelson.view.workflow.NoticeH\x00R\x06notice\x124\n" +
 	"\x05probe\x18\n" +
 	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x124\n" +
-	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12'\n" +
+	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12\x1a\n" +
+	"\arecheck\x18\x1f \x01(\bH\x00R\arecheck\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x128\n" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
@@ -1137,6 +1155,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Message_Notice)(nil),
 		(*Message_Probe)(nil),
 		(*Message_Vacated)(nil),
+		(*Message_Recheck)(nil),
 	}
 	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_view_workflow_workflowpb_messages_proto_msgTypes[4].OneofWrappers = []any{
