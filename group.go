@@ -267,6 +267,8 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		return err
 	}
 	var unprefixed Streams[T]
+	// While retention trims a stream, its first offset is out of date as soon as it is known. So a read from there names no offset.
+	fromFirst := false
 	if !r.begun.Load() { // A new stream begins at its first record kept.
 		reply, err := m.client.ask(ctx, &api.Query{Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: stream}}})
 		if err != nil {
@@ -274,6 +276,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		}
 		r.moveTo(reply.GetStream().GetFirstOffset(), reply.GetStream().GetEpoch())
 		r.begun.Store(true)
+		fromFirst = reply.GetStream().GetFirstOffset() < reply.GetStream().GetEnd()
 		select {
 		case m.syncSoon <- struct{}{}:
 		default:
@@ -281,13 +284,18 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 	}
 	for {
 		from := ReadOptions{Epoch: new(r.epoch.Load()), Offset: new(r.next.Load())}
+		if fromFirst {
+			from = ReadOptions{}
+		}
 		for record, err := range unprefixed.Follow(ctx, m.client, stream, from) {
 			// To go back, as after a recovery, skips nothing.
 			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || gone.Offset < r.next.Load()) {
+				fromFirst = gone.Offset > r.next.Load()
 				r.moveTo(gone.Offset, gone.Epoch)
 				break
 			}
 			if err == nil {
+				r.moveTo(record.Offset, record.Epoch)
 				select {
 				case <-r.saved: // Otherwise a handler that kills its process would let the stream begin anew each time.
 				case <-ctx.Done():

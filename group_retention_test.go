@@ -3,6 +3,7 @@ package keelson_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -49,5 +50,29 @@ func TestAGroupIsToldOfRetentionEvenBeforeItsFirstRecord(t *testing.T) {
 				t.Fatalf("the group went from offset %d to %d without SkipTruncated, and without an error (%v)", handled, first, err)
 			}
 		})
+	}
+}
+
+// Every append takes the stream's oldest record away, so its first offset is out of date as soon as it is known.
+func TestANewGroupBeginsInAStreamThatIsBeingTrimmed(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Nodes: 1})
+	orders, opts := keelson.NewStreams[int]("orders/"), keelson.GroupOptions{Streams: []string{"acme"}}
+	for range 5 {
+		f.ok(errorOf(orders.Append(f.ctx, f.client, "acme", make([]int, 1000))))
+	}
+	info, err := orders.Describe(f.ctx, f.client, "acme")
+	f.ok(err)
+	f.ok(orders.Retain(f.ctx, f.client, "acme", keelson.Retention{MaxBytes: info.Bytes}))
+	for range 4 {
+		f.background(func(ctx context.Context) error {
+			for ctx.Err() == nil {
+				_, _ = orders.Append(ctx, f.client, "acme", []int{0})
+			}
+			return nil
+		})
+	}
+	enough := errors.New("enough")
+	for i := range 100 {
+		f.fails(orders.Consume(f.ctx, f.client, fmt.Sprint("group", i), opts, func(context.Context, keelson.Record[int]) error { return enough }), enough)
 	}
 }

@@ -27,4 +27,6 @@ Format: one more number in an ended run's row, in the partition's head and in an
 
 ## Review
 
-A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed.
+
+Later, a raise was followed by restarts, a cut and another raise, with runs that had continued as new, a child, a signal's key and a fork, and by a split with 2,000 runs and keys. All were kept for the new retention, and went after it. With the fix taken out, its test fails.

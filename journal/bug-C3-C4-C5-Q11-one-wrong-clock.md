@@ -51,3 +51,5 @@ but no rule can know that sooner. `TestASignalWinsOnlyIfItCameBeforeTheTrueDeadl
 
 Nothing showed why a run stood still at `Run.Now`. The leader now logs a warning: `TestALeaderSaysThatItsClocksDisagree`. The run's description says so too, as it does of an undecided wait: `TestARunThatWaitsToBeToldTheTimeSaysSo`.
 Lists of failing runs leave such a run out.
+
+Later, a sleep, a retry, a delayed start, a delayed job and a TTL were set while log time trailed by a day, and a schedule was replaced then. All held across a restart, whether log time caught up or not. A fork lost the time-out of C4: see [A3](bug-A3-fork-loses-a-kept-timeout.md). With the fix of C3, C4 or Q11 taken out of the views, its test fails.

@@ -26,4 +26,6 @@ The rule is the partition's, so this mends both SDKs, HTTP and the command line,
 
 ## Review
 
-A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed.
+
+Later, two routes of one slot, and pushes without a route, were written under one key from TypeScript and over HTTP, and again after a split. Each applied once. With the fix taken out, its test fails.

@@ -22,8 +22,10 @@ Format: the rows of children have changed. A run's children's results take disk 
 
 ## Relatives
 
-A fork of an ended run, a child that ends after the fork, and a start that used an existing run are all in the tests. One order is left: the child's end is still on its way to the source at the fork, and has been so for longer than the retention of runs.
+A fork of an ended run, a child that ends after the fork, and a start that used an existing run are all in the tests.
 
 ## Review
 
-A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed.
+
+Later, a fork while the answer to a child's start was on its way broke the fix: see [A1](bug-A1-fork-while-an-end-is-on-its-way.md). A fork after a raised retention and restarts held. With the fix taken out, its test fails.

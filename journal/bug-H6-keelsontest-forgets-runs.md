@@ -26,4 +26,6 @@ Early signals and the keys of signals last by the same setting.
 
 ## Review
 
-A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed.
+
+Later, 100 runs were executed among others that slept for longer than the retention, beside a consumer group, and none was forgotten before its result was read. A wait for a run that is gone names the option. With the fix taken out, its test fails.

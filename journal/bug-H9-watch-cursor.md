@@ -26,4 +26,6 @@ G8 is the same mistake in the Go SDK. `stream consume` kept its place already.
 
 ## Review
 
-A second reader read the verb and ran its test, and tried nothing more.
+A second reader read the verb and ran its test.
+
+Later, a failure after a quiet time gave a cursor that was too old: see [A5](bug-A5-watch-cursor-after-a-quiet-time.md), which has replaced this fix. The test fails without that.

@@ -26,4 +26,6 @@ Jobs, starts and writes from an outbox are in the same queue, and are kept too.
 
 ## Review
 
-A second reader reran the case that first showed the bug, and found the changed test as strict as the one before. No further variant was written.
+A second reader reran the case that first showed the bug, and found the changed test as strict as the one before.
+
+Later, 110,000 unread signals were all still dead letters after a restart and 400 days. The test fails on the code from before the fix.

@@ -26,4 +26,6 @@ A mailbox's tape forgot the key of a signal that was still unread in the same wa
 
 ## Review
 
-A second reader reran the case that first showed the bug, and found the changed test as strict as the one before. No further variant was written.
+A second reader reran the case that first showed the bug, and found the changed test as strict as the one before.
+
+Later, 20,000 keyed signals, half of them with a start, were read over four generations and a replacement of the run, with restarts. Every repeat was a duplicate, and no row was left in the end. With the fix taken out, both tests fail.

@@ -28,4 +28,6 @@ The TypeScript worker gets the same answers from the partition. A compensating `
 
 ## Review
 
-A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed.
+
+Later, runs in Go and in TypeScript filled their histories with over 8,000 calls, and compensated them all. Their workers were replaced on the way, and for Go the node was restarted. With results of 900 bytes from each compensating call, the TypeScript run was blocked after 3,400 of them, as described above. With either part of the fix taken out, a test fails.

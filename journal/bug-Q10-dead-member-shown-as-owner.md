@@ -23,3 +23,7 @@ A group with members costs about one more entry in each lease. Its row has a new
 ## Relatives
 
 - `ListGroups`, the command line and the console read the same row.
+
+## Review
+
+A second reader killed `keelson stream consume` after two leases, and `stream group` and `stream groups` showed no member once the next was over. In the views, 2,000 groups lost their members on time in both halves of a split. With the fix taken out, its test fails.

@@ -27,3 +27,7 @@ A transaction or step that used to commit with a wrong answer is now refused. Wh
 
 - Steps, the TypeScript SDK and HTTP all use this view.
 - A scan that gives up after a split is no third way. A lone pop is then logged again, and one in a transaction or step has a route, whose line has no jobs of the other half.
+
+## Review
+
+A second reader ran too many pops in a TypeScript transaction and in a step, and a pop over HTTP behind 3,000 jobs that a new limit held back. All held. A push before the pops, just after a split, broke the fix: see [A4](bug-A4-pop-after-a-scan-that-gave-up.md). With the fix taken out, both tests fail.

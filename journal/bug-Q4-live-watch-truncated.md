@@ -27,3 +27,5 @@ Changes take up to an eighth more room. With a window below four minutes, watche
 ## Review
 
 A second reader found that the changed test also gave records and idempotency keys an eighth longer to go. They have their old limit again.
+
+Later, TypeScript watches of a quiet prefix and of an absent key outlived a window of 3 s and a split, and a cursor that was taken after that worked. With the fix taken out, its test fails.

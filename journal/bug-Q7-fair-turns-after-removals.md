@@ -23,3 +23,7 @@ Such a newcomer costs one short scan, which was not measured. A line's head has 
 ## Relatives
 
 - Runs that leave a line at a pause or a terminate, and the sweep after a split, use the same `Remove`.
+
+## Review
+
+A second reader left one job at the front of the line, and that broke the fix: see [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md), which is open. With the fix taken out, its test fails.

@@ -26,4 +26,6 @@ TypeScript is fixed in the same way, and `keelson stream consume` uses the Go SD
 
 ## Review
 
-A second reader read both SDKs and the view, and ran the tests and the trial of [Q9](bug-Q9-stopping-member-shares-its-stream.md), which begins with a new group. The fix held. Retention during a join was not tried.
+A second reader read both SDKs and the view, and ran the tests and the trial of [Q9](bug-Q9-stopping-member-shares-its-stream.md), which begins with a new group. The fix held.
+
+Retention during a join was tried later, and broke the fix: see [A2](bug-A2-new-group-in-a-trimmed-stream.md). With the fix taken out, its test fails.

@@ -26,4 +26,6 @@ A parent's cancel goes through the same function.
 
 ## Review
 
-A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed. No further variant was written.
+A second reader reran the case that first showed the bug, and ran the new tests nine times on crowded cores. Nothing failed.
+
+Later, a canceled child continued as new and was paused. Its parent's cancel, a cancel by uid, a signal with a start, a start and a cancel after a restart all left it paused. With the fix taken out, its test fails.

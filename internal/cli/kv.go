@@ -151,16 +151,15 @@ func (g *globals) kvWatch() *cobra.Command {
 				return err
 			}
 			s.cmd.PrintErrln("Watching.")
-			printed := watch.Cursor() // The watch's own is past a change before that is printed.
-			defer func() { s.cmd.PrintErrln("To go on from here: --cursor", printed) }()
+			defer func() { s.cmd.PrintErrln("To go on from here: --cursor", watch.Cursor()) }()
 			for change, err := range watch.Changes(s.ctx) {
 				if err == nil {
 					kv := change.Key
 					if err := s.print(change, "%s\t%s\t%d\t%s", choose(change.Deleted, "delete", "put"), kv.Key, kv.Version, printable(kv.Value)); err != nil {
+						watch.Unread()
 						return err
 					}
 				}
-				printed = watch.Cursor()
 				limit--
 				if err != nil || limit == 0 {
 					return s.unlessInterrupted(err)

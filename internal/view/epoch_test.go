@@ -10,7 +10,7 @@ import (
 func TestAReaderThatSendsNoEpochSkipsNoRecordAfterARecovery(t *testing.T) {
 	p := newPartition(t)
 	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 2)}))
-	p.Machine.Leap(1000, 0, 0)
+	p.Leap(1000, 0, 0)
 	p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, 8)}))
 	reply, _ := p.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: 7}}))
 	if records := reply.GetRead().GetRecords(); len(records) > 0 {

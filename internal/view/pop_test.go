@@ -109,3 +109,29 @@ func TestALeaseOrAJobIDWithLeadingZerosIsRefusedBeforeTheLog(t *testing.T) {
 		}
 	}
 }
+
+// The push looks for the front of its line, and gives up among the jobs of the other half. That says nothing about the pop's route.
+func TestAPopInATransactionIsNotEmptyBecauseAnEarlierScanGaveUp(t *testing.T) {
+	h, own, foreign := wholePartition(t), "r", "r"
+	for api.RouteSlot(api.DefaultNamespace, own) >= middle {
+		own += "r"
+	}
+	for api.RouteSlot(api.DefaultNamespace, foreign) < middle {
+		foreign += "r"
+	}
+	push := func(route, key string) *api.Effect { return effect(&api.Push{Queue: "q", Route: route, FairnessKey: key}) }
+	for i := range 20_000 {
+		h.do(push(foreign, fmt.Sprintf("%0200d", i)))
+	}
+	for range api.MaxPage + 2 {
+		h.do(push(own, ""))
+	}
+	h.do(effect(&api.Pop{Queue: "q", Route: own}))
+	h.split()
+	all := effect(&api.Pop{Queue: "q", Route: own, Limit: api.MaxPage})
+	cmd := h.command(push(own, "newcomer"))
+	cmd.Effects = append(cmd.Effects, all, all)
+	if reply := h.send(cmd); reply.Error.GetCode() != api.Code_CODE_TOO_LARGE {
+		t.Fatalf("with jobs left, the second pop gives %v and the error %v", reply.Results[2], reply.Error)
+	}
+}

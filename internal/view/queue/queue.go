@@ -68,7 +68,7 @@ func Pop(tx *state.Tx, pop *api.Pop) (*api.PopResult, *api.Error) {
 		var met obstacles
 		result := lease(tx, pop, &met)
 		switch {
-		case len(result.Jobs) > 0 || met == (obstacles{}) || tx.GaveUp():
+		case len(result.Jobs) > 0 || met == (obstacles{}) || tx.Lone && tx.GaveUp():
 			return result, nil
 		case !met.heldBack:
 			return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "the next job of the queue %q does not fit beside those that the transaction or step "+

@@ -352,6 +352,15 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	if child.GetTicket() != follower.Ticket || child.End != nil { // a recheck may have asked again
 		return
 	}
+	// A fork has asked for this end too, but may be told that there is no such run. This answer is the earlier one.
+	for r.Heir != "" {
+		heir := load(r.tx, r.Heir)
+		awaited := heir.child(id, uid)
+		if awaited == nil || awaited.End != nil {
+			break
+		}
+		r, child = heir, awaited
+	}
 	end.TimeMs, child.End = r.tx.Now, new(pb.Tape)
 	r.setTail(child.End, r.tx.Encode(end))
 	r.tx.Save(r.childKey(id, uid), child)

@@ -163,7 +163,7 @@ func TestASignalLosesToATimeoutThatRanOutDuringAnOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, _, h := story(t)
 			wait := signalUntil(0)
-			wait.Step.Wait.UntilMs, wait.Step.Wait.ForMs = nil, new(int64(10*minute))
+			wait.Step.Wait.UntilMs, wait.Step.Wait.ForMs = nil, new(10*minute)
 			h.step("0", wait)
 			c.term++
 			c.at.Ceiling = c.at.Now + day
@@ -193,4 +193,30 @@ func TestARunThatWaitsToBeToldTheTimeSaysSo(t *testing.T) {
 	c.pass(1)
 	c.send(keyed(h.id(), "first"))
 	want(t, "after it has been told", says(), false)
+}
+
+func TestAForkKeepsATimeoutPastASignalThatWasSetAsideWhileClocksDisagreed(t *testing.T) {
+	for _, action := range []api.Control_Action{pause, terminate} {
+		t.Run(action.String(), func(t *testing.T) {
+			c, w, h := story(t)
+			c.send(keyed(h.id(), "bad"))
+			c.at.Ceiling = c.at.Now + day
+			deadline := h.step("0", signalOr("s", minute)).Event.DeadlineMs
+			h.step("1", setAside())
+			h.step("2", signalUntil(deadline))
+			c.at.Ceiling = 0
+			if action == terminate { // This source has gone on past the wait.
+				c.send(keyed(h.id(), "good"))
+				h.step("3", call("ship", ""))
+			}
+			c.control(h.id(), action)
+			c.do(&api.Fork{RunId: h.id(), NewRunId: in(home, "fork"), FromStep: 2})
+			fork := w.take()
+			fork.step("2", signalUntil(deadline))
+			c.pass(minute)
+			want(t, "it has ended early", fork.await("2").GetStep().Event != nil, false)
+			c.pass(1)
+			want(t, "its end", fork.await("2").GetStep().GetEvent().GetFailure().GetKind(), api.Failure_KIND_TIMEOUT)
+		})
+	}
 }

@@ -34,6 +34,11 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	r.inheritVersion(source, events)
 	r.CallInDoubt = source.CallInDoubt || source.mayHaveUnrecordedCall()
 	r.Steps, r.Next = uint32(len(events)), f.FromStep
+	for _, kept := range source.KeptTimeouts {
+		if kept.Branch == "" && kept.Number <= f.FromStep {
+			r.KeptTimeouts = append(r.KeptTimeouts, kept)
+		}
+	}
 	takesOver := slices.ContainsFunc(events, couldBeUndone)
 	if takesOver {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)

@@ -199,3 +199,45 @@ func TestAForkIsHeldBeforeItsFirstCallOnlyIfItsSourceMayHaveAnUnrecordedOne(t *t
 		}
 	}
 }
+
+// The answer to a child's start is still on its way to the source when that is forked.
+func TestAForkGetsTheEndThatIsOnItsWayToItsSource(t *testing.T) {
+	for _, order := range []string{
+		"other end start carry fork", "other end start fork", "other end start carry fork fork",
+		"other start carry end fork", "other start carry end expire fork", "start carry end expire fork fork",
+	} {
+		t.Run(order, func(t *testing.T) {
+			c, _, parent := story(t)
+			id, run := in(site, "child"), parent.id()
+			for _, word := range strings.Fields(order) {
+				switch word {
+				case "other":
+					c.do(&api.Start{RunId: id, Workflow: flow})
+				case "start":
+					cmd := sharedChild(id)
+					cmd.Step.Sent[0].GetStart().IfEnded = useExisting
+					parent.step("0", cmd)
+				case "carry":
+					c.carry(home, site)
+				case "end":
+					c.worker(site, longLease).take().finish(largest)
+				case "expire":
+					c.pass(retention + 1)
+				case "fork":
+					c.control(run, pause)
+					c.do(&api.Fork{RunId: run, NewRunId: run + "f", FromStep: 1})
+					run += "f"
+				}
+			}
+			c.settle()
+			fork := c.worker(home, longLease).take()
+			if event := fork.step("1", awaitChild(id)).Event; string(event.GetResult()) != largest {
+				t.Fatalf("the wait has ended with the failure %v", event.GetFailure())
+			}
+			fork.finish("")
+			c.pass(retention + 1)
+			c.settle()
+			c.wantNoRows()
+		})
+	}
+}

@@ -104,7 +104,7 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	r.Open, r.Branches, r.KeptTimeouts, r.RefusedPlaces = nil, nil, nil, nil
+	r.Open, r.Branches, r.RefusedPlaces = nil, nil, nil
 	if !r.endDecided() {
 		r.forgetChildren()
 		r.continueAsNew()
@@ -130,7 +130,7 @@ func (r *run) continueAsNew() {
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)
 	r.Generation++
-	r.Predecessors = nil
+	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next = 0, 0

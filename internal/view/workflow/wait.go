@@ -119,9 +119,11 @@ func (r *run) keptTimeout(place *api.Place) *viewpb.Doubt {
 }
 
 // dropTimeouts forgets the kept time-outs that no wait can take over once an event is recorded.
+// One of the main line stays if its signal was set aside, since a fork may begin there.
 func (r *run) dropTimeouts(event *api.Event) {
 	r.KeptTimeouts = slices.DeleteFunc(r.KeptTimeouts, func(kept *pb.KeptTimeout) bool {
-		return kept.Branch == event.Place.Branch && event.Kind != api.StepKind_STEP_KIND_SET_ASIDE ||
+		forForks := kept.Branch == "" && kept.Number < event.Place.Number
+		return kept.Branch == event.Place.Branch && event.Kind != api.StepKind_STEP_KIND_SET_ASIDE && !forForks ||
 			strings.HasPrefix(kept.Branch, innerPrefix(event.Place))
 	})
 }

@@ -28,7 +28,7 @@ interface Membership<R> extends GroupOptions {
   client: Client;
   group: string;
   prefix: string;
-  follow(stream: string, offset: number, seen: { epoch: bigint }, signal: AbortSignal): AsyncIterable<R>;
+  follow(stream: string, offset: number | undefined, seen: { epoch: bigint }, signal: AbortSignal): AsyncIterable<R>;
   handle(record: R, context: { signal: AbortSignal }): unknown;
 }
 
@@ -193,16 +193,20 @@ class Member<R extends { offset: number }> {
 
   async #read(stream: string, reader: Reader): Promise<void> {
     const { signal } = reader.stop;
+    // While retention trims a stream, its first offset is out of date as soon as it is known. So a read from there names no offset.
+    let fromFirst = false;
     if (!reader.begun) {
       // A new stream begins at its first record kept.
       const info = partOf(await this.#of.client.driver.ask({ kind: { case: "describeStream", value: { stream } } }, signal), "stream");
       [reader.next, reader.epoch, reader.begun] = [Number(info.firstOffset), info.epoch, true];
+      fromFirst = info.firstOffset < info.end;
       this.#syncSoon?.abort(OVER);
     }
     for (let handling = false; ;) {
       try {
         const seen = { epoch: reader.epoch };
-        for await (const record of this.#of.follow(stream, reader.next, seen, signal)) {
+        for await (const record of this.#of.follow(stream, fromFirst ? undefined : reader.next, seen, signal)) {
+          [reader.next, reader.epoch] = [record.offset, seen.epoch];
           // Otherwise a handler that kills its process would let the stream begin anew each time.
           while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
           if (signal.aborted) return;
@@ -215,6 +219,7 @@ class Member<R extends { offset: number }> {
         const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";
         // To go back, as after a recovery, skips nothing.
         if (!truncated || (!this.#of.skipTruncated && error.offset >= reader.next)) throw error;
+        fromFirst = error.offset > reader.next;
         [reader.next, reader.epoch] = [error.offset, error.refusal?.epoch ?? 0n];
       }
     }

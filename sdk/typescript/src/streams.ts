@@ -138,7 +138,7 @@ export class Streams<T> {
     handle: (record: StreamRecord<T>, context: { signal: AbortSignal }) => unknown,
     options: GroupOptions = {},
   ): Promise<void> {
-    const follow = (name: string, offset: number, seen: { epoch: bigint }, signal: AbortSignal) =>
+    const follow = (name: string, offset: number | undefined, seen: { epoch: bigint }, signal: AbortSignal) =>
       this.#records(client, name, { offset, signal }, MAX_WAIT_MS, seen);
     const streams = options.streams?.map((stream) => fullName(this.#prefix, stream));
     return client.serve(options.signal, (signal) =>
@@ -166,7 +166,14 @@ export class Streams<T> {
   async describe(client: Client, stream: string, { signal }: RequestOptions = {}): Promise<StreamInfo> {
     const kind = { case: "describeStream", value: { stream: fullName(this.#prefix, stream) } } as const;
     const { firstOffset, end, epoch, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
-    return { first: Number(firstOffset), end: Number(end), epoch: Number(epoch), bytes: Number(bytes), maxAgeMs: Number(maxAgeMs), maxBytes: Number(maxBytes) };
+    return {
+      first: Number(firstOffset),
+      end: Number(end),
+      epoch: Number(epoch),
+      bytes: Number(bytes),
+      maxAgeMs: Number(maxAgeMs),
+      maxBytes: Number(maxBytes),
+    };
   }
 
   /** It begins in the epoch of `seen`, if that has one, and keeps there the epoch of the record that it yields. */

@@ -26,6 +26,25 @@ test("a group is told of retention even before its first record", async (t) => {
   );
 });
 
+test("a new group begins in a stream that is being trimmed", async (t) => {
+  const client = await open(t);
+  for (let i = 0; i < 5; i++) await prices.appendAll(client, "lamps", Array<number>(1000).fill(0));
+  await prices.retain(client, "lamps", { maxBytes: (await prices.describe(client, "lamps")).bytes });
+  let trimming = true;
+  const appenders = [0, 1, 2, 3].map(async () => {
+    while (trimming) await prices.append(client, "lamps", 0);
+  });
+  try {
+    for (let i = 0; i < 50; i++) {
+      const consuming = prices.consume(client, `group${i}`, () => assert.fail("enough"), { streams: ["lamps"] });
+      await assert.rejects(consuming, /enough/);
+    }
+  } finally {
+    trimming = false;
+    await Promise.all(appenders);
+  }
+});
+
 test("a member that is stopping keeps its stream until its handler returns", async (t) => {
   const [client, stop, leaseMs] = [await open(t), new AbortController(), 2000];
   for (const price of [0, 1, 2]) await prices.append(client, "lamps", price);

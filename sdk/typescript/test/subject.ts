@@ -174,7 +174,11 @@ async function apply(scope: Scope, r: Request, signal?: AbortSignal): Promise<un
     case "get":
       return (await texts.lookup(reader, r.key, options))?.value;
     case "put": {
-      const version = await texts.put(scope, r.key, r.count ? r.value.repeat(r.count) : r.value, { ...options, ttlMs: r.ms, ...conditionsOf(r) });
+      const version = await texts.put(scope, r.key, r.count ? r.value.repeat(r.count) : r.value, {
+        ...options,
+        ttlMs: r.ms,
+        ...conditionsOf(r),
+      });
       return (r.ifVersion ?? r.ifValue) === undefined ? undefined : version;
     }
     case "putString":
