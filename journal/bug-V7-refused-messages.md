@@ -31,7 +31,8 @@ Format: one more field in a run's row.
 A second reader refused each message of a limit in turn, under a concurrency and under a rate. A refused grant or return kept the limit shut. The gate's counts are now kept true
 without loading the work or granting anything in that item (`TestALimitLosesNoRoomToARefusedMessage`). A job's start that is refused on its way now returns its permits too, which no test shows.
 
-Work whose own ask or grant is refused still never begins. To ask again would meet the same bug again, without end. That is a known issue (`TestARunWhoseGrantWasRefusedStillBegins`).
+Work whose own ask or grant was refused never began. Its ask is now sent again after five minutes, and the pause doubles with each failure, up to 21 hours. If the message meets the same bug,
+and that is one which kills the process, an operator has to refuse it again. `TestARunWhoseGrantWasRefusedStillBegins` and `TestARunAsksAgainLessAndLessOftenWhileItsAskOrGrantIsRefused` fail without this.
 By reading, a refused message that frees an order key leaves that key shut in the same way.
 
 Each of the first six messages into each partition was also refused in turn, while a run with a child, a remote step and a visit was terminated, replaced twice or forked. The run always ended, and its successor began.

@@ -41,7 +41,7 @@ reported after *a*. The bucket had at most the burst at *a*, and has gained at m
 - **A recovered partition may have lost an ask or a return**, and a limit of 1 would have stayed shut for good. Open asks now have rows, and are repeated.
 - **The simulator's load was above its own limits.** In seed 35, runs were still ending steadily when the two minutes for recovery were over. Users now pause while 80 jobs and runs have yet to begin.
 - **Draining one partition after another cannot work** under a limit, since the next one's ready jobs may have all the permits. The simulator now pops from all at once, as the SDK does.
-  The same is true of a user who pops only some routes. A permit could lapse when it goes unused, but then held work would cost entries for as long as no worker came.
+  The same was true of a user who pops only some routes, until [idle permits were recalled](bug-K13-idle-permits.md).
 
 ## Measured
 

@@ -34,7 +34,7 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, message: message}, func() *api.Error {
 		switch message.View {
 		case viewpb.RelayMessage_VIEW_LIMIT:
-			limit.Deliver(tx, message.Body, offer)
+			limit.Deliver(tx, message.Body, offer, queue.Recall)
 		case viewpb.RelayMessage_VIEW_QUEUE:
 			queue.Deliver(tx, message.Body)
 		default:
@@ -117,7 +117,7 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.GroupDue(tx, row, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
-	case limit.Gates, limit.Reviews, limit.Reminders:
+	case limit.Gates, limit.Reviews, limit.Reminders, limit.Retries:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,
 		workflow.ClosedMailboxes, workflow.PastRuns, workflow.Endings, workflow.OldSignalKeys:

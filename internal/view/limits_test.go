@@ -217,3 +217,90 @@ func TestALimitThatARecoveryHasLostCanBeSetAgain(t *testing.T) {
 		t.Fatalf("a pop gave %v, and the gates are %v", jobs, f.usages())
 	}
 }
+
+func TestIdlePermitsGoToJobsThatSomebodyPops(t *testing.T) {
+	for name, l := range map[string]*api.Limit{
+		"a concurrency":    {Scope: &api.LimitScope{Queue: "q"}, Concurrency: 3},
+		"a rate":           {Scope: &api.LimitScope{Queue: "q"}, Rate: 100, Burst: 3},
+		"one for each key": {Scope: &api.LimitScope{Queue: "q", EachKey: true}, Concurrency: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1)
+			f.set(l)
+			f.settle()
+			push := func(route string, n int) {
+				for range n {
+					f.must(f.parts[0], &api.Push{Queue: "q", Route: route, FairnessKey: "k"})
+					f.settle()
+				}
+			}
+			// A pop that meets jobs without permits only has them ask, so it takes two.
+			pop := func(route string) (jobs []*api.Job) {
+				for range 2 {
+					jobs = append(jobs, f.must(f.parts[0], &api.Pop{Queue: "q", Route: route, Limit: 10}).GetPop().GetJobs()...)
+					f.settle()
+				}
+				return jobs
+			}
+			wait := func(turns int) {
+				for range turns {
+					f.pass(5001)
+					f.settle()
+				}
+			}
+			push("away", 3)
+			wait(1)
+			push("away", 4)
+			push("at work", 1)
+			wait(1)
+			jobs := pop("at work")
+			if len(jobs) != 1 {
+				t.Fatalf("the consumer that is at work has got %v", jobs)
+			}
+			f.must(f.parts[0], &api.Ack{Lease: jobs[0].Lease})
+			wait(2)
+			f.pass(60_000)
+			if f.carry(f.parts[0], f.parts[1], 1) || f.carry(f.parts[1], f.parts[0], 1) {
+				t.Fatal("a queue that nobody pops still causes messages")
+			}
+			for left := 7; left > 0; left -= len(jobs) {
+				if jobs = pop("away"); len(jobs) == 0 || len(jobs) > 3 {
+					t.Fatalf("with %d jobs left, the consumer that was away has got %d", left, len(jobs))
+				}
+				for _, job := range jobs {
+					f.must(f.parts[0], &api.Ack{Lease: job.Lease})
+				}
+				f.settle()
+				f.pass(100)
+				f.settle()
+			}
+			if usages := f.usages(); len(usages) > 0 {
+				t.Fatalf("in the end, the limit has %v", usages)
+			}
+		})
+	}
+}
+
+// The second job has the permit when the consumer comes. The first comes right after it.
+func TestJobsWhosePermitsWereRecalledGoAheadOfTheBacklog(t *testing.T) {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+	f.settle()
+	for i := range 5 {
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: "r", Payload: []byte{byte(i)}})
+		f.settle()
+	}
+	f.pass(5001)
+	var order []byte
+	for range 5 {
+		f.settle()
+		for _, job := range f.must(f.parts[0], &api.Pop{Queue: "q", Route: "r"}).GetPop().GetJobs() {
+			order = append(order, job.Payload...)
+			f.settle()
+			f.must(f.parts[0], &api.Ack{Lease: job.Lease})
+		}
+	}
+	if !slices.Equal(order, []byte{1, 0, 2, 3, 4}) {
+		t.Fatalf("the jobs came in the order %v", order)
+	}
+}

@@ -80,12 +80,29 @@ func (g *gate) line() ready.Line {
 	return ready.Line{Base: lines, Name: "w" + g.Scope.Workflow, Lane: g.Scope.Key}
 }
 
+// frontLine has the jobs whose permits were recalled. It is served first.
+func (g *gate) frontLine() ready.Line {
+	return ready.Line{Base: lines, Name: "r" + g.Scope.Queue, Lane: g.Scope.Key}
+}
+
+// held counts those who wait, and of them those in the front line.
+func (g *gate) held() (all, front int) {
+	if g.Scope.Queue != "" {
+		front = g.frontLine().Len(g.tx)
+	}
+	return front + g.line().Len(g.tx), front
+}
+
 func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
 	if recovered := max(ask.Recovered, g.tx.Config().Recovered); recovered > g.Recovered {
 		g.Recovered, g.Out, g.Unused = recovered, 0, 0
 	}
 	g.Version = max(g.Version, ask.Version)
-	g.line().Add(g.tx, uint8(ask.Priority), ask.FairnessKey, ready.Item{Subject: g.tx.Encode(ask.Asker), Slot: g.key.Slot()})
+	line := g.line()
+	if ask.Recalled {
+		line = g.frontLine()
+	}
+	line.Add(g.tx, uint8(ask.Priority), ask.FairnessKey, ready.Item{Subject: g.tx.Encode(ask.Asker), Slot: g.key.Slot()})
 	g.save()
 }
 
@@ -98,6 +115,7 @@ func (g *gate) used(p *viewpb.Permit) *gate {
 }
 
 func (g *gate) returned(p *viewpb.Permit) *gate {
+	g.forgetIdler(p.Idle)
 	if p.Recovered != g.Recovered {
 		return g
 	}
@@ -135,16 +153,21 @@ func (g *gate) freeTokens() int64 {
 }
 
 func (g *gate) save() (rows int) {
-	tx, line := g.tx, g.line()
+	tx := g.tx
 	g.Out, g.Unused = max(g.Out, 0), max(g.Unused, 0) // After a recovery, it may hear of grants that it has lost.
-	held := line.Len(tx)
-	granted := g.grant(line, int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows)))
-	held -= granted
+	held, front := g.held()
+	room := int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows))
+	rows = g.grant(g.frontLine(), min(room, front))
+	rows += g.grant(g.line(), room-rows)
+	held -= rows
+	if g.mustRecall(held) {
+		rows += g.recall()
+	}
 	due := g.nextDue(held)
 	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)
 	g.DueMs = due
 	switch {
-	case held == 0 && g.Out == 0 && g.OwedNs == 0:
+	case held == 0 && g.Out == 0 && g.OwedNs == 0 && g.Idle == 0:
 		if g.stored {
 			tx.Delete(g.key)
 		}
@@ -153,7 +176,7 @@ func (g *gate) save() (rows int) {
 	default:
 		tx.Create(g.key, &g.Gate)
 	}
-	return 1 + granted
+	return 1 + rows
 }
 
 func (g *gate) grant(line ready.Line, n int) int {
@@ -178,6 +201,7 @@ func (g *gate) grant(line ready.Line, n int) int {
 func (g *gate) nextDue(held int) int64 {
 	var wait int64
 	switch {
+	case g.mustRecall(held):
 	case held == 0 && g.Out == 0 && g.OwedNs > 0:
 		wait = g.OwedNs
 	case held == 0 || g.freePlaces() <= 0:

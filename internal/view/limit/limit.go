@@ -10,6 +10,8 @@
 //	is handed out  -- used --> the rate begins to make up for it
 //	ends           -- return > there is room for the next
 //
+// A job that nobody pops must not keep its room from others: see idle.go.
+//
 // Its invariants:
 //
 //   - A gate counts a permit from before its work has it until after its work is done. So the gate may
@@ -42,11 +44,17 @@ const (
 	lines                                // and the rest of ready.Tables
 )
 
+const (
+	idlers  = lines + ready.Tables + iota // scope, the job's slot and number
+	Retries                               // an ask; it has no rows but on the agenda
+)
+
 // Grant is a permit on its way to the work that asked for it.
 type Grant = viewpb.LimitMessage_Grant
 
 // Deliver handles a message. offer passes a grant to its job or run, and tells whether that has accepted it.
-func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
+// recall asks a job to give back its permits, if they are still idle.
+func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, recall func(*state.Tx, *viewpb.Asker)) {
 	message := state.Borrow[viewpb.LimitMessage](tx)
 	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		panic(err)
@@ -65,19 +73,29 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool) {
 		loadGate(tx, kind.Used.Scope).used(kind.Used).save()
 	case *viewpb.LimitMessage_Returned:
 		loadGate(tx, kind.Returned.Scope).returned(kind.Returned).save()
+	case *viewpb.LimitMessage_Idle:
+		loadGate(tx, kind.Idle.Scope).idle(kind.Idle).save()
+	case *viewpb.LimitMessage_Recall:
+		recall(tx, kind.Recall)
 	}
 }
 
 // Drop is for a message that could not be handled. It keeps the gate's counts true, so that the limit loses no room.
-// It loads no work and grants nothing, since that may be where the bug is.
+// It loads no work and grants nothing, since that may be where the bug is. Work that would be left waiting asks again later.
 func Drop(tx *state.Tx, body []byte) {
 	var message viewpb.LimitMessage
 	if message.UnmarshalVTUnsafe(body) != nil {
 		return
 	}
 	switch kind := message.Kind.(type) {
+	case *viewpb.LimitMessage_Ask_:
+		retryLater(tx, kind.Ask, gateSlot(tx, kind.Ask.Scope))
 	case *viewpb.LimitMessage_Grant_:
-		Deliver(tx, body, func(*state.Tx, *Grant) bool { return false }) // as if the work had turned it down
+		giveBack(tx, kind.Grant.Permit)
+		if key, ask := askKey(tx, kind.Grant.Asker), new(viewpb.LimitMessage_Ask); tx.Load(key, ask) {
+			retryLater(tx, ask, ask.Asker.Slot)
+			tx.Save(key, ask)
+		}
 	case *viewpb.LimitMessage_Used:
 		loadGate(tx, kind.Used.Scope).used(kind.Used).saveCounts()
 	case *viewpb.LimitMessage_Returned:
@@ -96,6 +114,8 @@ func Due(tx *state.Tx, row state.Key, at int64) (rows int) {
 		return review(tx, row)
 	case Reminders:
 		return remind(tx, row)
+	case Retries:
+		return retry(tx, row)
 	}
 	g := gateAt(tx, row)
 	if g.DueMs != at {

@@ -20,6 +20,8 @@ type Work struct {
 	// Key and Priority give its place in a gate's line.
 	Key      string
 	Priority uint32
+	// Recalled is true of a job that has had to give its permits back unused.
+	Recalled bool
 }
 
 // Ask asks for the first permit that the work needs and lacks, unless it is Asking already.
@@ -43,7 +45,7 @@ func Ask(tx *state.Tx, permits []*viewpb.Permit, w Work) []*viewpb.Permit {
 		})
 		ask := &viewpb.LimitMessage_Ask{
 			Scope: scope, Asker: &viewpb.Asker{Slot: w.Slot, Job: w.Job, RunId: w.RunID, Ask: tx.Next()},
-			FairnessKey: w.Key, Priority: w.Priority, Version: rule.Version,
+			FairnessKey: w.Key, Priority: w.Priority, Version: rule.Version, Recalled: w.Recalled,
 		}
 		sendAsk(tx, ask)
 		tx.Create(askKey(tx, ask.Asker), ask)

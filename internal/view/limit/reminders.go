@@ -43,3 +43,23 @@ func remind(tx *state.Tx, row state.Key) (rows int) {
 	}
 	return rows
 }
+
+// An ask that has met a bug, or whose grant has, may well meet it again. So the pause before it is repeated is long, and doubles.
+const (
+	firstRetryMs      = 5 * 60_000
+	maxRetryDoublings = 8
+)
+
+// retryLater counts a failure in the ask, and has it sent again from a slot of this partition.
+func retryLater(tx *state.Tx, ask *viewpb.LimitMessage_Ask, slot uint32) {
+	at := tx.After(firstRetryMs << min(ask.Failures, maxRetryDoublings))
+	ask.Failures++
+	tx.Reschedule(state.Deadlines, tx.Key(Retries).Bytes(tx.Encode(ask)...).In(slot), 0, at)
+}
+
+func retry(tx *state.Tx, row state.Key) (rows int) {
+	ask := new(viewpb.LimitMessage_Ask)
+	state.Decode(row.Parts(), ask)
+	sendAsk(tx, ask)
+	return 1
+}

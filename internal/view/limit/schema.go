@@ -14,4 +14,6 @@ var Schemas = ready.WithLines(lines, "gate", state.Schemas{
 	asks:      {Name: "asks", Parts: "nu", Value: new(viewpb.LimitMessage_Ask)},
 	Reviews:   {Name: "reviews", Parts: "nu"},
 	Reminders: {Name: "reminders", Parts: "nuu"},
+	idlers:    {Name: "idle-permits", Parts: "nnnuu", Value: new(viewpb.Asker)},
+	Retries:   {Name: "ask-retries", Parts: "n"},
 })

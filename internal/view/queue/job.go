@@ -33,7 +33,7 @@ const inlineBytes = 512
 //	push -> (behind) -> (delayed) -> (held) -> ready -> leased -> acked, and gone
 //	                        ^---------^----------^--------+-----> dead -> redriven, like a push
 //
-// Each state has its own indexes: the lines while ready, the agenda while delayed or leased, the
+// Each state has its own indexes: the lines while ready, the agenda while delayed, leased or ready with permits, the
 // dead letters while dead, and a count. Only enter and leave touch them, so every change is leave,
 // then enter, then save. A job with an order key that has become a run is taken, and in no index.
 type job struct {
@@ -81,6 +81,10 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		if j.ByRoute {
 			j.RouteTicket = line(j.Queue, j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
+		if len(j.Permits) > 0 && j.ByRoute {
+			j.IdleAtMs = limit.IdleAt(tx, j.Recalls)
+			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.IdleAtMs)
+		}
 		wake(tx, j.Queue)
 		return
 	case stateDelayed, stateLeased:
@@ -101,7 +105,10 @@ func (j *job) leave(tx *state.Tx) {
 		if len(j.RouteTicket) > 0 {
 			line(j.Queue, j.Route).Remove(tx, j.RouteTicket)
 		}
-		j.State, j.Ticket, j.RouteTicket = stateNone, nil, nil
+		if j.IdleAtMs != 0 {
+			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)
+		}
+		j.State, j.Ticket, j.RouteTicket, j.IdleAtMs = stateNone, nil, nil, 0
 		return
 	case stateDelayed, stateLeased:
 		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.DueMs, 0)
@@ -184,7 +191,9 @@ func (j *job) advance(tx *state.Tx) {
 
 // permitted tells whether the job has all the permits that it needs, and otherwise asks for the next.
 func (j *job) permitted(tx *state.Tx) bool {
-	j.Permits = limit.Ask(tx, j.Permits, limit.Work{Queue: j.Queue, Job: j.number, Key: j.FairnessKey, Priority: j.Priority, Slot: j.slot})
+	j.Permits = limit.Ask(tx, j.Permits, limit.Work{
+		Queue: j.Queue, Job: j.number, Key: j.FairnessKey, Priority: j.Priority, Slot: j.slot, Recalled: j.Recalls > 0,
+	})
 	return !limit.Asking(j.Permits)
 }
 

@@ -140,10 +140,16 @@ func ListLeased(tx *state.Tx, slots state.Slots, q *api.ListLeased) *api.ListLea
 	return result
 }
 
-// Due ends a job's delay or lease.
+// Due ends a job's delay or lease, or reports that its permits are idle.
 func Due(tx *state.Tx, key state.Key, at int64) int {
 	parts := key.Parts()
 	j, ok := load(tx, parts.Uint(), key.Slot())
+	if ok && j.IdleAtMs == at {
+		j.IdleAtMs = 0
+		limit.ReportIdle(tx, j.Permits, j.number, j.slot)
+		j.save(tx)
+		return 1
+	}
 	if !ok || j.DueMs != at {
 		return 1
 	}

@@ -176,6 +176,7 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 					continue
 				}
 				limit.Use(tx, j.Permits)
+				j.Recalls = 0
 				if !yield(j) {
 					return
 				}
@@ -199,6 +200,15 @@ func Offer(tx *state.Tx, grant *limit.Grant) bool {
 	j.advance(tx)
 	j.save(tx)
 	return true
+}
+
+// Recall has a job whose permits are still idle give them back. It stays ready, like one that was so before its limit was set.
+func Recall(tx *state.Tx, job *viewpb.Asker) {
+	if j, _ := load(tx, job.Job, job.Slot); j.State == stateReady && j.IdleAtMs == 0 && len(j.Permits) > 0 {
+		j.Permits = limit.Return(tx, j.Permits)
+		j.Recalls++
+		j.save(tx)
+	}
 }
 
 // loadTaken loads a job that takeReady has taken from one line, and takes it from the other.

@@ -92,7 +92,9 @@ type Gate struct {
 	// Its time on the agenda.
 	DueMs int64 `protobuf:"varint,7,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
 	// The Config.recovered since which it has been counting.
-	Recovered     uint64 `protobuf:"varint,8,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,8,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// How many rows it has of jobs whose permits are idle.
+	Idle          int64 `protobuf:"varint,9,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +185,13 @@ func (x *Gate) GetRecovered() uint64 {
 	return 0
 }
 
+func (x *Gate) GetIdle() int64 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
 // Permit lies in the row of the job or run that has it, or has asked for it.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -194,7 +203,9 @@ type Permit struct {
 	// The gate had all changes up to this one when it granted it.
 	Version uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// The gate's.
-	Recovered     uint64 `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// Set once the gate has been told that this job is ready, and that nobody takes it.
+	Idle          *Asker `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +273,13 @@ func (x *Permit) GetRecovered() uint64 {
 		return x.Recovered
 	}
 	return 0
+}
+
+func (x *Permit) GetIdle() *Asker {
+	if x != nil {
+		return x.Idle
+	}
+	return nil
 }
 
 // Asker is where a grant has to go.
@@ -344,6 +362,8 @@ type LimitMessage struct {
 	//	*LimitMessage_Grant_
 	//	*LimitMessage_Used
 	//	*LimitMessage_Returned
+	//	*LimitMessage_Idle
+	//	*LimitMessage_Recall
 	Kind          isLimitMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -431,6 +451,24 @@ func (x *LimitMessage) GetReturned() *Permit {
 	return nil
 }
 
+func (x *LimitMessage) GetIdle() *Permit {
+	if x != nil {
+		if x, ok := x.Kind.(*LimitMessage_Idle); ok {
+			return x.Idle
+		}
+	}
+	return nil
+}
+
+func (x *LimitMessage) GetRecall() *Asker {
+	if x != nil {
+		if x, ok := x.Kind.(*LimitMessage_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 type isLimitMessage_Kind interface {
 	isLimitMessage_Kind()
 }
@@ -455,6 +493,14 @@ type LimitMessage_Returned struct {
 	Returned *Permit `protobuf:"bytes,5,opt,name=returned,proto3,oneof"`
 }
 
+type LimitMessage_Idle struct {
+	Idle *Permit `protobuf:"bytes,6,opt,name=idle,proto3,oneof"`
+}
+
+type LimitMessage_Recall struct {
+	Recall *Asker `protobuf:"bytes,7,opt,name=recall,proto3,oneof"`
+}
+
 func (*LimitMessage_Change) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Ask_) isLimitMessage_Kind() {}
@@ -465,6 +511,10 @@ func (*LimitMessage_Used) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Returned) isLimitMessage_Kind() {}
 
+func (*LimitMessage_Idle) isLimitMessage_Kind() {}
+
+func (*LimitMessage_Recall) isLimitMessage_Kind() {}
+
 type LimitMessage_Ask struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Scope       *api.LimitScope        `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
@@ -474,7 +524,11 @@ type LimitMessage_Ask struct {
 	// That of the asker's rule.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// That of the asker's Config.
-	Recovered     uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	Recovered uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	// The asker has had its turn, and its permit was recalled.
+	Recalled bool `protobuf:"varint,7,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// How often the ask or its grant could not be handled.
+	Failures      uint32 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +605,20 @@ func (x *LimitMessage_Ask) GetRecovered() uint64 {
 	return 0
 }
 
+func (x *LimitMessage_Ask) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
+func (x *LimitMessage_Ask) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
 type LimitMessage_Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Permit        *Permit                `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -610,7 +678,7 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"!internal/view/viewpb/limits.proto\x12\fkeelson.view\x1a\x12api/fairness.proto\"I\n" +
 	"\x04Rule\x12'\n" +
 	"\x05limit\x18\x01 \x01(\v2\x11.keelson.v1.LimitR\x05limit\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xe0\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf4\x01\n" +
 	"\x04Gate\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03out\x18\x02 \x01(\x03R\x03out\x12\x16\n" +
@@ -619,31 +687,37 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\bas_of_ms\x18\x05 \x01(\x03R\x06asOfMs\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06due_ms\x18\a \x01(\x03R\x05dueMs\x12\x1c\n" +
-	"\trecovered\x18\b \x01(\x04R\trecovered\"\x98\x01\n" +
+	"\trecovered\x18\b \x01(\x04R\trecovered\x12\x12\n" +
+	"\x04idle\x18\t \x01(\x03R\x04idle\"\xc1\x01\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
 	"\x06unused\x18\x03 \x01(\bR\x06unused\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1c\n" +
-	"\trecovered\x18\x05 \x01(\x04R\trecovered\"V\n" +
+	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12'\n" +
+	"\x04idle\x18\x06 \x01(\v2\x13.keelson.view.AskerR\x04idle\"V\n" +
 	"\x05Asker\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xcc\x04\n" +
+	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xdf\x05\n" +
 	"\fLimitMessage\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.keelson.view.RuleH\x00R\x06change\x122\n" +
 	"\x03ask\x18\x02 \x01(\v2\x1e.keelson.view.LimitMessage.AskH\x00R\x03ask\x128\n" +
 	"\x05grant\x18\x03 \x01(\v2 .keelson.view.LimitMessage.GrantH\x00R\x05grant\x12*\n" +
 	"\x04used\x18\x04 \x01(\v2\x14.keelson.view.PermitH\x00R\x04used\x122\n" +
-	"\breturned\x18\x05 \x01(\v2\x14.keelson.view.PermitH\x00R\breturned\x1a\xd5\x01\n" +
+	"\breturned\x18\x05 \x01(\v2\x14.keelson.view.PermitH\x00R\breturned\x12*\n" +
+	"\x04idle\x18\x06 \x01(\v2\x14.keelson.view.PermitH\x00R\x04idle\x12-\n" +
+	"\x06recall\x18\a \x01(\v2\x13.keelson.view.AskerH\x00R\x06recall\x1a\x8d\x02\n" +
 	"\x03Ask\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12)\n" +
 	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05asker\x12!\n" +
 	"\ffairness_key\x18\x03 \x01(\tR\vfairnessKey\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\rR\bpriority\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x1c\n" +
-	"\trecovered\x18\x06 \x01(\x04R\trecovered\x1a`\n" +
+	"\trecovered\x18\x06 \x01(\x04R\trecovered\x12\x1a\n" +
+	"\brecalled\x18\a \x01(\bR\brecalled\x12\x1a\n" +
+	"\bfailures\x18\b \x01(\rR\bfailures\x1a`\n" +
 	"\x05Grant\x12,\n" +
 	"\x06permit\x18\x01 \x01(\v2\x14.keelson.view.PermitR\x06permit\x12)\n" +
 	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05askerB\x06\n" +
@@ -677,20 +751,23 @@ var file_internal_view_viewpb_limits_proto_depIdxs = []int32{
 	7,  // 0: keelson.view.Rule.limit:type_name -> keelson.v1.Limit
 	8,  // 1: keelson.view.Gate.scope:type_name -> keelson.v1.LimitScope
 	8,  // 2: keelson.view.Permit.scope:type_name -> keelson.v1.LimitScope
-	0,  // 3: keelson.view.LimitMessage.change:type_name -> keelson.view.Rule
-	5,  // 4: keelson.view.LimitMessage.ask:type_name -> keelson.view.LimitMessage.Ask
-	6,  // 5: keelson.view.LimitMessage.grant:type_name -> keelson.view.LimitMessage.Grant
-	2,  // 6: keelson.view.LimitMessage.used:type_name -> keelson.view.Permit
-	2,  // 7: keelson.view.LimitMessage.returned:type_name -> keelson.view.Permit
-	8,  // 8: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
-	3,  // 9: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
-	2,  // 10: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
-	3,  // 11: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 3: keelson.view.Permit.idle:type_name -> keelson.view.Asker
+	0,  // 4: keelson.view.LimitMessage.change:type_name -> keelson.view.Rule
+	5,  // 5: keelson.view.LimitMessage.ask:type_name -> keelson.view.LimitMessage.Ask
+	6,  // 6: keelson.view.LimitMessage.grant:type_name -> keelson.view.LimitMessage.Grant
+	2,  // 7: keelson.view.LimitMessage.used:type_name -> keelson.view.Permit
+	2,  // 8: keelson.view.LimitMessage.returned:type_name -> keelson.view.Permit
+	2,  // 9: keelson.view.LimitMessage.idle:type_name -> keelson.view.Permit
+	3,  // 10: keelson.view.LimitMessage.recall:type_name -> keelson.view.Asker
+	8,  // 11: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
+	3,  // 12: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
+	2,  // 13: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
+	3,  // 14: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_limits_proto_init() }
@@ -704,6 +781,8 @@ func file_internal_view_viewpb_limits_proto_init() {
 		(*LimitMessage_Grant_)(nil),
 		(*LimitMessage_Used)(nil),
 		(*LimitMessage_Returned)(nil),
+		(*LimitMessage_Idle)(nil),
+		(*LimitMessage_Recall)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

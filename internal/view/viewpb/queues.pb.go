@@ -127,6 +127,10 @@ type JobRow struct {
 	Secret uint64 `protobuf:"fixed64,23,opt,name=secret,proto3" json:"secret,omitempty"`
 	// While held, ready or leased.
 	Permits []*Permit `protobuf:"bytes,24,rep,name=permits,proto3" json:"permits,omitempty"`
+	// While ready with permits: its time on the agenda, at which they become idle.
+	IdleAtMs int64 `protobuf:"varint,172,opt,name=idle_at_ms,json=idleAtMs,proto3" json:"idle_at_ms,omitempty"`
+	// How often its permits have been recalled since it was last handed out.
+	Recalls uint32 `protobuf:"varint,173,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// While leased: the lease has been extended, so it is known to have reached its holder.
 	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
 	// While dead: the partition's counter when it died.
@@ -343,6 +347,20 @@ func (x *JobRow) GetPermits() []*Permit {
 		return x.Permits
 	}
 	return nil
+}
+
+func (x *JobRow) GetIdleAtMs() int64 {
+	if x != nil {
+		return x.IdleAtMs
+	}
+	return 0
+}
+
+func (x *JobRow) GetRecalls() uint32 {
+	if x != nil {
+		return x.Recalls
+	}
+	return 0
 }
 
 func (x *JobRow) GetExtended() bool {
@@ -572,7 +590,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xeb\b\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xa5\t\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -604,7 +622,10 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x04next\x18\x15 \x01(\x04R\x04next\x12)\n" +
 	"\x05doubt\x18\x16 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x16\n" +
 	"\x06secret\x18\x17 \x01(\x06R\x06secret\x12.\n" +
-	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1a\n" +
+	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1d\n" +
+	"\n" +
+	"idle_at_ms\x18\xac\x01 \x01(\x03R\bidleAtMs\x12\x19\n" +
+	"\arecalls\x18\xad\x01 \x01(\rR\arecalls\x12\x1a\n" +
 	"\bextended\x18\x19 \x01(\bR\bextended\x12\x1d\n" +
 	"\n" +
 	"died_after\x18\x1a \x01(\x04R\tdiedAfter\x12'\n" +

@@ -105,6 +105,43 @@ func (r *nthRefuser) Enter(item view.Item) (refused bool) {
 	return false
 }
 
+func TestARunWhoseGrantWasRefusedStillBegins(t *testing.T) {
+	c := limited(t, &api.Limit{Concurrency: 1}, "first")
+	c.refuseNext(site, api.EntryItem_KIND_MESSAGE)
+	c.settle()
+	for range 60 {
+		c.pass(minute)
+		c.settle()
+	}
+	c.wantStatus(in(site, "first"), ready)
+}
+
+// The ask and its grant are the first two messages. Each is refused at three tries in a row.
+func TestARunAsksAgainLessAndLessOftenWhileItsAskOrGrantIsRefused(t *testing.T) {
+	for n := 1; n <= 2; n++ {
+		c := limited(t, &api.Limit{Concurrency: 1})
+		refuser := &nthRefuser{left: n}
+		for _, part := range c.partitions {
+			part.machine.Supervisor = refuser
+		}
+		c.do(&api.Start{RunId: in(site, "first"), Workflow: flow})
+		for _, pause := range []int64{5 * minute, 10 * minute, 20 * minute} {
+			c.settle()
+			want(t, "a message was refused", refuser.left <= 0, true)
+			refuser.left = n
+			c.pass(pause)
+			c.settle()
+			want(t, "messages before the pause is over", n-refuser.left, 0)
+			if pause == 20*minute {
+				refuser.left = 0
+			}
+			c.pass(1)
+		}
+		c.settle()
+		c.wantStatus(in(site, "first"), ready)
+	}
+}
+
 func TestALimitLosesNoRoomToARefusedMessage(t *testing.T) {
 	limits := map[string]func() *api.Limit{
 		"concurrency": func() *api.Limit { return &api.Limit{Concurrency: 1} },

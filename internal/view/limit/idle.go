@@ -1,0 +1,73 @@
+package limit
+
+import (
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// A job has its permits before anybody pops it, and perhaps nobody ever pops its route. So a job that has been ready for a
+// while tells its gates, once, that its permits are idle. A gate that must keep others waiting recalls such permits.
+// The job then stays ready without them, and asks again when a pop comes to it, ahead of those that have not had a turn.
+// So a queue that nobody pops costs nothing once each of its jobs has had one turn.
+
+const (
+	firstIdleMs      = 5000
+	maxIdleDoublings = 10
+)
+
+// IdleAt is when the permits of a job that becomes ready now are idle. That doubles with each recall, or a consumer that
+// seldom pops might never find the job with its permits.
+func IdleAt(tx *state.Tx, recalls uint32) int64 {
+	return tx.After(firstIdleMs << min(recalls, maxIdleDoublings))
+}
+
+// ReportIdle tells the gates of a job's permits that they may recall them.
+func ReportIdle(tx *state.Tx, permits []*viewpb.Permit, job uint64, slot uint32) {
+	for _, p := range permits {
+		p.Idle = &viewpb.Asker{Job: job, Slot: slot}
+		send(tx, gateSlot(tx, p.Scope), &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Idle{Idle: p}})
+	}
+}
+
+func (g *gate) idlerKey(job *viewpb.Asker) state.Key {
+	return scopeKey(g.tx, idlers, g.Scope).Uint(uint64(job.Slot)).Uint(job.Job).In(g.key.Slot())
+}
+
+func (g *gate) idle(p *viewpb.Permit) *gate {
+	g.forgetIdler(p.Idle)
+	g.tx.Create(g.idlerKey(p.Idle), p.Idle)
+	g.Idle++
+	return g
+}
+
+// forgetIdler takes nil for a permit that was never idle.
+func (g *gate) forgetIdler(job *viewpb.Asker) {
+	if job == nil {
+		return
+	}
+	key := g.idlerKey(job)
+	if _, ok := g.tx.Get(key); ok {
+		g.tx.Delete(key)
+		g.Idle--
+	}
+}
+
+// mustRecall tells whether work waits for room that only the holders of permits can make, while some of those are idle.
+func (g *gate) mustRecall(held int) bool {
+	full := g.concurrency > 0 && g.Out >= g.concurrency || g.interval != 0 && g.Unused >= g.burst
+	return held > 0 && g.Idle > 0 && full
+}
+
+// recall calls back the next few idle permits. It does not count them off against those who wait, since some may be in use by now.
+func (g *gate) recall() (rows int) {
+	prefix := scopeKey(g.tx, idlers, g.Scope)
+	keys, _ := g.tx.Keys(prefix, prefix.End(), int(min(g.Idle, state.StepRows)))
+	for _, key := range keys {
+		job := new(viewpb.Asker)
+		g.tx.Load(key, job)
+		send(g.tx, job.Slot, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Recall{Recall: job}})
+		g.tx.Delete(key)
+		g.Idle--
+	}
+	return len(keys)
+}
