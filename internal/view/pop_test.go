@@ -119,7 +119,9 @@ func TestAPopInATransactionIsNotEmptyBecauseAnEarlierScanGaveUp(t *testing.T) {
 	for api.RouteSlot(api.DefaultNamespace, foreign) < middle {
 		foreign += "r"
 	}
-	push := func(route, key string) *api.Effect { return effect(&api.Push{Queue: "q", Route: route, FairnessKey: key}) }
+	push := func(route, key string) *api.Effect {
+		return effect(&api.Push{Queue: "q", Route: route, FairnessKey: key})
+	}
 	for i := range 20_000 {
 		h.do(push(foreign, fmt.Sprintf("%0200d", i)))
 	}
