@@ -66,11 +66,18 @@ type Options struct {
 	Namespace string
 	// Zone is where this process runs, by the name that the nodes there have for it. The Client and its
 	// workers then prefer what is near. The default is $KEELSON_ZONE.
+	//
+	// It is unset because a client cannot find out its zone. Set it wherever zones are apart: with 10 ms between them, the
+	// share of claims that went to a far worker fell from 60% to 0.3% or less. See journal/zones.md.
 	Zone string
 	// OneConnection keeps the Client from opening further connections, straight to the nodes that lead the
 	// partitions which it uses. Those save a round trip on each call. The Client does without them anyway where it cannot
 	// reach the nodes, so this is only to spare it the tries. It is also set by KEELSON_ONE_CONNECTION=1.
 	// A Client that renews leases, as a worker or a consumer does, still opens a second connection to the same address for that.
+	//
+	// It is off because direct links are quicker: a lone booking took 4.1 round trips with them, and 6.0 without. Turn it on
+	// where the nodes are out of reach, or for very many light clients of few partitions: with 400 clients, the leader's node
+	// used a third more CPU with direct links than without. See journal/direct-links.md.
 	OneConnection bool
 	// Token gives the Client its rights in a secured cluster. The default is $KEELSON_TOKEN, unless Certs is set.
 	Token string
@@ -81,8 +88,16 @@ type Options struct {
 	Certs string
 	// Tracing, if set, passes the span of a call's context on to the runs that the call starts or
 	// signals, and has this Client's workers make spans for their steps. docs/monitoring.md has more.
+	//
+	// It gains one trace for each run, across all its workers. It is off because it needs your provider, and costs a worker 6%
+	// more CPU with 1% sampled and 16% with all, and the nodes 12% more writing. Turn it on if you collect traces. See
+	// journal/traces.md.
 	Tracing trace.TracerProvider
 	// Codec, if set, encodes all payloads that this Client and its workers store, as to encrypt them.
+	//
+	// With one that encrypts, no node sees a payload. It is off because the keys are yours, and every reader then needs them.
+	// Turn it on if the cluster's operators or disks must not see the data. Its cost was not measured. See
+	// journal/client-api.md.
 	Codec PayloadCodec
 }
 

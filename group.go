@@ -28,6 +28,9 @@ type GroupOptions struct {
 	Lease time.Duration
 	// SkipTruncated goes on at the first record kept if retention has overtaken the group.
 	// Otherwise Consume fails with ErrTruncated.
+	//
+	// It keeps a group going that has fallen behind, so there is no gain to measure. It is off because the records in between
+	// are lost without a word. Turn it on only where they may be. See journal/bug-T5-new-group-skips-lost-records.md.
 	SkipTruncated bool
 }
 

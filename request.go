@@ -19,6 +19,9 @@ type WriteOptions struct {
 type GetOptions struct {
 	// Stale lets followers answer. They may miss other clients' latest writes, but never anything
 	// that this Client has written or seen.
+	//
+	// It takes the read off the leader, a gain that was not measured. It is off because the read is then not linearizable.
+	// Turn it on where a slightly old answer will do. See journal/gateway.md.
 	Stale bool
 }
 

@@ -27,6 +27,9 @@ type SignalOptions struct {
 	// Key makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id.
 	Key string
 	// BeforeStart keeps the signal for a run that has not started. Without it, that is ErrNotFound.
+	//
+	// The sender then need not wait for the start, so there is no gain to measure. It is off because a mistyped id would get
+	// no error. Turn it on where the signal can overtake the start. See journal/signals-and-ids.md.
 	BeforeStart bool
 	// UID is as in [RunOptions].
 	UID string

@@ -25,6 +25,9 @@ type WorkerOptions struct {
 	MaxCalls int
 	// Observe, if set, hears of every step, for metrics. It is called from many
 	// goroutines, and the step's run waits for it.
+	//
+	// It is off because the metrics are yours to keep. Its cost was not measured. Set it to see your steps' times and
+	// failures. No entry in the journal is about it, but journal/benchmark.md has a use of it.
 	Observe func(StepEvent)
 	// Logger hears of blocked runs, lost leases and steps that keep failing, and is behind
 	// [Run.Logger]. The default is [slog.Default].

@@ -29,6 +29,10 @@ type Options struct {
 	// CrashAtEveryStep has the worker lose each run twice at each step: after the step's code has
 	// run but before it is recorded, and again just after. So each Commit and Call is executed at
 	// least twice, and the workflow is replayed at every point in its history.
+	//
+	// It finds code that is not deterministic, and calls that are not safe to repeat. How much more it finds was not measured.
+	// It is off because a test that counts calls would then count more. Turn it on in at least one test of each workflow.
+	// journal/worker.md is about this package, but has no word of this option.
 	CrashAtEveryStep bool
 	// RunRetention is how long a run is kept after its end, and a signal before its run's start. By default it is a day, as in a
 	// new cluster. Raise it if yours has, or to look at a run long after its end.

@@ -51,6 +51,10 @@ type Service struct {
 	// Inspect, if set, is shown the order each time that a worker begins or resumes its booking.
 	Inspect func(Order)
 	// GuardedAdd has the log judge each reservation, where otherwise the worker reads and swaps.
+	//
+	// It saves a read: the p99 to reserve was 11.1 ms against 12.8 to 13.7 with a hot key, and no different at the peak. It is
+	// off because the booking is meant to show a read and a swap on busy keys. Turn it on where a bound on a counter is the
+	// whole rule. See journal/busy-keys.md.
 	GuardedAdd bool
 	// Pay, if set, takes the place of the step that charges for the load, and Version numbers the code that results.
 	Pay     func(run *keelson.Run, o Order) error

@@ -64,6 +64,7 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default: --listen, with the certificate's name for 0.0.0.0)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "the cluster's other nodes: an empty node joins them, and a lone one waits for them after a reboot")
+	// node.Config says of these two what they gain, why they are off and when to turn them on. See journal/trust.md.
 	flags.StringVar(&certs, "certs", "", "this node's folder from \"keelson certs\", which turns on TLS and tokens; it is read again as it changes")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond the loopback without --certs, so that whoever reaches the port may do anything")
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")

@@ -41,6 +41,8 @@ type Options struct {
 	// Zone is where this process runs, or "" if that is not known.
 	Zone string
 	// OneConnection has every call but a renewal go through the main link, and opens no others to leaders.
+	//
+	// keelson.Options.OneConnection says what it gains, why it is off and when to turn it on. See journal/direct-links.md.
 	OneConnection bool
 	// Dial opens the batched connection to a node. Nil means with Client.
 	Dial func(ctx context.Context, addr string) (*transport.Conn, error)

@@ -57,8 +57,14 @@ type Config struct {
 	// replica must hear from all of its peers.
 	WitnessDir string
 	// Certs secure the node: it then speaks only TLS, and asks clients for tokens.
+	//
+	// They keep out strangers, for 3 to 8% more CPU. They are off because somebody must make them first, and without them a
+	// node listens only on the loopback. Give them to every node that other machines can reach. See journal/trust.md.
 	Certs *trust.Certs
 	// Insecure lets a node without Certs listen beyond the loopback.
+	//
+	// It spares the certificates, and the 3 to 8% of the nodes' CPU that TLS and tokens cost. It is off because whoever
+	// reaches the port may then do anything. Turn it on only in a network that nobody else can reach. See journal/trust.md.
 	Insecure bool
 	Logger   *slog.Logger
 	// ClientBytes bounds what all clients' connections hold together. 0 means the default.

@@ -26,9 +26,16 @@ type Options struct {
 	// RowCache holds rows from those files, and should be shared too.
 	RowCache *RowCache
 	// Strict is for tests. It makes Insert panic if its key exists, and Recycle wipe the values whose life it ends.
+	//
+	// It shows a view's misuse of the store at once. It is off because each Insert then costs a look-up, which was not
+	// measured. Turn it on in every test of a view. journal/view-storage.md is about the store, but has no word of this
+	// option.
 	Strict bool
 	// Repeatable lets Pebble do nothing in the background, so that a simulation can be replayed. It then
 	// compacts only within a flush, and not before it has made many.
+	//
+	// It gains no speed. It is off because a node's loop would wait for compactions. Turn it on in a simulation, and for a
+	// store that is opened only to be read. See journal/simulator.md.
 	Repeatable bool
 	Logger     *slog.Logger
 }

@@ -86,7 +86,8 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
 	policy := pebble.ValueSeparationPolicy{
 		Enabled: true, MinimumSize: separateValues, MaxBlobReferenceDepth: blobFilesPerTable,
-		// Never rewrite a blob file on its own: Pebble panics at any error in that.
+		// Never rewrite a blob file on its own. That would free dead values sooner, a gain that was not measured, but Pebble
+		// panics at any error in it. Turn it on only once Pebble reports those. See journal/view-storage.md.
 		TargetGarbageRatio: 1,
 	}
 	if d.wasteful.Load() {

@@ -13,6 +13,8 @@ type Harness struct {
 	// BeforeAwait is called before a client waits for a run's end. Its error ends the wait.
 	BeforeAwait func(ctx context.Context, runID, uid string) error
 	// CrashAtEveryStep drops each run once after each step's code, and once after its record.
+	//
+	// keelsontest.Options.CrashAtEveryStep says what it gains, why it is off and when to turn it on. See journal/worker.md.
 	CrashAtEveryStep bool
 
 	crashed sync.Map

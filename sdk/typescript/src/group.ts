@@ -19,7 +19,12 @@ export interface GroupOptions extends RequestOptions {
   streams?: readonly string[];
   /** How long streams stay with a member that has died. The default is 10 seconds. */
   leaseMs?: number;
-  /** Goes on at the first record kept if retention has overtaken the group. Otherwise that fails with `"truncated"`. */
+  /**
+   * Goes on at the first record kept if retention has overtaken the group. Otherwise that fails with `"truncated"`.
+   *
+   * It keeps a group going that has fallen behind, so there is no gain to measure. It is off because the records in between are lost
+   * without a word. Turn it on only where they may be. See journal/bug-T5-new-group-skips-lost-records.md.
+   */
   skipTruncated?: boolean;
 }
 

@@ -6,7 +6,12 @@ import type { NewRun } from "./workflow.js";
 export interface SignalOptions extends WriteOptions {
   /** Makes the signal a duplicate if one with the same name and key waits to be read, or has been read by a run with this id. */
   key?: string;
-  /** Keeps the signal for a run that has not started. Without it, that is `"not_found"`. */
+  /**
+   * Keeps the signal for a run that has not started. Without it, that is `"not_found"`.
+   *
+   * The sender then need not wait for the start, so there is no gain to measure. It is off because a mistyped id would get no error.
+   * Turn it on where the signal can overtake the start. See journal/signals-and-ids.md.
+   */
   beforeStart?: boolean;
   /** Keeps the signal to the run with this uid, and from any that has replaced it. */
   uid?: string;

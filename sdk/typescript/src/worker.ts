@@ -33,7 +33,12 @@ export interface WorkerOptions extends RequestOptions {
   maxRuns?: number;
   /** Bounds the calls in progress. Those of one step name get at most half. One that finds no room is put off. The default is 8192. */
   maxCalls?: number;
-  /** Hears of every step, for metrics. If it throws, the run panics. */
+  /**
+   * Hears of every step, for metrics. If it throws, the run panics.
+   *
+   * It is off because the metrics are yours to keep. Its cost was not measured. Set it to see your steps' times and failures. No entry
+   * in the journal is about it, but journal/benchmark.md has a use of it.
+   */
   observe?: (event: StepEvent) => void;
   /** Hears of blocked runs, lost leases and steps that keep failing. The default is `console`. */
   logger?: Logger;

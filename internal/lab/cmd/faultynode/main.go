@@ -44,6 +44,8 @@ func main() {
 	cmd.Flags().StringVar(&control, "control", "", "the address on which to take orders; without it, nothing fails")
 	cmd.Flags().StringVar(&place, "host", "{}", "the delays of the network and the disk, and the node's place among them, as JSON")
 	cmd.Flags().StringVar(&conditions, "conditions", "{}", "what is wrong from the start, as JSON")
+	// This makes snapshots and truncations frequent, and showed a crash in 2 of 8 runs that takes a backlog of 640 MB without
+	// it. It is off because no real node runs so. Turn it on in fault tests, and never to measure. See journal/bugs.md.
 	cmd.Flags().BoolVar(&shortLog, "short-log", false, "flush often and keep little log")
 	// A node that was killed as it heard of its removal refuses to start, and that is no crash.
 	if err := cmd.Execute(); err != nil && !errors.Is(err, node.ErrRemoved) {

@@ -22,7 +22,13 @@ export interface Service {
   notices(order: Order): Uint8Array[];
   /** Is shown the order each time that a worker begins or resumes its booking. */
   inspect?(order: Order): void;
-  /** Has the log judge each reservation, where otherwise the worker reads and swaps. */
+  /**
+   * Has the log judge each reservation, where otherwise the worker reads and swaps.
+   *
+   * It saves a read: in Go the p99 to reserve was 11.1 ms against 12.8 to 13.7 with a hot key, and no different at the peak. It is off
+   * because the booking is meant to show a read and a swap on busy keys. Turn it on where a bound on a counter is the whole rule. See
+   * journal/busy-keys.md.
+   */
   guardedAdd: boolean;
 }
 
