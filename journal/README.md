@@ -145,6 +145,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 
 | bug | what went wrong |
 |---|---|
+| [A1](bug-A1-fork-while-an-end-is-on-its-way.md) | A fork lost the end of a child that was still on its way to its source. |
+| [A2](bug-A2-new-group-in-a-trimmed-stream.md) | A new group failed as truncated in a stream that was being trimmed. |
+| [A3](bug-A3-fork-loses-a-kept-timeout.md) | A fork's wait timed out a day late after a signal that was set aside. |
+| [A4](bug-A4-pop-after-a-scan-that-gave-up.md) | Just after a split, a pop in a transaction still said that no job was ready. |
+| [A5](bug-A5-watch-cursor-after-a-quiet-time.md) | `keelson kv watch` gave a cursor that had left the window. |
+| [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
 | [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
 | [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
 | [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
@@ -161,6 +167,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [G13, T7](bug-G13-T7-a-missing-key-decided-a-run.md) | A codec that failed decided a run's path. |
 | [G14, N5](bug-G14-N5-a-call-that-was-made-is-refused.md) | A call that had been made was reported as refused. |
 | [G15](bug-G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
+| [H1](bug-H1-the-true-side-waits-for-a-stray.md) | After a power cut, the true nodes waited for one with another history. |
 | [H2](bug-H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
 | [H3, H7, lead 12](bug-H3-H7-lead12-ignored-parts-of-requests.md) | Parts of HTTP and gRPC requests were ignored. |
 | [H4](bug-H4-bare-500.md) | A small request got a bare 500 while memory was short. |
@@ -180,21 +187,30 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [K10](bug-K10-empty-condition.md) | A condition that named only a key always held. |
 | [K11](bug-K11-undelivered-messages-are-kept.md) | Undelivered messages were deleted to make room. |
 | [K12, G16](bug-K12-G16-a-call-outlives-its-run.md) | A call began, or went on, long after its run was stopped. |
+| [K13](bug-K13-idle-permits.md) | A few jobs that nobody popped used up a limit. |
+| [K14](bug-K14-a-leader-readmits-a-rebooted-member.md) | With one node of five dead, two reboots stopped the partition. |
 | [K15](bug-K15-a-recovery-renumbers-splits.md) | A recovery just after a split lost half of a partition. |
 | [K16](bug-K16-a-deposed-heir-applies-a-step-twice.md) | A recovery from a deposed leader applied a step twice. |
+| [K17](bug-K17-long-away.md) | A node that had missed 1,024 changes of tokens never caught up. |
 | [K18](bug-K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
 | [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
+| [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
 | [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
 | [O3](bug-O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |
+| [O4](bug-O4-a-drain-frees-a-full-disk.md) | A node with a full disk never deleted the replicas that had moved away. |
 | [O5](bug-O5-one-hung-replica-hides-the-rest.md) | One hung replica made a node's other replicas look stopped. |
 | [O7](bug-O7-a-scrub-stops-a-group-of-two.md) | A scrub cost a group of two its majority. |
 | [O8, H5](bug-O8-H5-exit-codes.md) | The command line said "not applied" of writes that had applied, and of runs that went on. |
 | [O9](bug-O9-backup-time-in-the-future.md) | One backup through a fast clock silenced the alert for old backups. |
+| [O10, O11, O12](bug-O10-O11-O12-operations-wait-for-ever.md) | A drain, a replacement or a split waited for ever. |
 | [P1](bug-P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
 | [P2](bug-P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
+| [P2b](bug-P2b-a-release-stands-for-its-loss.md) | After one recovery, a chain of runs was held at every link. |
 | [P3, N1](bug-P3-N1-a-step-that-fails-in-a-visit-goes-round.md) | A step that failed during a visit went round for ever. |
+| [P4](bug-P4-renewals-behind-a-large-step.md) | On a narrow link, a worker lost its lease to its own step. |
+| [P5, lead 17](bug-P5-lead17-kills-in-a-split.md) | Plain kills in a split left the new half down. |
 | [Q1](bug-Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
 | [Q2, Q6](bug-Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
 | [Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |
@@ -208,6 +224,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [R2, R3, O6](bug-R2-R3-O6-no-way-out-of-a-standstill.md) | A group without a leader had no named way out. |
 | [R4](bug-R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
 | [R5, S1](bug-R5-S1-silent-nodes-are-fenced.md) | A node that was silent at a vouch or a refusal came back as if nothing had happened. |
+| [R5b](bug-R5b-a-vouch-counts-as-a-loss.md) | After a vouch for an old disk, a call got the idempotency key of a lost one. |
 | [S2](bug-S2-a-repeated-restore-trusts-the-cache.md) | A repeated restore trusted files whose sync had failed. |
 | [S3](bug-S3-a-stall-passes-for-damage.md) | A stall made the scrub condemn a sound replica. |
 | [S4](bug-S4-second-refusal.md) | A second refusal in one entry dropped another item. |
@@ -225,21 +242,31 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [V7](bug-V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
 | [W1](bug-W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
 | [W2](bug-W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
+| [W4](bug-W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |
 | [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
 | [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
 | [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |
 | [X6](bug-X6-repeated-cancel.md) | A repeated cancel undid a pause. |
 | [X7](bug-X7-a-revoked-token-recovers.md) | A revoked admin's token could stop the cluster from a node that was cut off. |
 | [X8, T6, X12](bug-X8-T6-X12-stalled-requests.md) | Requests that made no progress kept the memory that others waited for. |
+| [X8](bug-X8-shares-for-tenants.md) | X8, continued: one token or namespace kept large values from all others. |
 | [X10, H11](bug-X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
 | [X11](bug-X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
 | [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
 | [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
 | [lead 9](bug-lead9-abandoned-pop-across-a-split.md) | A pop that was abandoned across a split cost its job an attempt. |
 | [lead 11](bug-lead11-four-wrong-answers-in-typescript.md) | Four wrong answers in the TypeScript SDK. |
-| [lead 13](bug-lead13-schedules.md) | Two schedules could share their run ids, and an interval could be negative. |
 | [lead 13](bug-lead13-flags-in-base-ten.md) | The command line read the flag `010` as 8. |
+| [lead 13](bug-lead13-schedules.md) | Two schedules could share their run ids, and an interval could be negative. |
 | [lead 14](bug-lead14-token-from-a-fast-clock.md) | A token that was made through a node whose clock was ahead lived longer. |
 | [lead 15](bug-lead15-older-code-drops-fields-of-an-input.md) | Older code dropped fields of an input that newer code had made. |
 | [lead 16](bug-lead16-a-dropped-split-is-reported-as-done.md) | `cluster split` reported a split that a recovery had dropped. |
+| [lead 18](bug-lead18-a-replica-is-never-started.md) | A replica that was never started. |
+| [lead 19](bug-lead19-a-late-failure-of-a-restore.md) | A restore that failed late could not be repeated. |
+| [lead 20](bug-lead20-a-removed-nodes-place.md) | An empty node took up the place of a removed one. |
+| [lead 23](bug-lead23-scrubs-and-restarts.md) | Restarts hid that no scrub ended. |
+| [lead 25](bug-lead25-queues-of-many-partitions.md) | A flood that was spread over many partitions had no bound for the node. |
+| [lead 26](bug-lead26-scrapes-flows-and-terminals.md) | Stalled scrapes, forged flows, raw control characters, and a removed node's certificate. |
+| [lead 27](bug-lead27-a-quota-is-no-failed-disk.md) | A quota counted as a failed disk. |
+| [lead 29](bug-lead29-a-calls-key-outlives-its-record.md) | A write under a call's key can apply twice. |
 | [lead 30](bug-lead30-a-refused-write-can-come-back.md) | The report of a recovery did not say that a refused write can come back. |

@@ -1,5 +1,7 @@
 # A1: a fork lost the end of a child that was still on its way to its source
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 A child's start used a run that had already completed. The parent was forked before the answer came, and the fork's wait failed with `not_found`. No retention had to pass.

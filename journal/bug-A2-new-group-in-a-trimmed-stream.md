@@ -1,5 +1,7 @@
 # A2: a new group failed as truncated in a stream that was being trimmed
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 Four writers kept a stream at its `MaxBytes`. A new consumer group failed with `ErrTruncated` before its first record, though it was to begin at the first record kept.

@@ -1,5 +1,7 @@
 # A3: a fork's wait timed out a day late after a signal that was set aside
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 A wait began while one clock was a day ahead, and its first signal did not decode. The run was forked from the wait that followed, and the fork's time-out was a day away.

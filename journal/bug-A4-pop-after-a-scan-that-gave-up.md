@@ -1,5 +1,7 @@
 # A4: just after a split, a pop in a transaction still said that no job was ready
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 A transaction pushed a job with a new fairness key, and then popped more than fits in a page. Its last pop was empty, with jobs ready, and it committed.

@@ -1,5 +1,7 @@
 # A5: `keelson kv watch` gave a cursor that had left the window
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 A watch of quiet keys in a busy namespace failed to print a change. The cursor that it gave was refused as `truncated`.

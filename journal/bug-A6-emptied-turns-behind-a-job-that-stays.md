@@ -1,5 +1,7 @@
 # A6: one tenant's job still waits behind another's backlog if an older job stays at the front
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 As in [Q7](bug-Q7-fair-turns-after-removals.md), 200 of a's jobs were popped by route, and b then pushed 200. But one older job, on another route, had stayed at the front. Pops from anywhere then took b's jobs before a's last one.

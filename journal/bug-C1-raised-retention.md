@@ -1,5 +1,7 @@
 # C1: a raised retention left out what was already there
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Both retentions were raised from a day to a week. Two days later an earlier run was gone, a repeated start charged again, and a repeated add applied again.

@@ -1,5 +1,7 @@
 # C2: a retention that was lifted during an outage still deleted records
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Records were kept for 12 s. Their partition lost its majority, and the operator lifted the retention when they were 4 s old. When the nodes returned at 13 s, the records were gone.

@@ -1,5 +1,7 @@
 # C3, C4, C5 and Q11: one wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Two nodes of three came back from an outage, one with a slow clock, so log time trailed by the outage.

@@ -1,5 +1,7 @@
 # A deploy made a call in a parallel step twice (G1, N3)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Version 1 opened a wait in a branch. Version 0 took the run, began the old call, and was stopped. Version 1 was then told true, and made the new call under

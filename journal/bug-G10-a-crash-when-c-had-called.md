@@ -1,5 +1,7 @@
 # G10: a request crashed the process if C was among its callers
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 On amd64, any request from a function that C had called, such as a hook of a C library, ended in a segmentation fault.

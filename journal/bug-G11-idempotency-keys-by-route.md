@@ -1,5 +1,7 @@
 # G11: idempotency keys were kept by slot
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Two writes under one key, on two routes with the same slot: the second failed with `idempotency_mismatch` at every repeat.

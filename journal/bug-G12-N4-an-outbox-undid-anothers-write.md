@@ -1,5 +1,7 @@
 # G12 and N4: a step's outbox undid another's write
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A step read a balance of 100 through the client, another client deposited 1,000, and the step sent a put of 70 through its outbox. The deposit was gone, with no error, in both SDKs.

@@ -1,5 +1,7 @@
 # G13 and T7: a codec that failed decided a run's path
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A worker that lacked a key failed a run for good, or took its `catch`, where it should have blocked it. That happened with a job that a step had popped, with a read whose error a commit replaced by its own, and in TypeScript with the input of `continueAsNew`.

@@ -1,5 +1,7 @@
 # A call that had been made was reported as refused (G14, N5)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A batch charged one order after another until its history was full. The last charge was made, and the code was told that it had been refused. It continued as new, as the

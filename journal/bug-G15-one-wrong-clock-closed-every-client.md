@@ -1,5 +1,7 @@
 # G15: one node with a wrong clock closed every client for good
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 All nodes went down, and one whose clock was past the token's end came back first. Every client that reached it was closed, and its workers stopped.

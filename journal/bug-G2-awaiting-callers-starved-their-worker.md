@@ -1,5 +1,7 @@
 # G2: callers who awaited runs kept their client's worker from claiming them
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 With over 16,384 callers in `Execute` or `Await` on one partition, a worker on the same Go client got a few claims every 30 seconds.

@@ -1,5 +1,7 @@
 # G3: a call's empty result differed at a replay
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A `Call` that returned nil bytes gave an empty slice the first time, and nil at a replay. Code that compared it with nil took another path, and was blocked.

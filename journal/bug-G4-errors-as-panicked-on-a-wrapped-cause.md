@@ -1,5 +1,7 @@
 # G4: `errors.As` panicked on a recorded error with an `Err error` field
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A step failed with a coded error that had its cause in a field. That was recorded as `{}`, and `errors.As` then panicked in the client that awaited the run, or blocked the workflow before its compensations.

@@ -1,5 +1,7 @@
 # G6: a stale read lacked the steps of a run that was seen to end
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A client saw a run as completed in a list, or had a signal refused as `run_ended`. Its next stale read, from a follower of another partition that lagged, lacked what the run's last step had written.

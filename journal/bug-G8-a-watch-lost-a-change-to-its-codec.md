@@ -1,5 +1,7 @@
 # G8: a watch lost a change when the payload codec failed
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 `Changes` ended with `ErrCodec`. Called again, or resumed from its cursor, it never gave that change.

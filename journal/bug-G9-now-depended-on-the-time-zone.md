@@ -1,5 +1,7 @@
 # G9: `Run.Now` depended on the worker's time zone
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Code that asked for the hour of `Run.Now` took another path on a worker in another zone.

@@ -1,5 +1,7 @@
 # H1: after a power cut, the true nodes waited for one with another history
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A cluster had grown from one node. That node's early folder was put back, and all three machines rebooted. It stopped its replicas, as it should. The other two had every write, and waited for its report for ever.

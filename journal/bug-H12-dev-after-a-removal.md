@@ -1,5 +1,7 @@
 # `keelson dev` never started again after `cluster remove`
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 The removed node exited at each start, and took the three sound nodes down with it.

@@ -1,5 +1,7 @@
 # H13: a fork lost a child's result
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A child completed, and its retention ended. A fork of its parent then failed its wait with `not_found`.

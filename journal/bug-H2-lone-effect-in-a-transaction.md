@@ -1,5 +1,7 @@
 # A transaction with one effect saw only the first partition
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 With four partitions, `Transactions/Commit` or `keelson tx` with one pop said that a full queue was empty. A lone redrive missed most dead letters, and a discard with an empty id deleted those of the first partition.

@@ -1,5 +1,7 @@
 # Parts of HTTP and gRPC requests were ignored
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - H3: over gRPC, most methods ignored a field that they did not know, among them `Commit`, `Terminate` and `Tokens/Create`.

@@ -1,5 +1,7 @@
 # A small request got a bare 500 while memory was short
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A put of 4 bytes that found no memory for its body got a 500 with no code and no outcome.

@@ -1,5 +1,7 @@
 # H6: `keelsontest` never forgot a run
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Five days after a run's end, a second start of its id was still a repeat, where a cluster would have made a new run.

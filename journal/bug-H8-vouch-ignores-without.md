@@ -1,5 +1,7 @@
 # H8: `vouch --without` without `--all` vouched for the local node
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 `keelson cluster vouch --without 3 --force` printed nothing, and had vouched for every disk of the node at the default address.

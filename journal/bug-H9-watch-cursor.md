@@ -1,5 +1,7 @@
 # `keelson kv watch` printed a cursor beyond a change that it had failed to print
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 With its output on a full disk, the watch said to go on from a cursor that skipped the change.

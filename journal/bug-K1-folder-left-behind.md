@@ -1,5 +1,7 @@
 # K1: a folder that was left behind voted
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Node 2 was copied to another machine, and acknowledged a write there together with node 1. Both died, and node 2 started on its first machine.

@@ -1,5 +1,7 @@
 # A condition that named only a key always held
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Two callers over HTTP both won a seat with `{"key": {"key": "seat"}}`, which is what `JSON.stringify` makes of a version that is `undefined`.

@@ -1,5 +1,7 @@
 # K11: undelivered messages were deleted to make room
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 An accepted signal that its run had not read was in no list once 256 MiB of other undelivered messages had followed it.

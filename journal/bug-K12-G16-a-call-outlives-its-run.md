@@ -1,5 +1,7 @@
 # A call began, or went on, long after its run was stopped (K12, G16)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - **K12.** A cancel, a pause or a terminate was acknowledged while the run's code was between two steps. Five seconds later the worker began the charge.

@@ -1,5 +1,7 @@
 # K13: a few jobs that nobody popped used up a limit
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A queue had a concurrency of 3, and three jobs on a route whose consumer was away. A consumer of another route waited for ever, though no job was leased.

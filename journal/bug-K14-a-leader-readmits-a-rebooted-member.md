@@ -1,5 +1,7 @@
 # K14: with one node of five dead, two reboots stopped the partition
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Node 1 was dead. Node 2 rebooted while a leader was at work, and later node 3. Four nodes were up with sound disks, and no write succeeded.

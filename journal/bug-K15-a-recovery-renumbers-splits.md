@@ -1,5 +1,7 @@
 # K15: a recovery just after a split lost half of a partition
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** A fork reached a node through Raft, and the layout that had ordered it did not. The other two nodes were lost. After `cluster recover`,
 a quarter or a half of all keys could not be read, though the survivor had every write, or the command said "try again" for ever.
 

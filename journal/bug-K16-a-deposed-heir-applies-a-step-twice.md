@@ -1,5 +1,7 @@
 # K16: a recovery from a deposed leader applied a step twice
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** A request succeeded in a deposed leader's log, and the majority refused it. That leader became the heir. The old success was back, and the worker's next attempt was applied as well. The pause then told the operator that a resume would do the step again.
 
 **Cause.** A recovered site skipped only the requests from before home knew of the recovery, and outcomes did not name their requests.

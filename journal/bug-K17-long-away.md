@@ -1,5 +1,7 @@
 # K17: a node that had missed 1,024 changes of tokens never caught up
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 While one node was down, 1,100 tokens were made through the other two in turn. It came back, served nothing, and all three reported two histories.

@@ -1,5 +1,7 @@
 # K18: a busy run took a repeated signal for a new one
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A run read 18,000 keyed signals within a minute, and then accepted the first again.

@@ -1,5 +1,7 @@
 # Code that hung between steps looked healthy, and starved its worker (K19)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A run whose code deadlocked between two steps stayed `running`, with no error, and kept its place in the worker even after a terminate. Once such runs had all the places, the worker took no more from that partition.

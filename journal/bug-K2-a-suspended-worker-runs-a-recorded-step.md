@@ -1,5 +1,7 @@
 # A worker whose machine was suspended ran a recorded step again (K2)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A worker's machine was suspended between two steps. Another took the run over and recorded its call. The first woke, and made that call again.

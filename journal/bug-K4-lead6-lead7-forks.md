@@ -1,5 +1,7 @@
 # K4: a fork repeated a compensation that was under way
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A run was paused while its refund hung, and forked from after the charge. The fork refunded again under a new key, or shipped the goods.

@@ -1,5 +1,7 @@
 # K5: a call that killed its workers was never caught while another branch went on
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 One branch's call ended its process after a second, and another recorded a step every 200 ms. After 14 deaths the run looked healthy.

@@ -1,5 +1,7 @@
 # K6: after a recovery, a consumer group skipped new records
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** A group had saved offset 7, and a recovery left its stream with two records. Of eight new ones the group handled only the last three, and said nothing. Nothing could move it back.
 
 **Cause.** Offsets are given out again, and a position did not say which history it was from.

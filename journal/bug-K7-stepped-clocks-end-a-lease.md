@@ -1,5 +1,7 @@
 # K7: wall clocks that were set forward during a restart gave a job a second holder
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A job was leased for five minutes. The nodes restarted with their wall clocks ten minutes further on. Under a second into the lease, a second consumer got the job.

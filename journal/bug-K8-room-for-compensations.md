@@ -1,5 +1,7 @@
 # K8: a long run ended with compensations undone
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A run took 7,000 seats, one in each step, and failed. It gave back 5,000, and ended.

@@ -1,5 +1,7 @@
 # K9 and G7: the Go SDK stored something else than was written
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 `Put` succeeded, and `Get` gave another value, for:

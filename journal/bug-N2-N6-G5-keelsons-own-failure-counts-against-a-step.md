@@ -1,5 +1,7 @@
 # What Keelson did was counted as a step's failure (N2, N6, G5)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - **N2.** Of 100 bookings on one key, with a time-out of a second and two attempts, about 60 failed for good in a healthy cluster. Both SDKs did this.

@@ -1,5 +1,7 @@
 # A time-out blamed the wrong side (N2b, N2c)
 
+Found by a second reader who tried to break an earlier fix.
+
 ## How it showed
 
 - **N2b.** Code that needed most of its `Timeout` was tipped over it by a short wait for the cluster, and that used up an attempt.

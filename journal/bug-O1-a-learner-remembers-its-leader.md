@@ -1,5 +1,7 @@
 # O1: `cluster recover` was refused for ever because a learner remembered its leader
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** The majority was lost while a new replica was catching up. Every recovery was refused with "node 7 says that node 4 leads", though node 4 had stepped down.
 
 **Cause.** Only a campaign makes Raft forget a leader, and a learner never campaigns.

@@ -1,5 +1,7 @@
 # O10, O11, O12: a drain, a replacement or a split waited for ever
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - O12: a leader that had lost the link to one follower kept its leads, so its drain never ended.

@@ -1,5 +1,7 @@
 # O2: a panic in a replica's loop hung the replica in silence
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** The process lived, and logged nothing. The status said that the replica's disk might have stalled. No death was counted, so nothing was restarted or quarantined.
 
 **Cause.** `Hosted.run` waited for the watch on fitness in a deferred call, and that watch ends only when the replica is closed. A panic on the loop's own goroutine

@@ -1,5 +1,7 @@
 # O3: data of an earlier build was misread
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A folder or a backup from before flows said "format 1", as the present build did. Nodes accepted it, and panicked or hung when its first deadline came due. In a rolling upgrade, sound replicas were thrown away as damaged.

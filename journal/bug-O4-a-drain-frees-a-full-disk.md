@@ -1,5 +1,7 @@
 # O4: a node with a full disk never deleted the replicas that had moved away
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 The drain ended, but every replica's folder stayed, and the disk stayed full.

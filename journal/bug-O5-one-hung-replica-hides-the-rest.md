@@ -1,5 +1,7 @@
 # O5: one hung replica made a node's other replicas look stopped
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** Every replica with a higher partition id had the role `stopped`, and the controller acted on that.
 
 **Cause.** The status asked the replicas one after the other, under one time-out.

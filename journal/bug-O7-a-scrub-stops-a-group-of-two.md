@@ -1,5 +1,7 @@
 # O7: a scrub cost a group of two its majority
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** After a recovery had left two nodes, a scrub found a flipped bit that nothing read. The replica set its folder aside, and the partition had no leader until another recovery.
 
 **Cause.** `MayRebuild` checked that all other replicas took part, and not that they were a majority.

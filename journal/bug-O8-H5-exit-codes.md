@@ -1,5 +1,7 @@
 # The command line said "not applied" of writes that had applied, and of runs that went on
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - O8: `keelson kv add balance 100 >/dev/full` exited with 1, and the balance had risen.

@@ -1,5 +1,7 @@
 # O9: one backup through a fast clock silenced the alert for old backups
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 After a backup through a node whose clock was a year ahead, no later backup changed the time of the last one.

@@ -1,5 +1,7 @@
 # P1: a write that had applied failed with an error that matched `ErrNotApplied`
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Two requests shared an errgroup. One failed with a conflict, which cut the other short after it had applied. That one's error matched `ErrOutcomeUnknown`, and also `ErrNotApplied` and `ErrConflict`.

@@ -1,5 +1,7 @@
 # P2: after a restore or a recovery, one payment got the idempotency key of another
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** A run read the signal `invoice-1` and charged it. A restore lost both. `invoice-2` then took the same place, was charged under the same key, and got the first receipt.
 
 **Cause.** A key is made of the run's incarnation and the call's name and occurrence. It does not depend on what the run has read.

@@ -1,5 +1,7 @@
 # P2b: after one recovery, a chain of runs was held at every link
 
+Found by a second reader who tried to break an earlier fix.
+
 **How it showed.** Each run made a call and started the next, a day later. All ten were paused, and each needed a `workflow release` of its own.
 
 **Cause.** [P2](bug-P2-two-calls-share-a-key-after-a-loss.md)'s doubt passes to the runs that a run starts, and a release only resumed those that were paused at the time.

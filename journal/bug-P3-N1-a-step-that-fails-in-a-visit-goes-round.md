@@ -1,5 +1,7 @@
 # A step that failed during a visit went round for ever (P3, N1)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A step had its data in another partition than its run. If it was over a limit (P3, in Go), or read a busy key and returned an error (N1, in both SDKs), its code ran again every 1.5 s.

@@ -1,5 +1,7 @@
 # P4: on a narrow link, a worker lost its lease to its own step
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A step of 3 MiB at 6 Mbit/s arrived after its lease had ended, five times. The run was then paused as one that kills workers, though none had died. Both SDKs did this.

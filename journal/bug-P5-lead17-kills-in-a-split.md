@@ -1,5 +1,7 @@
 # P5, lead 17: plain kills in a split left the new half down
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 One node of three died, and a second was killed between logging a fork and making the child's folder. It came back at once, with its disk and its witness.

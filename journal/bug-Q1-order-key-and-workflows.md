@@ -1,5 +1,7 @@
 # Q1: jobs with one order key ran all at once if a workflow took them
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Twenty jobs with one order key were served by `HandleQueue`. All twenty runs were in their first step together, and their effects applied backward.

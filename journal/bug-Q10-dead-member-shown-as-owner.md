@@ -1,5 +1,7 @@
 # Q10: on an idle partition, a dead member was shown as a stream's owner for minutes
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A group's only member died, and `DescribeGroup` still showed it after three leases.

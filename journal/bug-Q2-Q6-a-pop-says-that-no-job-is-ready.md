@@ -1,5 +1,7 @@
 # Q2 and Q6: a pop said that no job was ready while some were
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - Q2: a transaction popped 100 jobs of 25 KiB. From the 82nd on, each pop gave `ErrNoJob`, and the transaction committed.

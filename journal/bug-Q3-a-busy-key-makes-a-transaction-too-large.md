@@ -1,5 +1,7 @@
 # A transaction within the limits was too large on a busy key (Q3)
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 An edit read one key of 0.9 MiB and wrote four such. Alone it always committed. Beside three others it failed as too large, and as a step it failed its run.

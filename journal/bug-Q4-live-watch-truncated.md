@@ -1,5 +1,7 @@
 # Q4: a watch that had missed nothing failed as truncated
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 With a window of 5 s, a watch of quiet keys failed at a split, and so did a cursor that had just been taken.

@@ -1,5 +1,7 @@
 # Q5: RedriveAll left dead letters out, and revived others twice
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Of 10,000 dead letters, one in ten died again. `RedriveAll` reported 10,000, but some 60 were never handed out, and as many got two more leases.

@@ -1,5 +1,7 @@
 # Q7: after pops by route, one tenant's job waited behind another's whole backlog
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 200 of a's jobs were popped by route. Then b pushed 200, and pops from anywhere gave all of those before a's one.

@@ -1,5 +1,7 @@
 # Q8: after an outage, linearizable reads returned keys that had expired during it
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Sixty keys had a TTL of 2 s, and two nodes of three stopped for 5 s. Of the reads that began after that, about 38 found their key.

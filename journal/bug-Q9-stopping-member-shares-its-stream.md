@@ -1,5 +1,7 @@
 # A member that was stopping lost its stream while its handler ran
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A handler that finished its record for longer than the lease applied it after another member had applied the later ones.

@@ -1,5 +1,7 @@
 # R1: a replica that met an unreadable sector stayed down for good
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A read gave EIO. The replica closed, opened a second later, read the same sector, and so on for ever. It was neither rebuilt nor replaced.

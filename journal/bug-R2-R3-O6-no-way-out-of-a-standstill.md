@@ -1,5 +1,7 @@
 # R2, R3, O6: a group without a leader had no named way out
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** `vouch --all` said that no group waited, and `recover` that there was nothing to recover. That happened when the third node had answered once and then died (R2), when it was up but could not open
 its replica (R3), and when it was dead and a second node had an old disk (O6).
 

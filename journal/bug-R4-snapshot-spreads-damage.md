@@ -1,5 +1,7 @@
 # R4: a snapshot carried one disk's damage to a sound replica
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A block of the sender's disk went bad after its snapshot had been checked. The receiver installed it, and two replicas of three were damaged in the same place.

@@ -1,5 +1,7 @@
 # R5, S1: a node that was silent at a vouch or a refusal came back as if nothing had happened
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 After a `vouch` for an old disk, the silent node returned. The leader counted it as having entries that it had never seen, or it was elected, and writes made since the vouch were lost (R5).

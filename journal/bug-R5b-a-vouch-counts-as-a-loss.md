@@ -1,5 +1,7 @@
 # R5b: after a vouch for an old disk, a call got the idempotency key of a lost one
 
+Found by a second reader who tried to break an earlier fix.
+
 **How it showed.** A vouch gave up a signal and the call that followed it. The run read another signal, and its call had the lost call's key. A recovery would have held it ([P2](bug-P2-two-calls-share-a-key-after-a-loss.md)).
 
 **Cause.** The first entry after a vouch took the counter on, but noted no loss. After a vouch for a lone voter it did not even do that.

@@ -1,5 +1,7 @@
 # S2: a repeated restore trusted files whose sync had failed
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** A restore failed with an I/O error, and succeeded when it was run again. After a power cut the store was damaged.
 
 **Cause.** After a failed sync, Linux keeps the pages in its cache and calls them clean. The second restore found the right sum, and its own sync had nothing to write.

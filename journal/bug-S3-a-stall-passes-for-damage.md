@@ -1,5 +1,7 @@
 # S3: a stall made the scrub condemn a sound replica
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** The disk stalled between the two writes of a record that crossed a block of Pebble's manifest. The status said "damaged" from then on. A group of one was told to restore a backup, and a larger one rebuilt a sound replica.
 
 **Cause.** The scrub's two looks were 100 ms apart, and it never looked at the part again.

@@ -1,5 +1,7 @@
 # S4: a second refusal in one entry dropped another item
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 An operator refused a put, and then an earlier step of the same entry. The put applied, and a delayed job was dropped in its place, without `--force`.

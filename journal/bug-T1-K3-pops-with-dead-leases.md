@@ -1,5 +1,7 @@
 # `popFrom` in TypeScript, and a pop in a transaction, handed out jobs that others held
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 If the answer took longer than the lease, the caller got the job with no error, though another consumer held it or had acknowledged it.

@@ -1,5 +1,7 @@
 # T2: a TypeScript run whose error could not be stored was replayed for ever
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A workflow threw an error that broke a limit, as with over 1 MiB of details. The run stayed `running`, showed no error, and was replayed in a tight loop.

@@ -1,5 +1,7 @@
 # T3: a TypeScript commit with a codec gave a placeholder
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A commit that returned a write's answer, and had a `codec`, gave `{ resultOfEffect: 0 }`. A commit that returned stored data of that shape got a write's answer in its place.

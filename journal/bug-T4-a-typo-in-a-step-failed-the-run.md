@@ -1,5 +1,7 @@
 # T4: in TypeScript, a bug in a step failed the run for good
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A `ReferenceError` in a step with `maxAttempts` used up the attempts. The run compensated and failed before the mended code came.

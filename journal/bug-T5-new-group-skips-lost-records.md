@@ -1,5 +1,7 @@
 # A group at position 0 skipped lost records without an error
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A group joined a stream and handled nothing. Retention removed 100 records, and the next member went on after them in silence.

@@ -1,5 +1,7 @@
 # T8: a snapshot flooded a slow link, and never arrived
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Behind a link of 2 MiB/s, 479 MiB crossed for a snapshot of 80 MiB, which was given up 28 times and was still not whole.

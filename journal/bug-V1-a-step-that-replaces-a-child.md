@@ -1,5 +1,7 @@
 # V1: a run waited for ever for a child that its own step had replaced
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 One branch waited for a child, and another replaced it in a step. The child was terminated, and the wait stayed open.

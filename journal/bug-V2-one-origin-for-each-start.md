@@ -1,5 +1,7 @@
 # V2: two runs had the same uid and the same idempotency keys
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 One transaction sent three signals with a start to one id. The third run's call had the key of the first run's.

@@ -1,5 +1,7 @@
 # V3: parents that had ended filled the list of a shared child
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 After 64 parents had come and gone, every wait for a shared child failed as too large.

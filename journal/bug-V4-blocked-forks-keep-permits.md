@@ -1,5 +1,7 @@
 # V4: forks that an older worker had met passed their limit
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Under a concurrency of 1, six forks were in their calls together.

@@ -1,5 +1,7 @@
 # V6 and V5: a run that waited for its id was not treated as a run
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 After a terminate, a start that replaces an ended run started nothing one time in five, with no error. A second replacing start was refused. A parent's cancel of a child that was replacing another run was dropped.

@@ -1,5 +1,7 @@
 # V7: a run whose step's message was refused could never be ended
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 After `cluster refuse --force` of a step's request or outcome, a terminate was acknowledged, and the run waited for ever.

@@ -1,5 +1,7 @@
 # W1: a revoked token got through a link that was being closed
 
+Found by a test on crowded cores.
+
 ## How it showed
 
 On crowded cores, `TestANodeThatMissesARevocationIsNoWayIntoTheOthers` failed in one run of 120. After the revocation had returned, the revoked token made another admin's token through the node that had not heard.

@@ -1,5 +1,7 @@
 # W2: `cluster wait` returned while a group had one replica
 
+Found by the check of the promises from outside.
+
 ## How it showed
 
 In a check from outside, `cluster wait` succeeded after a recovery, while two groups were still only on their heir. That node's disk was then wiped, as the command had allowed, and both groups were lost. This broke promise D88.

@@ -1,5 +1,7 @@
 # W4: a TTL that was set beside a fast clock did not count an outage
 
+Found by the check of the promises from outside.
+
 ## How it showed
 
 One node of three was away, and another's clock was an hour ahead, when a key got a TTL of a second. All nodes lost power for a minute, and came back with a majority of right clocks. The key was still there.

@@ -1,5 +1,7 @@
 # A stranger ran a node out of memory with end-of-stream frames
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 About 1,060 connections that each sent 60 KB to the health check's `Watch` took a secured node past 5 GiB.

@@ -1,5 +1,7 @@
 # A page from each partition was too much for one request
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - X10: with 64 partitions and values of 1 MB, a scan over HTTP waited for memory that only it held, and was never answered.

@@ -1,5 +1,7 @@
 # X11: a lease with megabytes of leading zeros left a run that nobody could end
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 Three branches of a run sent remote steps with a condition on such a lease. Home met the bug "a row is larger than MaxRowBytes", and the run waited for ever.

@@ -1,5 +1,7 @@
 # Small requests started work that nothing counted
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - X2: a watch with a made-up cursor of 16,384 spans took 140 MiB, and kept all waiting reads over HTTP out.

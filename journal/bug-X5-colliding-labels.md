@@ -1,5 +1,7 @@
 # Two queue names made `/metrics` fail for everybody
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 After pushes to two queues with chosen names, a node answered every scrape with 500.

@@ -1,5 +1,7 @@
 # X6: a repeated cancel undid a pause
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A run was canceled, and then paused by an admin. A second cancel, with a token that may not resume, made it ready.

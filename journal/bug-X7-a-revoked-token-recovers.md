@@ -1,5 +1,7 @@
 # X7: a revoked admin's token could stop the cluster from a node that was cut off
 
+Found by the review of the whole system at `83aab9c`.
+
 **How it showed.** The token recovered the cluster at the one node that had not heard of its revocation, and gave up the others. When the link was back, those halted.
 
 **Cause.** A recovery of the directory needs no other node, so the token was judged only by a layout that could be stale.

@@ -1,5 +1,7 @@
 # Requests that made no progress kept the memory that others waited for
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 - X8: 160 strangers announced a health check of 256 KiB and never sent it. No value of 1 MB could be read or written.

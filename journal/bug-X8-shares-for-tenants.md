@@ -1,5 +1,7 @@
 # X8, continued: one token or namespace kept large values from all others
 
+Found by the review of the whole system at `83aab9c`.
+
 ## How it showed
 
 A token that replaced 160 stalled requests every second kept another's put of 512 KiB out for as long as it went on.

@@ -1,5 +1,7 @@
 # Lead 11: four wrong answers in the TypeScript SDK
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 All four were found by reading, and then shown by a test.

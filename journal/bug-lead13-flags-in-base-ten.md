@@ -1,5 +1,7 @@
 # The command line read the flag `010` as 8
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 `keelson kv add n 10 --max 010` was refused as out of bounds, while the argument `010` was ten.

@@ -1,5 +1,7 @@
 # Lead 13: two schedules could share their run ids, and an interval could be negative
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 By reading, and then in the test below. The schedules `x` and `{x}` both start the runs `{x}@TIME`, and `@every -1h` fired each second.

@@ -1,5 +1,7 @@
 # Lead 14: a token that was made through a node whose clock was ahead lived longer
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 By reading, and then in the test below: with a clock five minutes ahead, a token for an hour was good for 65 minutes.

@@ -1,5 +1,7 @@
 # Older code dropped fields of an input that newer code had made
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 A run continued as new under version 2, with a new field in its input. After a rollback, version 1 took it and continued as new without that field. Version 2 then found 0 in place of 7.

@@ -1,5 +1,7 @@
 # Lead 18: a replica that was never started
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 **How it showed.** A node lacked the upper half of a split that was long over, and its replica of the lower half could not be opened. It never started the upper half.
 And a start that had failed was not repeated until the layout changed, if a deletion succeeded in the same pass.
 

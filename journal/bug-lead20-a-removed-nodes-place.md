@@ -1,5 +1,7 @@
 # Lead 20: an empty node took up the place of a removed one
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 **How it showed.** A peer that had missed a removal called the empty node at the removed node's address. That took up the old id, learned of the removal, and exited at every start.
 
 **Cause.** A place can be taken up without the directory, and the word of one peer was enough.

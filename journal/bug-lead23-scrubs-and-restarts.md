@@ -1,5 +1,7 @@
 # Lead 23: restarts hid that no scrub ended
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 **How it showed.** The age of the last scrub began at zero after each restart, so `KeelsonScrubOld` never fired for a node that restarted more often than a scrub takes. Each scrub read the same files first.
 
 **Cause.** Nothing about scrubs was saved.

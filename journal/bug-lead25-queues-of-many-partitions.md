@@ -1,5 +1,7 @@
 # Lead 25: a flood that was spread over many partitions had no bound for the node
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 One node with 128 partitions grew by 4.0 GiB in 12 s under `flood -kind spread-records`, and passed 5,000 MiB under `spread-puts`.

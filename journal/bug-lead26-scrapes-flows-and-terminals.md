@@ -1,5 +1,7 @@
 # Lead 26: stalled scrapes, forged flows, raw control characters, and a removed node's certificate
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 - Four scrapes that never took their answers made `/metrics` refuse all others.

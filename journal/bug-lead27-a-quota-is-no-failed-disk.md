@@ -1,5 +1,7 @@
 # Lead 27: a quota counted as a failed disk
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 **How it showed.** A node that was over its quota, or out of file handles, reported a failed disk, and so would have been marked as lost.
 
 **Cause.** Every error of the probe but `ENOSPC` counted as a failure.

@@ -1,5 +1,7 @@
 # Lead 29: a write under a call's key can apply twice
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 By reading. The guide said that a write which a `Call` makes through the client, under the call's key, applies once. But the record of an idempotency key is deleted after its retention, and a call has no last

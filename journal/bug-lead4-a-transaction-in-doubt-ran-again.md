@@ -1,5 +1,7 @@
 # Lead 4: a transaction in doubt was run again
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 It was found by reading, and then shown in both SDKs. A commit applies, and its answer is lost. The second copy is refused outside the log, as `invalid`. The transaction runs again, and applies twice.

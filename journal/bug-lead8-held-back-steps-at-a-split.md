@@ -1,5 +1,7 @@
 # A reply that was held back outlasted a split
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 It was found by reading. The test shows that the old half added the event to a step's reply after the run had gone to the new half. That reply says whether the run is canceled, which only the new half then knows.

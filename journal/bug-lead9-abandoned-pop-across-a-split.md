@@ -1,5 +1,7 @@
 # Lead 9: a pop that was abandoned across a split cost its job an attempt
 
+Found by the review of the whole system at `83aab9c`, as a lead.
+
 ## How it showed
 
 By reading, and then in the test below.
