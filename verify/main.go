@@ -35,7 +35,7 @@ func extras(local bool) []string {
 
 func main() {
 	root := &cobra.Command{Use: "verify", Short: "Check Keelson's promises from outside", SilenceUsage: true}
-	root.AddCommand(runCommand(), checkCommand(), awaitCommand(), overlayCommand(), workerCommand())
+	root.AddCommand(runCommand(), drillCommand(), checkCommand(), awaitCommand(), overlayCommand(), workerCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
@@ -47,10 +47,10 @@ func runCommand() *cobra.Command {
 		Use: "run FOLDER", Short: "Make a record in a new folder, and check it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !cmd.Flags().Changed("faults") {
-				r.faults = slices.DeleteFunc(rig.Faults(r.addrs == nil), func(name string) bool { return name == rig.Betray })
+				r.faults = r.usual(rig.Faults(r.addrs == nil))
 			}
 			if !cmd.Flags().Changed("extras") {
-				r.extras = extras(r.addrs == nil)
+				r.extras = r.usual(extras(r.addrs == nil))
 			}
 			r.dir = args[0]
 			return r.recordAndCheck(cmd.Context())
@@ -71,6 +71,22 @@ func runCommand() *cobra.Command {
 	flags.StringSliceVar(&r.extras, "extras", nil, "only these further kinds of request and drills, of "+strings.Join(extras(true), ", "))
 	flags.DurationVar(&r.shape.WrongClock, "wrong-clock", 0, "add this to one node's time of day; it needs a program from \"make verify-clock\", and no --secure")
 	flags.StringVar(&r.beside, "beside", "", "a shell command to run meanwhile, with $KEELSON_ADDR set; it must succeed")
+	return cmd
+}
+
+func drillCommand() *cobra.Command {
+	var r run
+	cmd := &cobra.Command{
+		Use: "drill FOLDER [DRILL...]", Short: "Make a record of drills alone, and check it", Long: "The drills are " + strings.Join(rig.Drills(), ", ") + ".", Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if r.dir, r.extras = args[0], args[1:]; len(r.extras) == 0 {
+				r.extras = r.usual(rig.Drills())
+			}
+			return r.drillAndCheck()
+		},
+	}
+	cmd.Flags().StringVar(&r.program, "keelson", keelsonBesideSelf(), "the program to check")
+	cmd.Flags().Uint64Var(&r.seed, "seed", 1, "decides the drills' choices")
 	return cmd
 }
 
@@ -95,8 +111,8 @@ func awaitCommand() *cobra.Command {
 
 func overlayCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "clock-overlay GOROOT FOLDER", Short: "Write FOLDER/overlay.json, with which Go builds a program for --wrong-clock", Args: cobra.ExactArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error { return rig.ClockOverlay(args[0], args[1]) },
+		Use: "clock-overlay GOROOT FOLDER", Short: "Write FOLDER/overlay.json, with which Go builds a program whose clock and disk can be made to fail", Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error { return rig.Overlay(args[0], args[1]) },
 	}
 }
 

@@ -31,7 +31,16 @@ type run struct {
 	namespace string
 }
 
-func (r *run) recordAndCheck(ctx context.Context) error {
+// usual leaves out the faults and extras that must be asked for, and those that this program or cluster cannot have.
+func (r *run) usual(names []string) []string {
+	rigged := rig.IsRigged(r.program)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return name == rig.Betray || rig.IsHeavy(name) || rig.NeedsRigging(name) && !rigged || name == record.SetClock && r.shape.Secure
+	})
+}
+
+// begin checks the flags, and makes the record's folder.
+func (r *run) begin() error {
 	for _, name := range r.faults {
 		if !slices.Contains(rig.Faults(r.addrs == nil), name) {
 			return fmt.Errorf("the fault %q is not one of %v", name, rig.Faults(r.addrs == nil))
@@ -42,13 +51,36 @@ func (r *run) recordAndCheck(ctx context.Context) error {
 			return fmt.Errorf("the extra %q is not one of %v", name, extras(r.addrs == nil))
 		}
 	}
-	if r.shape.WrongClock != 0 && (r.shape.Secure || r.addrs != nil) {
-		return errors.New("--wrong-clock goes with neither --secure nor --addr")
+	wrongClock := r.shape.WrongClock != 0 || slices.Contains(r.faults, record.SetClock)
+	if wrongClock && (r.shape.Secure || r.addrs != nil) {
+		return errors.New("a wrong clock goes with neither --secure nor --addr")
+	}
+	if (wrongClock || slices.ContainsFunc(slices.Concat(r.faults, r.extras), rig.NeedsRigging)) && !rig.IsRigged(r.program) {
+		return fmt.Errorf(`the clock and the disk of %s cannot be made to fail: see "make verify-clock"`, r.program)
 	}
 	if err := os.Mkdir(r.dir, 0o755); err != nil {
 		return err
 	}
 	fmt.Fprintln(os.Stderr, "recording in", r.dir)
+	return nil
+}
+
+func (r *run) drillAndCheck() error {
+	if err := r.begin(); err != nil {
+		return err
+	}
+	cluster, err := r.newCluster(r.dir)
+	if err != nil {
+		return err
+	}
+	cluster.Drill(r.extras, r.seed)
+	return judge([]string{r.dir}, nil)
+}
+
+func (r *run) recordAndCheck(ctx context.Context) error {
+	if err := r.begin(); err != nil {
+		return err
+	}
 	r.namespace, r.shape.Proxied = fmt.Sprint("verify-", time.Now().UnixMilli()), rig.NeedProxies(r.faults)
 	cluster, err := r.newCluster(r.dir)
 	if err != nil {
@@ -111,6 +143,9 @@ func (r *run) underFaults(ctx context.Context, c *rig.Cluster, workers rig.Worke
 	defer cancel()
 	if err := clients.Start(setUp, r.extras); err != nil {
 		return err
+	}
+	if slices.Contains(r.faults, record.Vouch) {
+		clients.ReleaseHeldRuns()
 	}
 	var beside sync.WaitGroup
 	defer beside.Wait()

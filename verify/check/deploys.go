@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"keelson.dev/keelson/verify/record"
 )
@@ -61,27 +62,126 @@ func noRunIsBlocked(h *history, f *finding) {
 	}
 }
 
-// The audit resumes what it finds paused, so that all work can end. That must hide nothing: a client
-// must have asked for that pause, and have had no resume acknowledged that surely came after it. Or the run
-// is a fork that a client has asked for, and is held before a call that its source may have made.
+// An operator resumes what it finds paused, so that all work can end. That must hide nothing, so each pause needs a reason.
 func noRunNeedsAnOperator(h *history, f *finding) {
-	controls := groupBy(where(possible(h.ops[record.Control]), func(op *record.Op) bool { return op.Client != record.Auditor }), name)
-	forks := groupBy(possible(h.ops[record.Fork]), name)
-	unexplained := func(found *record.Op, resumesCount bool) bool {
-		if strings.Contains(found.Value, record.CallInDoubt) {
-			return len(forks[found.Name]) == 0
+	controls, vouches := meddlings(h), h.of(record.Vouch, record.Fault)
+	requests := first(h.of("", record.Start, record.Launch, record.Fork), name)
+	forkMayBeHeld, called := reasonsToHoldAFork(h), first(charges(h), name)
+	for id, pauses := range pausesFound(h) {
+		held := 0
+		for i, found := range pauses {
+			switch {
+			case isHeld(found):
+				// A vouch may hold, once, a run that a lost history could have had. A courier's start is not recorded under its id.
+				held++
+				reasons := where(vouches, func(vouch *record.Op) bool {
+					if request := requests[id]; request != nil {
+						return vouch.Start < found.Start && sentAt(h, request) < vouch.End+leeway
+					}
+					return vouch.Start < found.Start && h.at(time.Unix(0, found.Number)) < vouch.End+longestRequest
+				})
+				f.require(held <= len(reasons), "%v is hold number %d, and %d vouches came in the run's life", found, held, len(reasons))
+			case isHeldAsAFork(found):
+				beforeItsCall := called[id] == nil || called[id].Start >= found.Start
+				f.require(forkMayBeHeld(id) && beforeItsCall && !slices.ContainsFunc(pauses[:i], isHeldAsAFork), "%v has no reason, or is not the first of %v", found, pauses)
+			default:
+				f.require(wasAskedFor(found, controls[id], true), "%v came after %v", found, controls[id])
+			}
 		}
-		return !strings.Contains(found.Value, record.Meddling) || !slices.ContainsFunc(controls[found.Name], func(pause *record.Op) bool {
-			return pause.Value == "pause" && (!resumesCount || pause.Outcome == record.Unknown || !slices.ContainsFunc(acked(controls[found.Name]),
-				func(resume *record.Op) bool { return resume.Value == "resume" && resume.Start > pause.End }))
+	}
+	if h.restored == nil {
+		return
+	}
+	// The backup may be from between a pause and its resume. The restore may hold each run once more.
+	for id, pauses := range pausesFound(h.restored) {
+		f.require(len(where(pauses, isHeld)) <= 1+len(vouches) && len(where(pauses, isHeldAsAFork)) <= 1, "the restored cluster held a run again: %v", pauses)
+		for _, found := range pauses {
+			f.require(isHeld(found) || isHeldAsAFork(found) && forkMayBeHeld(id) || wasAskedFor(found, controls[id], false), "in the restored cluster, %v came after %v", found, controls[id])
+		}
+	}
+}
+
+// sentAt is when a request says that it was first sent. Over HTTP that is by its node's clock, which may be slow.
+func sentAt(h *history, request *record.Op) time.Duration {
+	slow := time.Duration(0)
+	for _, fault := range h.ops[record.Fault] {
+		if fault.Node == request.Node && (fault.Name == record.WrongTime || fault.Name == record.SetClock && fault.Overlaps(request)) {
+			slow = min(slow, fault.Span)
+		}
+	}
+	return request.Start + slow
+}
+
+// longestRequest is more than any client of the load waits for an answer.
+const longestRequest = 10 * time.Second
+
+func isHeld(found *record.Op) bool        { return strings.Contains(found.Value, record.KeyInDoubt) }
+func isHeldAsAFork(found *record.Op) bool { return strings.Contains(found.Value, record.CallInDoubt) }
+
+// meddlings has what clients may have done to each run. It leaves out the operator's resumes.
+func meddlings(h *history) map[string][]*record.Op {
+	return groupBy(where(possible(h.ops[record.Control]), func(op *record.Op) bool { return op.Client != record.Auditor }), name)
+}
+
+// pausesFound has each run's pauses. One that is found again, with no resume acknowledged in between, counts once.
+func pausesFound(h *history) map[string][]*record.Op {
+	pauses, resumes := map[string][]*record.Op{}, groupBy(h.audited("", record.Control), name)
+	for _, found := range h.ops[record.Paused] {
+		before := pauses[found.Name]
+		if len(before) == 0 || before[len(before)-1].Value != found.Value ||
+			slices.ContainsFunc(resumes[found.Name], func(resume *record.Op) bool {
+				return resume.Start >= before[len(before)-1].Start && resume.End <= found.Start
+			}) {
+			pauses[found.Name] = append(before, found)
+		}
+	}
+	return pauses
+}
+
+// wasAskedFor tells whether a client paused the run, and had no resume acknowledged that surely came after that.
+func wasAskedFor(found *record.Op, controls []*record.Op, resumesCount bool) bool {
+	return strings.Contains(found.Value, record.Meddling) && slices.ContainsFunc(controls, func(pause *record.Op) bool {
+		return pause.Value == "pause" && (!resumesCount || pause.Outcome == record.Unknown ||
+			!slices.ContainsFunc(acked(controls), func(resume *record.Op) bool { return resume.Value == "resume" && resume.Start > pause.End }))
+	})
+}
+
+// reasonsToHoldAFork gives the rule: a fork may be held before its first call, if its source was paused or terminated at a moment when it
+// may have begun one. A source that ended by itself has recorded all of its calls, and one that was stopped in its sleep had begun none.
+func reasonsToHoldAFork(h *history) func(id string) bool {
+	forks, controls := first(possible(h.ops[record.Fork]), name), meddlings(h)
+	naps := first(where(acked(h.ops[record.Napping]), func(op *record.Op) bool { return op.Number == 1 }), name)
+	orders, executions, vouches := runs(h, record.Order), first(h.ops[record.Executed], value), h.of(record.Vouch, record.Fault)
+	asleep := func(stop *record.Op) bool {
+		nap, order := naps[stop.Name], orders[stop.Name]
+		if nap == nil || order == nil || stop.Outcome != record.OK || nap.End > stop.Start {
+			return false
+		}
+		away, _ := outcome(order, record.Away)
+		return away.Value != "" && executions[away.Value] != nil && stop.End < executions[away.Value].Start+record.NapTime-h.slack(record.NapTime)
+	}
+	return func(id string) bool {
+		fork := forks[id]
+		if fork == nil {
+			return false
+		}
+		// A vouch may have paused the source too.
+		return vouches != nil && vouches[0].Start < fork.End || slices.ContainsFunc(controls[fork.Key], func(stop *record.Op) bool {
+			return (stop.Value == "pause" || stop.Value == "terminate") && stop.Start < fork.End && !asleep(stop)
 		})
 	}
-	for _, found := range h.ops[record.Paused] {
-		f.require(!unexplained(found, true), "%v came after %v", found, controls[found.Name])
-	}
-	if h.restored != nil { // the backup may be from between a pause and its resume, and a restore pauses runs whose keys are in doubt
-		for _, found := range h.restored.ops[record.Paused] {
-			f.require(strings.Contains(found.Value, record.KeyInDoubt) || !unexplained(found, false), "in the restored cluster, %v came after %v", found, controls[found.Name])
+}
+
+// The source had begun its charge before the fork, and never recorded it. Only an operator may let the fork charge under a new key.
+func forksAreHeldBeforeARepeatedCall(h *history, f *finding) {
+	all, called, found := runs(h, record.Order, record.Refund), first(charges(h), name), first(h.ops[record.Paused], name)
+	for _, fork := range possible(h.ops[record.Fork]) {
+		source, call, again := all[fork.Key], called[fork.Key], called[fork.Name]
+		if source == nil || call == nil || again == nil || call.Start > fork.Start {
+			continue
+		}
+		if charge, _ := outcome(source, record.Charge); charge.Name == "" {
+			f.require(found[fork.Name] != nil && found[fork.Name].Start < again.Start, "%v repeats %v, and nobody was asked", again, call)
 		}
 	}
 }

@@ -23,6 +23,17 @@ func (s *story) control(action string, outcome record.Outcome) {
 	s.then(record.Op{Kind: record.Control, Name: "r", Value: action, Outcome: outcome})
 }
 
+func (s *story) stopAndFork(action, fork string) {
+	s.then(record.Op{Kind: record.Control, Name: "source", Value: action})
+	s.then(record.Op{Kind: record.Fork, Name: fork, Key: "source"})
+}
+
+// found has an operator find a run paused, and resume it.
+func (s *story) found(reason string, resumed record.Outcome) {
+	s.then(record.Op{Kind: record.Paused, Name: "r", Value: reason})
+	s.then(record.Op{Kind: record.Control, Client: record.Auditor, Name: "r", Value: "resume", Outcome: resumed})
+}
+
 var deployForgeries = []forgery{
 	{"a call is repeated under a new key", callsKeepTheirKeysThroughDeploys, func(s *story) {
 		s.step(record.Called, "r", record.Pay, "k")
@@ -54,8 +65,78 @@ var deployForgeries = []forgery{
 		s.then(record.Op{Kind: record.Paused, Name: "r", Value: either(s, record.Meddling, "the history does not match")})
 	}},
 	{"a run that is no fork is held before a call", noRunNeedsAnOperator, func(s *story) {
-		s.then(record.Op{Kind: record.Fork, Name: either(s, "r", "other"), Key: "source"})
-		s.then(record.Op{Kind: record.Paused, Name: "r", Value: record.CallInDoubt})
+		s.stopAndFork("pause", either(s, "r", "other"))
+		s.found(record.CallInDoubt, record.OK)
+	}},
+	{"the fork of a run that ended by itself is held", noRunNeedsAnOperator, func(s *story) {
+		s.stopAndFork(either(s, "terminate", "cancel"), "r")
+		s.found(record.CallInDoubt, record.OK)
+	}},
+	{"the fork of a sleeping run is held", noRunNeedsAnOperator, func(s *story) {
+		s.step(record.Executed, "source", record.Away, "away:1")
+		s.then(record.Op{Kind: record.Napping, Name: "source", Number: 1})
+		s.now += either(s, record.NapTime, 0)
+		s.stopAndFork("pause", "r")
+		s.found(record.CallInDoubt, record.OK)
+		s.ended("source", "terminated", record.Item{Name: record.Away, Value: "away:1"})
+	}},
+	{"a fork is held twice", noRunNeedsAnOperator, func(s *story) {
+		s.stopAndFork("pause", "r")
+		s.found(record.CallInDoubt, either(s, record.Unknown, record.OK))
+		s.found(record.CallInDoubt, record.OK)
+	}},
+	{"a fork is held after its first call", noRunNeedsAnOperator, func(s *story) {
+		s.stopAndFork("pause", "r")
+		s.step(record.Executed, either(s, "source", "r"), record.Charge, "k")
+		s.found(record.CallInDoubt, record.OK)
+	}},
+	{"a fork repeats a call unasked", forksAreHeldBeforeARepeatedCall, func(s *story) {
+		s.step(record.Executed, "source", record.Charge, "k")
+		s.stopAndFork("terminate", "r")
+		if !s.lying {
+			s.found(record.CallInDoubt, record.OK)
+		}
+		s.step(record.Executed, "r", record.Charge, "other")
+		s.ended("source", "terminated")
+	}},
+	{"a run is held with no vouch", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.Wipe)})
+		s.found(record.KeyInDoubt, record.OK)
+	}},
+	{"a run that began after a vouch is held", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.now += either(s, 0, time.Second)
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.found(record.KeyInDoubt, record.OK)
+	}},
+	{"a slow clock has a run held that was started through another node", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.now += time.Second
+		s.then(record.Op{Kind: record.Fault, Name: record.SetClock, Node: "slow", Span: -time.Minute}).End += time.Second
+		s.then(record.Op{Kind: record.Start, Name: "r", Node: either(s, "slow", "other")})
+		s.found(record.KeyInDoubt, record.OK)
+	}},
+	{"a courier that began long after a vouch is held", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.then(record.Op{Kind: record.Paused, Name: "r", Value: record.KeyInDoubt, Number: int64(either(s, time.Second, time.Minute))})
+	}},
+	{"one vouch holds a run twice", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.found(record.KeyInDoubt, record.OK)
+		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.Wipe)})
+		s.found(record.KeyInDoubt, record.OK)
+	}},
+	{"a restored cluster holds the fork of a run that ended by itself", noRunNeedsAnOperator, func(s *story) {
+		s.stopAndFork(either(s, "terminate", "cancel"), "r")
+		s.restored = &story{}
+		s.restored.found(record.CallInDoubt, record.OK)
+	}},
+	{"a restore holds a run twice", noRunNeedsAnOperator, func(s *story) {
+		s.restored = &story{}
+		s.restored.found(record.KeyInDoubt, either(s, record.Unknown, record.OK))
+		s.restored.found(record.KeyInDoubt, record.OK)
 	}},
 	{"an acknowledged resume is lost", noRunNeedsAnOperator, func(s *story) {
 		s.control("pause", record.OK)

@@ -122,6 +122,22 @@ func replacingStartsReplace(h *history, f *finding) {
 	}
 }
 
+// A chime is named after its schedule and its time. Only a schedule's first form is frequent enough for a time to fall in its life.
+func schedulesStandOnlyAsAsked(h *history, f *finding) {
+	requests := groupBy(h.of(record.Chime, record.Plan, record.Unplan), name)
+	for id := range runs(h, record.Chime) {
+		schedule, stamp, _ := strings.Cut(id, "@")
+		t, err := time.Parse(time.RFC3339, stamp)
+		schedule, due := strings.Trim(schedule, "{}"), h.at(t)
+		f.require(err == nil && slices.ContainsFunc(possible(requests[schedule]), func(plan *record.Op) bool {
+			ended := plan.Outcome == record.OK && slices.ContainsFunc(acked(requests[schedule]), func(next *record.Op) bool {
+				return next.Start > plan.End && next.End+h.slack(0) < due
+			})
+			return plan.Kind == record.Plan && plan.Start-leeway < due && !ended && plan.Span == time.Second
+		}), "the run %s was due at %d, against %v", id, due, requests[schedule])
+	}
+}
+
 func writesAfterAVouchAreKept(h *history, f *finding) { looksAreRight(h, f, record.VouchForOldDisk) }
 func raisedRetentionKeepsWhatIsThere(h *history, f *finding) {
 	looksAreRight(h, f, record.RaiseRetention)
@@ -129,7 +145,17 @@ func raisedRetentionKeepsWhatIsThere(h *history, f *finding) {
 func liftedRetentionKeepsRecords(h *history, f *finding) { looksAreRight(h, f, record.LiftRetention) }
 
 func looksAreRight(h *history, f *finding, drill string) {
-	for _, look := range acked(h.of(drill, record.Look)) {
+	for _, look := range where(acked(h.ops[record.Look]), func(op *record.Op) bool { return op.Name == drill }) {
 		f.require(slices.Contains(look.Items, record.Item{Value: look.Value}), "%v should have found one of %v", look, look.Items)
+	}
+}
+
+// Every step of an exercise must succeed, so one that could not go on breaks its promise too.
+func exerciseWentRight(h *history, f *finding, exercise string) {
+	looksAreRight(h, f, exercise)
+	for _, op := range h.ops[record.Fault] {
+		if op.Name == exercise {
+			f.require(op.Outcome == record.OK, "%s could not go on: %s", exercise, op.Error)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"testing"
 	"time"
 
 	"keelson.dev/keelson/verify/record"
@@ -76,7 +77,57 @@ var extraForgeries = []forgery{
 		s.then(record.Op{Kind: record.Launch, Name: record.Roamer, UID: "new", Number: 1})
 		s.then(record.Op{Kind: record.Launch, Name: record.Roamer, Outcome: record.NotApplied, Code: either(s, "unavailable", "already_exists")})
 	}},
+	{"a removed schedule goes on", schedulesStandOnlyAsAsked, func(s *story) {
+		s.then(record.Op{Kind: record.Plan, Name: record.Chime, Span: time.Second})
+		s.then(record.Op{Kind: record.Unplan, Name: record.Chime, Outcome: either(s, record.Unknown, record.OK)})
+		s.ended("{"+record.Chime+"}@1970-01-01T00:00:01Z", "completed").Key = record.Chime
+	}},
+	{"a replaced schedule goes on", schedulesStandOnlyAsAsked, func(s *story) {
+		s.then(record.Op{Kind: record.Plan, Name: record.Chime, Span: time.Second})
+		s.now += either(s, time.Second, 0)
+		s.then(record.Op{Kind: record.Plan, Name: record.Chime, Span: time.Hour})
+		s.ended(record.Chime+"@1970-01-01T00:00:01Z", "completed").Key = record.Chime
+	}},
+	{"a refused schedule starts a run", schedulesStandOnlyAsAsked, func(s *story) {
+		s.then(record.Op{Kind: record.Plan, Name: record.Chime, Span: time.Second, Outcome: either(s, record.Unknown, record.NotApplied)})
+		s.ended(record.Chime+"@1970-01-01T00:00:01Z", "completed").Key = record.Chime
+	}},
+	{"a read is refused with no vouch", keptRecordsCanBeRead, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.Wipe)})
+		s.then(record.Op{Kind: record.Read, Name: record.Logs, Outcome: record.NotApplied, Code: "truncated"})
+	}},
+	{"a read with its epoch is refused", keptRecordsCanBeRead, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.then(record.Op{Kind: record.Read, Name: record.Logs, Key: either(s, "", "1"), Outcome: record.NotApplied, Code: "truncated"})
+	}},
 	{"a returning node brings back what was given up", writesAfterAVouchAreKept, drilled(record.VouchForOldDisk)},
 	{"a run goes at its old time", raisedRetentionKeepsWhatIsThere, drilled(record.RaiseRetention)},
 	{"a record goes at its old time", liftedRetentionKeepsRecords, drilled(record.LiftRetention)},
+}
+
+func TestAnExerciseBreaksItsOwnRowByAWrongAnswerOrAFailedStep(t *testing.T) {
+	for i, p := range promises {
+		if p.exercise == "" {
+			continue
+		}
+		failedStep := func(s *story) {
+			s.then(record.Op{Kind: record.Fault, Name: p.exercise, Outcome: either(s, record.OK, record.Unknown)})
+		}
+		for _, tell := range []func(*story){drilled(p.exercise), failedStep} {
+			for _, lying := range []bool{false, true} {
+				s, report := &story{lying: lying}, NewReport(nil)
+				tell(s)
+				report.add("", s.history())
+				for j, tally := range report.tallies {
+					want := "not checked"
+					if j == i {
+						want = either(s, "held", "BROKEN")
+					}
+					if tally.verdict() != want {
+						t.Errorf("after %s, %s is %s, want %s", p.exercise, promises[j].id, tally.verdict(), want)
+					}
+				}
+			}
+		}
+	}
 }

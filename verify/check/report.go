@@ -77,6 +77,16 @@ func (r *Report) add(dir string, h *history) {
 	}
 	done := map[uintptr]*finding{} // several promises share a check
 	for i, p := range promises {
+		if p.exercise != "" {
+			f := &finding{}
+			exerciseWentRight(h, f, p.exercise)
+			r.tallies[i].judged += f.judged
+			r.tallies[i].faults += faults[p.exercise]
+			for _, breach := range f.breaches {
+				r.tallies[i].breach("%s: %s", dir, breach)
+			}
+			continue
+		}
 		if p.needs != nil && p.count(faults)+p.count(r.outside) == 0 {
 			continue
 		}
@@ -136,7 +146,7 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "|     | verdict     | operations | faults | promise |\n|---|---|--:|--:|---|\n")
 	for i, p := range promises {
 		t := r.tallies[i]
-		if t.judged > 0 {
+		if t.judged > 0 && p.exercise == "" {
 			t.faults += p.count(r.outside)
 		}
 		fmt.Fprintf(w, "| %-3s | %-11s | %10d | %6d | %s |\n", p.id, t.verdict(), t.judged, t.faults, p.text)

@@ -83,7 +83,7 @@ func runsStartOnceAndEndRightly(h *history, f *finding) {
 	if len(all) == 0 {
 		return
 	}
-	controls := groupBy(possible(h.ops[record.Control]), name)
+	controls := meddlings(h)
 	for id, starts := range groupBy(where(h.ops[record.Start], func(op *record.Op) bool { return op.Key != record.Brief }), name) {
 		run, created := all[id], where(acked(starts), func(op *record.Op) bool { return op.Number == 1 })
 		f.require(len(created) <= 1 && (run != nil || acked(starts) == nil) && (run == nil || possible(starts) != nil), "%v led to %v", starts, run)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,11 @@ func (l *Load) Audit() {
 			return l.auditor.sdk.Unschedule(ctx, op.Name)
 		})
 	})
-	l.eventually("jobs and signals come to their carts", l.cartsAreOnTheirWay)
+	l.eventually("the other schedules are removed", l.removeChimes)
+	l.eventually("jobs and signals come to their carts", func(ctx context.Context) error {
+		// A courier that starts a cart may be held, and its signal with it.
+		return errors.Join(l.auditor.releaseHeldRuns(ctx), l.cartsAreOnTheirWay(ctx))
+	})
 	l.eventually("carts start for the signals that wait", l.startAddressees)
 	l.eventually("every run ends", l.runsGoOn)
 	l.eventually("what steps have sent arrives", l.sentIsMissing)
@@ -83,11 +88,36 @@ func (l *Load) runsGoOn(ctx context.Context) (live error) {
 			live = fmt.Errorf("%+v", run)
 		}
 		if run.Status == keelson.RunPaused {
-			l.log.Note(record.Op{Kind: record.Paused, Name: run.ID, Value: fmt.Sprint(run.Err)})
-			l.auditor.control(run.ID, "resume")
+			l.auditor.resume(run)
 		}
 	}
 	return live
+}
+
+func (a *actor) resume(run keelson.RunInfo) {
+	a.log.Note(record.Op{Kind: record.Paused, Name: run.ID, Value: fmt.Sprint(run.Err), Number: run.CreatedAt.UnixNano()})
+	a.control(run.ID, "resume")
+}
+
+// ReleaseHeldRuns plays the operator who looks after the runs that a vouch has held, until the writers stop.
+// It records each, and the check decides whether there was a reason to hold it.
+func (l *Load) ReleaseHeldRuns() {
+	operator := l.newActor(false)
+	operator.name = record.Auditor
+	l.writers.repeat(operator, time.Second, func(a *actor) { _ = a.releaseHeldRuns(l.writers.ctx) }) // the audit makes up for a failure
+}
+
+func (a *actor) releaseHeldRuns(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	for run, err := range a.sdk.Runs(ctx, keelson.RunFilter{Status: keelson.RunPaused}) {
+		if err != nil {
+			return err
+		} else if strings.Contains(fmt.Sprint(run.Err), record.KeyInDoubt) {
+			a.resume(run)
+		}
+	}
+	return nil
 }
 
 func (l *Load) sentIsMissing(ctx context.Context) error {

@@ -19,7 +19,7 @@ import (
 const cliGrace = 10 * time.Second
 
 func (l *Load) startCommandLine() {
-	for _, act := range []func(*actor){l.appendFromAScript, l.awaitFromAScript} {
+	for _, act := range []func(*actor){l.appendFromAScript, l.awaitFromAScript, l.useARegisterFromAScript, l.countFromAScript} {
 		a := l.newActor(false)
 		a.name = fmt.Sprint("cli", l.actors)
 		l.writers.repeat(a, 400*time.Millisecond, act)
@@ -39,6 +39,37 @@ func (l *Load) appendFromAScript(a *actor) {
 		op.Number = int64(r.FirstOffset)
 		return err
 	})
+}
+
+func (l *Load) useARegisterFromAScript(a *actor) {
+	key := a.pick(registers)
+	a.try(record.Op{Kind: record.Put, Name: key, Value: a.unique()}, a.patience(), func(ctx context.Context, op *record.Op) error {
+		_, err := l.target.command(ctx, false, "kv", "put", op.Name, op.Value)
+		return err
+	})
+	a.try(record.Op{Kind: record.Get, Name: key}, a.patience(), func(ctx context.Context, op *record.Op) error {
+		r, err := l.target.ask(ctx, "kv", "get", op.Name)
+		if op.Value, op.Number = string(r.Value), int64(r.Version); errors.Is(err, keelson.ErrNotFound) {
+			return nil
+		}
+		return err
+	})
+}
+
+func (l *Load) countFromAScript(a *actor) {
+	a.try(record.Op{Kind: record.Add, Name: a.pick(counters), Key: sharedKey()}, a.patience(), func(ctx context.Context, op *record.Op) error {
+		r, err := l.target.ask(ctx, "kv", "add", op.Name, "1", "--idempotency-key", op.Key)
+		op.Number = int64(r.Number)
+		return err
+	})
+}
+
+func (t Target) ask(ctx context.Context, words ...string) (r reply, err error) {
+	output, err := t.command(ctx, false, words...)
+	if err == nil {
+		err = json.Unmarshal(output, &r)
+	}
+	return r, err
 }
 
 // awaitFromAScript mostly gives up before its run has ended. A sale never fails, so a script must never be told that it has,

@@ -34,6 +34,7 @@ var extras = map[string]func(*Load){
 	"rushes":          func(l *Load) { l.repeat(l.writers, 1, 5*time.Second, startARush) },
 	"refunds":         func(l *Load) { l.repeat(l.writers, 3, 100*time.Millisecond, forkDuringARefund) },
 	"late-calls":      func(l *Load) { l.repeat(l.writers, 2, 100*time.Millisecond, terminateADawdler) },
+	"schedules":       func(l *Load) { l.repeat(l.writers, 4, 200*time.Millisecond, planAChime) },
 	"restarts":        func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, restartARoamer) },
 }
 

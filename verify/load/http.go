@@ -87,7 +87,10 @@ func request(op *record.Op) (method string, body object) {
 		}
 		return "Streams/Append", object{"stream": op.Name, "records": records}
 	case record.Read:
-		return "Streams/Read", object{"stream": op.Name, "offset": op.Number}
+		if body = (object{"stream": op.Name, "offset": op.Number}); op.Key != "" {
+			body["epoch"] = op.Key
+		}
+		return "Streams/Read", body
 	case record.Push:
 		body = object{"queue": op.Name, "payload": value, "delayMs": ms, "maxAttempts": attempts(op.Name), "fairnessKey": op.Key}
 		if op.Name == record.OrderedQueue {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ var (
 	refund  = keelson.NewWorkflow[string, string](record.Refund)
 	dawdler = keelson.NewWorkflow[string, string](record.Dawdler)
 	roamer  = keelson.NewWorkflow[string, string](record.Roamer)
+	chime   = keelson.NewWorkflow[string, string](record.Chime)
+	killer  = keelson.NewWorkflow[string, string](record.Killer)
 )
 
 func (l *Load) startInvoices() {
@@ -172,4 +175,42 @@ func roam(run *keelson.Run, _ string) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+// planAChime makes a schedule, at times replaces it with a rarer one, and removes it. It stops at a request that may yet apply.
+func planAChime(a *actor) {
+	name := record.Chime + "-" + a.unique()
+	for _, every := range []time.Duration{time.Second, time.Hour}[:1+a.IntN(2)] {
+		if a.try(record.Op{Kind: record.Plan, Name: name, Span: every}, a.patience(), func(ctx context.Context, op *record.Op) error {
+			return chime.Schedule(ctx, a.sdk, op.Name, "@every "+op.Span.String(), "")
+		}).Outcome == record.Unknown {
+			break
+		}
+		time.Sleep(a.upTo(3 * time.Second))
+	}
+	a.try(record.Op{Kind: record.Unplan, Name: name}, 8*time.Second, a.unplan)
+}
+
+func (a *actor) unplan(ctx context.Context, op *record.Op) error {
+	return a.sdk.Unschedule(ctx, op.Name)
+}
+
+// removeChimes is for the schedules whose removal a fault has kept back.
+func (l *Load) removeChimes(ctx context.Context) error {
+	for schedule, err := range l.auditor.sdk.Schedules(ctx) {
+		if err == nil && schedule.Workflow == record.Chime {
+			err = l.audit(record.Op{Kind: record.Unplan, Name: schedule.Name}, l.auditor.unplan)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func killTheWorker(run *keelson.Run, _ string) (string, error) {
+	return "", run.Call(record.Killer, func(context.Context, string) error {
+		os.Exit(1)
+		return nil
+	})
 }

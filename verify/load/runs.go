@@ -63,7 +63,10 @@ func placeAnOrder(a *actor) {
 // meddleWithAnOrder starts a run, and cancels, terminates, pauses or forks it at some point of its life.
 func meddleWithAnOrder(a *actor) {
 	id := a.do(newOrder(a)).Name
-	time.Sleep(a.upTo([]time.Duration{10 * time.Millisecond, time.Second, 2 * time.Second}[a.IntN(3)]))
+	delay := a.upTo([]time.Duration{10 * time.Millisecond, time.Second, 2 * time.Second}[a.IntN(3)])
+	if time.Sleep(delay); delay > 10*time.Millisecond { // a request that is to race the first steps is not held up
+		a.try(record.Op{Kind: record.Napping, Name: id}, 50*time.Millisecond, a.isNapping)
+	}
 	action := a.pick([]string{"cancel", "terminate", "pause", "pause"})
 	a.control(id, action)
 	for i := range a.IntN(3) {
@@ -75,6 +78,12 @@ func meddleWithAnOrder(a *actor) {
 	if action == "pause" {
 		a.control(id, "resume")
 	}
+}
+
+func (a *actor) isNapping(ctx context.Context, op *record.Op) error {
+	run, err := a.sdk.DescribeRun(ctx, op.Name)
+	op.Number = oneIf(len(run.OpenSteps) == 1 && run.OpenSteps[0].Name == record.Nap)
+	return err
 }
 
 func (a *actor) control(id, action string) record.Op {

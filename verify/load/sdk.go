@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/verify/record"
@@ -106,7 +107,11 @@ func (d sdkDoor) scan(ctx context.Context, op *record.Op) error {
 }
 
 func (d sdkDoor) read(ctx context.Context, op *record.Op) error {
-	for r, err := range streams.Read(ctx, d.Client, op.Name, keelson.ReadOptions{Offset: new(uint64(op.Number))}) {
+	options := keelson.ReadOptions{Offset: new(uint64(op.Number))}
+	if epoch, err := strconv.ParseUint(op.Key, 10, 64); err == nil {
+		options.Epoch = &epoch
+	}
+	for r, err := range streams.Read(ctx, d.Client, op.Name, options) {
 		if err != nil {
 			return err
 		}

@@ -43,7 +43,17 @@ func appendAndReadBack(a *actor) {
 		op.Items = append(op.Items, record.Item{Value: a.unique()})
 	}
 	if op = a.do(op); op.Outcome == record.OK && a.IntN(8) == 0 {
-		a.do(record.Op{Kind: record.Read, Name: op.Name, Number: max(0, op.Number-a.Int64N(150))})
+		read := record.Op{Kind: record.Read, Name: op.Name, Number: max(0, op.Number-a.Int64N(150))}
+		if a.do(read).Code != "truncated" {
+			return
+		}
+		// After a vouch, an offset needs its epoch.
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		if info, err := streams.Describe(ctx, a.sdk, op.Name); err == nil {
+			read.Key = fmt.Sprint(info.Epoch)
+			a.do(read)
+		}
 	}
 }
 

@@ -27,6 +27,10 @@ const (
 	RestartWorker = "restart-worker" // likewise, but it is stopped in good order
 	PowerLoss     = "power-loss"     // from outside: a machine loses its unsynced writes
 	WrongTime     = "wrong-time"     // a machine's clock is wrong
+	SetClock      = "set-clock"      // the clock of Node is set wrong by Span while it runs, and later set back
+	FailingReads  = "failing-reads"  // one in Number of the reads of Node's replicas fails, for a while
+	FullDisk      = "full-disk"      // Node can write to no file for a while
+	FailingSyncs  = "failing-syncs"  // likewise, it can sync none
 )
 
 // The drills, each of which is recorded as a fault too.
@@ -34,6 +38,39 @@ const (
 	VouchForOldDisk = "vouch-for-old-disk" // a vouch gives up some writes, and then the node that has them returns
 	RaiseRetention  = "raise-retention"    // runs and idempotency keys are to be kept for longer, while there are some
 	LiftRetention   = "lift-retention"     // records are to be kept for ever, while their partition is down
+)
+
+// The exercises are drills too. Each is the only check of one row, which says what it is about.
+const (
+	FailedWrites   = "failed-writes"
+	Values         = "values"
+	CrashingRun    = "crashing-run"
+	HungCode       = "hung-code"
+	MissedTimes    = "missed-times"
+	Turns          = "turns"
+	LostCall       = "lost-call"
+	DirectoryDown  = "directory-down"
+	Rolling        = "rolling"
+	ZoneLoss       = "zone-loss"
+	LostMajority   = "lost-majority"
+	LostSite       = "lost-site"
+	Poison         = "poison"
+	LastingCut     = "lasting-cut"
+	LastingDisks   = "lasting-disks"
+	Strangers      = "strangers"
+	Impostors      = "impostors"
+	Namespaces     = "namespaces"
+	Secrets        = "secrets"
+	Browsers       = "browsers"
+	Renewal        = "renewal"
+	Codec          = "codec"
+	SpoiledBackups = "spoiled-backups"
+	AnotherCluster = "another-cluster"
+	AtTheLimits    = "at-the-limits"
+	WildRequests   = "wild-requests"
+	Wave           = "wave"
+	ChangedCode    = "changed-code"
+	Dev            = "dev"
 )
 
 // Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.

@@ -25,7 +25,7 @@ const (
 	Watch      Kind = "watch"      // → Items, the changes after those of the client's last Watch
 	Balance    Kind = "balance"    // one transaction on the bank Name → Items: its two accounts and its log's end
 	Append     Kind = "append"     // stream Name, Items → first offset Number
-	Read       Kind = "read"       // stream Name, offset Number → Items
+	Read       Kind = "read"       // stream Name, offset Number, and perhaps its epoch Key → Items
 	Handle     Kind = "handle"     // a consumer group's member was given offset Number of the stream Name, with Value
 	FirstKept  Kind = "first-kept" // stream Name → Number
 	Push       Kind = "push"       // queue Name, Value, order or fairness key Key, delay Span
@@ -53,11 +53,14 @@ const (
 	Send        Kind = "send"        // a signal or a job for the run Name, with the payload Value, and a start if Workflow is set → Number 1 if it was accepted
 	Holder      Kind = "holder"      // run Name, UID, which Number later runs have replaced → input Value, status Result, steps Items
 	Undelivered Kind = "undelivered" // → Items: the run, payload and reason of each signal or job for a cart that is listed
-	Paused      Kind = "paused"      // the audit found the run Name paused, for the reason Value
+	Paused      Kind = "paused"      // an operator found the run Name paused, for the reason Value; it began at the Unix nanosecond Number
 	Offer       Kind = "offer"       // a push of Value to the queue Name, with one attempt
 	Poll        Kind = "poll"        // a pop from the queue Name that soon gives up → Value, lease Key
 	HangUp      Kind = "hang-up"     // a pop from the queue Name, whose connection is closed while it waits
 	PopAll      Kind = "pop-all"     // a transaction pops each of the ready jobs of the queue Name → Number of pops that found none
+	Napping     Kind = "napping"     // is the run Name in its first sleep? → Number 1 if so
+	Plan        Kind = "plan"        // the schedule Name is made or replaced, to start a chime every Span
+	Unplan      Kind = "unplan"      // it is removed
 	Reach       Kind = "reach"       // a read on the route of the queue Name, by the way that its pops take
 )
 

@@ -52,6 +52,8 @@ const (
 	Rush    = "rush"    // one of many on a busy key, with little time, few attempts and code that never fails
 	Refund  = "refund"  // charges, fails and makes a slow call to compensate, which has this for its purpose
 	Dawdler = "dawdler" // spends seconds between a step and a call
+	Chime   = "chime"   // does nothing; the names of its schedules begin with this
+	Killer  = "killer"  // its call ends the worker's process
 	Roamer  = "roamer"  // nearly always has a step out on another route; its ids begin with this
 )
 
@@ -145,7 +147,7 @@ func StepOf(result string) string {
 	return step
 }
 
-// KeyInDoubt is in the reason of a run that a restore has paused before a call.
+// KeyInDoubt is in the reason of a run that a restore, a recovery or a vouch has paused before a call.
 const KeyInDoubt = "an idempotency key is in doubt"
 
 // CallInDoubt is in the reason of a fork that is paused because its source may have made a call without a record.

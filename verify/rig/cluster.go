@@ -35,7 +35,12 @@ type Cluster struct {
 	net     *network
 	certs   string
 	witness string
+	// wrongClock is by how much the first node's clock is always wrong.
+	wrongClock time.Duration
 }
+
+// witnessPrefix begins the name of the folder in which the nodes have their shared memory.
+const witnessPrefix = "keelson-verify-"
 
 type node struct {
 	process
@@ -46,13 +51,13 @@ type node struct {
 type Shape struct {
 	Nodes, Partitions int
 	Secure, Proxied   bool
-	// WrongClock is added to the first node's time of day, in whole seconds. The program must be built with ClockOverlay.
+	// WrongClock is added to the first node's time of day, in whole seconds. The program must be built with Overlay.
 	WrongClock time.Duration
 }
 
 // Start runs empty nodes on this machine.
 func (c *Cluster) Start(shape Shape) (err error) {
-	if c.witness, err = os.MkdirTemp("/dev/shm", "keelson-verify-"); err != nil {
+	if c.witness, err = os.MkdirTemp("/dev/shm", witnessPrefix); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
@@ -72,7 +77,7 @@ func (c *Cluster) Start(shape Shape) (err error) {
 		return err
 	}
 	if shape.WrongClock != 0 {
-		if err := c.setClock(c.nodes[0], shape.WrongClock); err != nil {
+		if err := c.misset(shape.WrongClock); err != nil {
 			return err
 		}
 	}
@@ -97,7 +102,10 @@ func (c *Cluster) layOut(shape Shape, host string) (err error) {
 				return err
 			}
 		}
-		n.log, n.output = c.Log, n.disk+".log"
+		n.log, n.output, n.env = c.Log, n.disk+".log", []string{dialsVariable + "=" + n.dials()}
+		if err := os.WriteFile(n.dials(), make([]byte, 8*dials), 0o644); err != nil {
+			return err
+		}
 		n.words = []string{c.Program, "node", "--dir", n.disk, "--witness-dir", n.witness, "--listen", listen, "--advertise", n.addr, "--zone", zoneOf(i)}
 		if shape.Secure {
 			n.words = append(n.words, "--certs", filepath.Join(c.certs, host))

@@ -11,9 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
@@ -33,20 +34,26 @@ var drills = map[string]drill{
 	record.LiftRetention:   {Shape{Nodes: 5, Partitions: 5}, liftRetention},
 }
 
-// Drills names them.
-func Drills() []string { return slices.Sorted(maps.Keys(drills)) }
+// Drills names them, and the exercises.
+func Drills() []string {
+	return slices.Concat(slices.Sorted(maps.Keys(drills)), slices.Sorted(maps.Keys(exercises)))
+}
 
-// Drill carries out those of the names that are drills, side by side, and adds them to this cluster's record.
+// Drill carries out those of the names that are drills, three at a time, and adds them to this cluster's record.
 func (c *Cluster) Drill(names []string, seed uint64) {
-	var all sync.WaitGroup
-	for name, d := range drills {
+	var all errgroup.Group
+	all.SetLimit(3)
+	for _, name := range Drills() {
+		d, found := drills[name]
 		if !slices.Contains(names, name) {
 			continue
+		} else if !found {
+			d = drill{exercises[name].shape, exercises[name].run}
 		}
 		h := &hand{Cluster: &Cluster{Program: c.Program, Dir: filepath.Join(c.Dir, name), Log: c.Log}, Rand: rand.New(rand.NewPCG(seed, 0))}
-		all.Go(func() {
+		all.Go(func() error {
 			defer h.Stop(false)
-			if h.Log.Expect("a cluster for a drill can be founded", func() error {
+			if d.shape.Nodes == 0 || h.Log.Expect("a cluster for a drill can be founded", func() error {
 				if err := h.Start(d.shape); err != nil {
 					return err
 				}
@@ -54,9 +61,10 @@ func (c *Cluster) Drill(names []string, seed uint64) {
 			}) {
 				h.inflict(name, d.do)
 			}
+			return nil
 		})
 	}
-	all.Wait()
+	_ = all.Wait() // failures are on record
 }
 
 const drillPatience = 30 * time.Second
@@ -108,8 +116,8 @@ func getText(ctx context.Context, c *keelson.Client) (string, error) {
 }
 
 // giveUpWrites leaves the cluster running on an old disk and a lagging one. The silent node is down, with a longer log than theirs
-// and, half of the time, a later term.
-func (h *hand) giveUpWrites(silent, old, lagging *node) error {
+// and, half of the time, a later term. What alsoLost does is given up too.
+func (h *hand) giveUpWrites(silent, old, lagging *node, alsoLost func() error) error {
 	id, err := h.idOf(silent)
 	if err = errors.Join(err, h.putText(silent, drillPatience, "first", 1), h.AwaitReplicas(""), old.copyDisk()); err != nil {
 		return err
@@ -120,7 +128,7 @@ func (h *hand) giveUpWrites(silent, old, lagging *node) error {
 			return err
 		}
 	}
-	if err := h.putText(silent, drillPatience, "given up", 100); err != nil {
+	if err := errors.Join(h.putText(silent, drillPatience, "given up", 100), alsoLost()); err != nil {
 		return err
 	}
 	silent.stop(syscall.SIGKILL)
@@ -134,7 +142,7 @@ func (h *hand) giveUpWrites(silent, old, lagging *node) error {
 // vouchForOldDisk harms no disk after the vouch, so whatever is acknowledged from then on must be kept.
 func vouchForOldDisk(h *hand, op *record.Op) error {
 	silent, leader, follower := h.nodes[0], h.nodes[1], h.nodes[2]
-	if err := h.giveUpWrites(silent, leader, follower); err != nil {
+	if err := h.giveUpWrites(silent, leader, follower, func() error { return nil }); err != nil {
 		return err
 	}
 	right := []string{"after the vouch"}

@@ -34,6 +34,7 @@ var (
 		"kill": kill, "kill-all": killAll, "reboot-all": rebootAll, "restart": restart, "pause": pause,
 		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire, record.Corrupt: corrupt, record.Resize: resize,
 		record.Trap: trap, record.LeftBehind: leaveBehind, record.Vouch: vouch, Betray: betray,
+		record.FailingReads: failReads, record.FullDisk: fillDisk, record.FailingSyncs: failSyncs,
 	}
 	networkFaults = map[string]fault{
 		record.Isolate: isolate, record.Halve: halve, record.OneWay: oneWay, record.DropReplies: dropReplies, record.CutClients: cutClients,
@@ -41,13 +42,14 @@ var (
 	}
 	workerFaults   = map[string]fault{record.KillWorker: killWorker, record.RestartWorker: restartWorker, record.PauseWorker: pauseWorker}
 	operatorFaults = map[string]fault{record.Split: split, record.Move: move, record.Backup: backup}
+	clockFaults    = map[string]fault{record.SetClock: setClock}
 )
 
 // Faults names those that can be made: all, or those that need no hold on the nodes' processes.
 func Faults(local bool) (names []string) {
 	kinds := []map[string]fault{workerFaults, operatorFaults}
 	if local {
-		kinds = append(kinds, nodeFaults, networkFaults)
+		kinds = append(kinds, nodeFaults, networkFaults, clockFaults)
 	}
 	for _, faults := range kinds {
 		names = append(names, slices.Sorted(maps.Keys(faults))...)
@@ -98,11 +100,11 @@ func (workers Workers) Stop() {
 	}
 }
 
-// Harm deals the named faults until ctx ends, and returns once the last is undone. Four hands work
-// side by side: on the nodes, on their network, on the workers, and as an operator.
+// Harm deals the named faults until ctx ends, and returns once the last is undone. Five hands work
+// side by side: on the nodes, on their network, on the workers, as an operator, and on the clocks.
 func (c *Cluster) Harm(ctx context.Context, workers Workers, names []string, seed uint64) {
 	var hands sync.WaitGroup
-	for i, faults := range []map[string]fault{nodeFaults, networkFaults, workerFaults, operatorFaults} {
+	for i, faults := range []map[string]fault{nodeFaults, networkFaults, workerFaults, operatorFaults, clockFaults} {
 		h := &hand{Cluster: c, Rand: rand.New(rand.NewPCG(seed, uint64(i))), workers: workers}
 		deck := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return faults[name] == nil })
 		hands.Go(func() { h.deal(ctx, deck, faults) })

@@ -24,8 +24,10 @@ type process struct {
 
 	pid    atomic.Int64
 	mayEnd atomic.Bool
-	child  *os.Process
-	ended  chan struct{}
+	// mayCrash is like mayEnd, but lasts through restarts.
+	mayCrash atomic.Bool
+	child    *os.Process
+	ended    chan struct{}
 }
 
 func (p *process) start() error {
@@ -45,7 +47,7 @@ func (p *process) start() error {
 	p.mayEnd.Store(false)
 	go func() {
 		defer close(p.ended)
-		if err := cmd.Wait(); !p.mayEnd.Load() {
+		if err := cmd.Wait(); !p.mayEnd.Load() && !p.mayCrash.Load() {
 			p.log.Expect("a process runs until it is stopped", func() error { return errors.Join(fmt.Errorf("see %s", p.output), err) })
 		}
 	}()
