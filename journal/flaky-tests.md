@@ -328,3 +328,5 @@ A second reader judged these. The two TypeScript files passed three runs, the si
 | `fork-copies-a-later-state` | the same edit, caught by an index past the end of the test's history, which is a panic and not a worded check |
 
 With the last two, the suite still catches the bugs. But nothing shows any more that the simulator's random seeds would, as it did at `83aab9c`.
+So both are now hunted by stories of the simulator, with all of its checks. `TestKillsAtAForkLeaveBothHalvesToAMajority` catches the second by a record at a used offset.
+`TestAGroupThatLeavesItsOnlyVoterBreaksNoPromise` is new, and catches the first in four seeds of six, by two leaders in one term. The tests in `replica` are still there.
