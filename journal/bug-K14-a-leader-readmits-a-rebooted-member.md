@@ -51,7 +51,7 @@ A leader that was frozen since before T₁ believes for about a second after it 
 
 ## Test
 
-`TestAGroupOfFiveWithOneDeadNodeOutlivesRebootsOneAtATime` has real processes, and `replica/readmit_test.go` has a story for each part. The simulator's random seeds readmit members by themselves, and it plays
+`TestAGroupOfFiveWithOneDeadNodeOutlivesRebootsOneAtATime` has real processes, and `replica/readmit_test.go` has a story for each part, and random faults beside a silent node. The simulator's random seeds readmit members by themselves, and it plays
 `TestRebootsBesideADeadNodeStopNoGroupOfFive` and `TestADeposedLeaderReadmitsNobody`. The mutants are `readmitted-on-a-leaders-word`, `readmitted-by-one-table` and `tables-spread-no-incarnations`.
 
 `TestRebootedNodeOfFiveKeepsItsSeatWhileAPeerIsDead` demanded the wait that was the bug. It now demands that the member serves, and is still the founder.

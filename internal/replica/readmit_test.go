@@ -1,9 +1,12 @@
 package replica_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
@@ -66,5 +69,53 @@ func TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind(t *testing.T) 
 		g.start(1, 2)
 		g.write(1)
 		g.settle()
+	}
+}
+
+// One node of five is cut off for most of the time, so that members leave doubt by being readmitted. The two frail ones also change machines.
+func TestChaosBesideASilentNode(t *testing.T) {
+	readmissions := 0
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			c := newChaos(t, 8*seed+1)
+			silent, goBack := c.pick(c.ids), map[uint32]func(){}
+			c.Net.Drop = func(from, to uint32, _ any) bool { return from == silent || to == silent }
+			stop := c.load(50 * time.Millisecond)
+			for range 40 {
+				switch id, frail := c.pick(c.ids), c.pick(c.frail); c.Rand.IntN(8) {
+				case 0, 1:
+					c.powerCut(id)
+					c.start(id)
+				case 2, 3:
+					c.note("%d changes machines", frail)
+					if back := goBack[frail]; back != nil {
+						back()
+						delete(goBack, frail)
+					} else {
+						goBack[frail] = c.Node(frail).Relocate()
+					}
+					c.start(frail)
+				case 4:
+					c.note("%d is silent", id)
+					silent = id
+				default:
+					c.strike()
+				}
+				c.runAWhile()
+				if c.Chance(0.5) {
+					c.healAll()
+					c.Run(c.Draw(virtual.Span{Min: 2 * time.Second, Max: 3 * time.Second}))
+				}
+			}
+			silent = 0
+			c.healAll()
+			c.write(20)
+			stop()
+			c.settle()
+			readmissions += strings.Count(c.trace.String(), "has readmitted")
+		})
+	}
+	if t.Logf("%d members were readmitted", readmissions); readmissions == 0 {
+		t.Fail()
 	}
 }
