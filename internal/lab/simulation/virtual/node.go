@@ -105,14 +105,14 @@ func (n *Node) SwapDisk(backup *vfs.MemFS) {
 }
 
 // Relocate kills the process, and moves the node to another machine with a copy of its disk. The first machine keeps its
-// disk and its shared memory. goBack kills the process again, and returns the node to what it has left there.
+// disk, its shared memory and its monotonic clock. goBack kills the process again, and returns the node to what it has left there.
 func (n *Node) Relocate() (goBack func()) {
 	n.Kill()
-	disk, marks := n.CopyDisk(), n.marks
-	n.marks = map[uint32]page{}
+	disk, marks, booted, monoBase := n.CopyDisk(), n.marks, n.booted, n.monoBase
+	n.marks, n.booted = map[uint32]page{}, false
 	return func() {
 		n.SwapDisk(disk)
-		n.marks = marks
+		n.marks, n.booted, n.monoBase = marks, booted, monoBase
 	}
 }
 
