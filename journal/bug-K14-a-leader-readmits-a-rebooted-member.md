@@ -52,7 +52,8 @@ A leader that was frozen since before T₁ believes for about a second after it 
 ## Test
 
 `TestAGroupOfFiveWithOneDeadNodeOutlivesRebootsOneAtATime` has real processes, and `replica/readmit_test.go` has a story for each part, and random faults beside a silent node. The simulator's random seeds readmit members by themselves, and it plays
-`TestRebootsBesideADeadNodeStopNoGroupOfFive` and `TestADeposedLeaderReadmitsNobody`. The mutants are `readmitted-on-a-leaders-word`, `readmitted-by-one-table` and `tables-spread-no-incarnations`.
+`TestRebootsBesideADeadNodeStopNoGroupOfFive` and `TestADeposedLeaderReadmitsNobody`. Three of that random test's first 610 seeds found a stamp ahead of the true time. The fault was the virtual world's: a node that returned to its former machine
+got that machine's shared memory with the other's monotonic clock. It now gets both. The mutants are `readmitted-on-a-leaders-word`, `readmitted-by-one-table` and `tables-spread-no-incarnations`.
 
 `TestRebootedNodeOfFiveKeepsItsSeatWhileAPeerIsDead` demanded the wait that was the bug. It now demands that the member serves, and is still the founder.
 The stories in `olddisk_move_test.go` are about the roll call, and so are played with requests for readmission taken out.

@@ -18,7 +18,7 @@ A fenced replica takes no part in Raft, serves nothing, reports no log in a roll
 
 ### A vouch
 
-1. A vouched replica resumes in a new **era**: its term leaps to a multiple of 2²¹ that is above all it has heard of, and no less than that many times the Unix time in seconds.
+1. A vouched replica resumes in a new **era**: its term leaps past a multiple of 2²¹ that is above all it has heard of, and no less than that many times the Unix time in seconds.
    A lone voter begins no era, since it has no peer to leave behind. Its term only rises by 4,096, which tells the views of the vouch.
 2. The claim of its [incarnation](bug-K1-folder-left-behind.md) names the members that have not answered since the vouch, nor for two seconds. All the others save that before it resumes.
 3. A member that has applied nothing of the present era sends the position of its last committed entry with each message. A leader whose log contradicts that counts none of its answers.
@@ -68,8 +68,7 @@ One that knows has checked its own state by 3, before it sent anything with the 
 
 ## What is assumed
 
-- Two vouches that know nothing of each other get their eras from the clock. If the second machine's clock is behind the first vouch, and only a silent node knows that era, its log could still win.
-  [R5b](bug-R5b-a-vouch-counts-as-a-loss.md#two-vouches-that-know-nothing-of-each-other) says why nothing else can order them.
+- Two vouches that know nothing of each other get their eras from the clock. [R5c](bug-R5c-two-vouches-make-rival-histories.md) keeps that from deciding which history is kept.
 - If one replica is quarantined, one is open and the third returns in the moment before the open one hears of the refusal, those two can apply the entry. Both are then fenced with their folders kept, and the group waits for an operator.
 
 ## Review

@@ -26,5 +26,4 @@ Two other rules go by the layout's count of recoveries, and so still do nothing 
 Nodes A and B go on after a vouch without C. Then B's disk is put back to a copy from before, and B and C go on after a vouch without A. All lose power and start again.
 Now swap the order: B and C first, then A and B from the old copy, and at last B gets back the disk that it had with C. If the clocks read the same at each vouch in both stories, all three disks are the same in both.
 In the first the history of B and C is the later, and in the second that of A. So no rule can choose the later one from the disks, and the clock is the only evidence that there is.
-It misleads only if it was set back by more than the time between the two vouches. What could be done without it is to stop both sides and ask an operator. That was not built, since a replica cannot yet tell
-such a node from one that came back in time and has begun a later era. This is the known issue R5c (`TestWritesAfterASecondVouchAreKeptThoughTheClocksWereSetBack`). In that test the later history is set aside as damaged.
+It misleads if it was set back by more than the time between the two vouches. So [the two histories are no longer ordered](bug-R5c-two-vouches-make-rival-histories.md): the one with a working majority is kept, and otherwise an operator chooses.

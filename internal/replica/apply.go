@@ -99,6 +99,9 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 		r.noteAhead(here)
 	}
 	r.noteRefusals(here.index, here.index)
+	if eraOf(here.term) > eraOf(r.applied.term) {
+		r.eras = withEra(r.eras, eraOf(r.applied.term), here)
+	}
 	if len(data) == 0 { // Raft's own, at the start of a term
 		r.applied = here
 		return nil

@@ -191,7 +191,7 @@ func (r *Replica) resume(readmitted bool) {
 	if d.vouched && r.isLoneVoter() { // It has no peer to leave behind, but its Machine must learn of the vouch.
 		d.term += format.LoneVouchTerms
 	} else if d.vouched {
-		d.term = r.nextEra(d.term)
+		d.term = r.nextEra(d.term) + r.rand.Uint64N(firstTerms)
 	}
 	maps.DeleteFunc(d.reports, func(node NodeID, _ report) bool { return r.isGivenUp(node) })
 	if d.floor = r.bestLog(); d.floorless {

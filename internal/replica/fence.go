@@ -19,8 +19,8 @@ import (
 // eraOf rises with each vouch. Raft's promises hold within an era. From one to the next, only log matching does.
 func eraOf(term uint64) uint64 { return term >> format.EraBits }
 
-// nextEra gives the first term of an era after that of term. A silent member may have seen a later
-// vouch than any that is known here, so the era is also no lower than the time in seconds.
+// nextEra gives the first term of an era after that of term. A silent member may have seen a later vouch than any that is known here.
+// So that the two seldom meet in one era, it is also no lower than the time in seconds. Their order does not matter (lineage.go).
 func (r *Replica) nextEra(term uint64) uint64 {
 	return max(eraOf(term)+1, uint64(max(r.host.Wall().Unix(), 0))) << format.EraBits
 }

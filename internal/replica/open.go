@@ -156,6 +156,7 @@ func (r *Replica) loadState() error {
 	r.scheduleFlush()
 	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
 	r.refused = refusalMark{state.RefusedIndex, state.RefusedSerial}
+	r.eras = state.Lineage
 	r.loadForks(state)
 	r.copies.forgetDue()
 	r.setMembers(state.Members)

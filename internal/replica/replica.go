@@ -55,11 +55,12 @@ type Replica struct {
 	format, wantedFormat uint32
 
 	applied    position
-	unapplied  *raftpb.Message // a batch of committed entries, partly applied
-	applying   bool            // on a follower: from ApplyNow until it has caught up
-	servesFrom uint64          // the index to apply before answering stale reads
-	ahead      position        // the last entry that was applied ahead of the disk, perhaps by an earlier process
-	refused    refusalMark     // as of applied
+	unapplied  *raftpb.Message    // a batch of committed entries, partly applied
+	applying   bool               // on a follower: from ApplyNow until it has caught up
+	servesFrom uint64             // the index to apply before answering stale reads
+	ahead      position           // the last entry that was applied ahead of the disk, perhaps by an earlier process
+	refused    refusalMark        // as of applied
+	eras       *replicapb.Lineage // as of applied; replaced, never changed
 	// accepted is true once a leader has counted this replica's log, or replaced its state, since Open. Before, it may be fenced and not know.
 	accepted bool
 
@@ -85,6 +86,7 @@ type Replica struct {
 	badOffer uint64   // the last whose files did not have their sums
 	heir     uint32   // the recovery in which it has yet to make the group anew, or 0
 	leftover []string // folders set aside, to delete once this replica is whole
+	rivals   []NodeID // the nodes that were last heard from with another history (lineage.go)
 }
 
 // Receive takes a message from the group's replica on another node. It keeps parts of m.
@@ -94,6 +96,8 @@ func (r *Replica) Receive(from NodeID, m *replicapb.Message) {
 	}
 	defer r.catch()
 	switch {
+	case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):
+		r.receiveFromRival(from, m)
 	case m.Raft != nil:
 		r.receiveRaft(from, m.Raft)
 	case m.Clock != nil:

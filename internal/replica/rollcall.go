@@ -157,6 +157,7 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
 	r.hearOf(m.Members)
 	r.hearStandings(m.Roster...)
 	r.obeyVerdict(m)
+	r.rivals = slices.DeleteFunc(r.rivals, func(node NodeID) bool { return node == from })
 	d := r.doubt
 	// A replica that has yet to hear of a refusal must not leave doubt, or it could help a fenced one to lead.
 	if d == nil || m.Round != d.round || m.Refusals > r.cfg.Refusals.count() {

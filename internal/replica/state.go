@@ -19,7 +19,7 @@ func (r *Replica) state() *replicapb.State {
 	return &replicapb.State{
 		Format: r.format, Applied: r.applied.proto(), Members: r.members,
 		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
-		RefusedIndex: r.refused.index, RefusedSerial: r.refused.serial,
+		RefusedIndex: r.refused.index, RefusedSerial: r.refused.serial, Lineage: r.eras,
 	}
 }
 

@@ -165,6 +165,8 @@ func (r *Replica) waiting() string {
 		return "the group is being recovered; if no replica comes to lead, run `keelson cluster recover` again"
 	case r.mustJoin():
 		return d.why + "; waiting for a leader to add this node as a new member"
+	case len(r.rivals) > 0 && r.Leader() == 0:
+		return fmt.Sprintf("nodes %v have another history, from another vouch; if neither side comes to lead, stop the side to be given up, and see `keelson cluster vouch --all`", r.rivals)
 	case r.standsAside() && len(r.awaited()) > 0:
 		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.awaited())
 	case r.standsAside() && r.loneVoterWaits() != "":

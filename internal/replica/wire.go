@@ -121,6 +121,7 @@ func (r *Replica) sendAppends(p *peer, tick bool) {
 
 func (r *Replica) send(to NodeID, m *replicapb.Message) {
 	if to != r.cfg.Node { // a member that this replica replaces is on the same node
+		m.Lineage = r.lineage()
 		r.host.Send(to, m)
 	}
 }

@@ -56,12 +56,32 @@ func (t *task) putUnrecorded() {
 }
 
 // An old disk and a lagging one go on after a vouch. The silent node has more entries, and in some seeds a later term.
-func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) {
+func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) { playVouchForAnOldDisk(t, false) }
+
+// The same, but what is given up began with a vouch too, while the clocks were two minutes ahead.
+func TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise(t *testing.T) {
+	playVouchForAnOldDisk(t, true)
+}
+
+func playVouchForAnOldDisk(t *testing.T, twice bool) {
 	playOverride(t, func(n *nemesis) func() {
 		order := n.Rand.Perm(3)
 		silent, old, lagging := uint32(order[0]+1), uint32(order[1]+1), uint32(order[2]+1)
 		backup := n.Node(old).CopyDisk()
 		n.Node(lagging).Kill()
+		if twice {
+			for _, id := range []uint32{silent, old} {
+				n.Node(id).PowerCut()
+				n.Node(id).Skew = 2 * time.Minute
+				n.start(id)
+				n.Run(time.Second)
+			}
+			for _, id := range []uint32{silent, old} {
+				n.onReplicas(id, (*partition.Partition).Vouch)
+			}
+			n.Run(5 * time.Second)
+			n.Node(silent).Skew, n.Node(old).Skew = 0, 0
+		}
 		for range 1 + n.Rand.IntN(4) {
 			n.asAuditor(func(t *task) {
 				for range 100 {

@@ -25,15 +25,17 @@ const (
 
 // Message goes from one replica to another. It holds one of its parts.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Raft          *Raft                  `protobuf:"bytes,1,opt,name=raft,proto3" json:"raft,omitempty"`
-	RollCall      *RollCall              `protobuf:"bytes,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	Report        *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	Offer         *Offer                 `protobuf:"bytes,4,opt,name=offer,proto3" json:"offer,omitempty"`
-	Fetch         *Fetch                 `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Chunk         *Chunk                 `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Clock         *Clock                 `protobuf:"bytes,7,opt,name=clock,proto3" json:"clock,omitempty"`
-	Digest        *Digest                `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Raft     *Raft                  `protobuf:"bytes,1,opt,name=raft,proto3" json:"raft,omitempty"`
+	RollCall *RollCall              `protobuf:"bytes,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Report   *Report                `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	Offer    *Offer                 `protobuf:"bytes,4,opt,name=offer,proto3" json:"offer,omitempty"`
+	Fetch    *Fetch                 `protobuf:"bytes,5,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Chunk    *Chunk                 `protobuf:"bytes,6,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Clock    *Clock                 `protobuf:"bytes,7,opt,name=clock,proto3" json:"clock,omitempty"`
+	Digest   *Digest                `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Goes with any part, if the sender's log has an entry from after a vouch.
+	Lineage       *Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,77 @@ func (x *Message) GetDigest() *Digest {
 	return nil
 }
 
+func (x *Message) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage tells which vouches a log descends from.
+type Lineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first entry of each of its latest eras, oldest first.
+	Starts []*Position `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
+	// So many of the last of those are not known to be committed.
+	Uncommitted uint32 `protobuf:"varint,2,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`
+	// The era before the first of them. Nothing is known of that, or of earlier ones.
+	Before        uint64 `protobuf:"varint,3,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lineage) GetStarts() []*Position {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *Lineage) GetUncommitted() uint32 {
+	if x != nil {
+		return x.Uncommitted
+	}
+	return 0
+}
+
+func (x *Lineage) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // Raft is a raftpb.Message without the pointers.
 type Raft struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +235,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +247,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +260,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Raft) GetType() uint32 {
@@ -341,7 +414,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +426,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +439,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -416,7 +489,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +501,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +514,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RollCall) GetRound() uint64 {
@@ -521,7 +594,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +606,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +619,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Standing) GetMember() uint64 {
@@ -582,7 +655,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +667,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +680,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Roster) GetSaves() uint64 {
@@ -637,7 +710,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +722,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +735,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Past) GetCommitted() *Position {
@@ -693,7 +766,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +778,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +791,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Verdict) GetMember() uint64 {
@@ -778,7 +851,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +863,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +876,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetRound() uint64 {
@@ -928,7 +1001,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1013,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1026,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -989,7 +1062,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1074,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1087,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetId() uint64 {
@@ -1084,7 +1157,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1169,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1182,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *File) GetName() string {
@@ -1147,7 +1220,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1232,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1245,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fetch) GetOffer() uint64 {
@@ -1215,7 +1288,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1300,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1313,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetFetch() *Fetch {
@@ -1276,7 +1349,7 @@ type Clock struct {
 
 func (x *Clock) Reset() {
 	*x = Clock{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1361,7 @@ func (x *Clock) String() string {
 func (*Clock) ProtoMessage() {}
 
 func (x *Clock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1374,7 @@ func (x *Clock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Clock.ProtoReflect.Descriptor instead.
 func (*Clock) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Clock) GetRound() uint64 {
@@ -1329,7 +1402,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1414,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1427,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Digest) GetIndex() uint64 {
@@ -1389,13 +1462,15 @@ type State struct {
 	// The last refusal that was in force when its entry was applied: that entry, and its serial number.
 	RefusedIndex  uint64 `protobuf:"varint,20,opt,name=refused_index,json=refusedIndex,proto3" json:"refused_index,omitempty"`
 	RefusedSerial uint32 `protobuf:"varint,21,opt,name=refused_serial,json=refusedSerial,proto3" json:"refused_serial,omitempty"`
+	// Unset until an entry has begun an era.
+	Lineage       *Lineage `protobuf:"bytes,22,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1482,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1495,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *State) GetFormat() uint32 {
@@ -1493,6 +1568,13 @@ func (x *State) GetRefusedSerial() uint32 {
 	return 0
 }
 
+func (x *State) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
 // Fork is an entry at which another group began, with a copy of this one's state.
 type Fork struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1505,7 +1587,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1599,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1612,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Fork) GetChild() uint32 {
@@ -1574,7 +1656,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1668,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1681,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Members) GetVersion() uint32 {
@@ -1665,7 +1747,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1759,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1772,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetId() uint64 {
@@ -1766,7 +1848,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1860,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1873,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -1826,7 +1908,7 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x0fkeelson.replica\"\x86\x03\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x0fkeelson.replica\"\xba\x03\n" +
 	"\aMessage\x12)\n" +
 	"\x04raft\x18\x01 \x01(\v2\x15.keelson.replica.RaftR\x04raft\x126\n" +
 	"\troll_call\x18\x02 \x01(\v2\x19.keelson.replica.RollCallR\brollCall\x12/\n" +
@@ -1835,7 +1917,12 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12,\n" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
-	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\"\xbb\x04\n" +
+	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\x122\n" +
+	"\alineage\x18\t \x01(\v2\x18.keelson.replica.LineageR\alineage\"v\n" +
+	"\aLineage\x121\n" +
+	"\x06starts\x18\x01 \x03(\v2\x19.keelson.replica.PositionR\x06starts\x12 \n" +
+	"\vuncommitted\x18\x02 \x01(\rR\vuncommitted\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\x04R\x06before\"\xbb\x04\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1938,7 +2025,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05_wall\"0\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xf6\x02\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xaa\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +
@@ -1950,7 +2037,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	" \x03(\v2\x15.keelson.replica.ForkR\x05forks\x12-\n" +
 	"\x04born\x18\v \x01(\v2\x19.keelson.replica.PositionR\x04born\x12#\n" +
 	"\rrefused_index\x18\x14 \x01(\x04R\frefusedIndex\x12%\n" +
-	"\x0erefused_serial\x18\x15 \x01(\rR\rrefusedSerial\"}\n" +
+	"\x0erefused_serial\x18\x15 \x01(\rR\rrefusedSerial\x122\n" +
+	"\alineage\x18\x16 \x01(\v2\x18.keelson.replica.LineageR\alineage\"}\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +
@@ -1995,71 +2083,75 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Message)(nil),   // 0: keelson.replica.Message
-	(*Raft)(nil),      // 1: keelson.replica.Raft
-	(*Entry)(nil),     // 2: keelson.replica.Entry
-	(*RollCall)(nil),  // 3: keelson.replica.RollCall
-	(*Standing)(nil),  // 4: keelson.replica.Standing
-	(*Roster)(nil),    // 5: keelson.replica.Roster
-	(*Past)(nil),      // 6: keelson.replica.Past
-	(*Verdict)(nil),   // 7: keelson.replica.Verdict
-	(*Report)(nil),    // 8: keelson.replica.Report
-	(*Position)(nil),  // 9: keelson.replica.Position
-	(*Offer)(nil),     // 10: keelson.replica.Offer
-	(*File)(nil),      // 11: keelson.replica.File
-	(*Fetch)(nil),     // 12: keelson.replica.Fetch
-	(*Chunk)(nil),     // 13: keelson.replica.Chunk
-	(*Clock)(nil),     // 14: keelson.replica.Clock
-	(*Digest)(nil),    // 15: keelson.replica.Digest
-	(*State)(nil),     // 16: keelson.replica.State
-	(*Fork)(nil),      // 17: keelson.replica.Fork
-	(*Members)(nil),   // 18: keelson.replica.Members
-	(*Member)(nil),    // 19: keelson.replica.Member
-	(*Placement)(nil), // 20: keelson.replica.Placement
+	(*Lineage)(nil),   // 1: keelson.replica.Lineage
+	(*Raft)(nil),      // 2: keelson.replica.Raft
+	(*Entry)(nil),     // 3: keelson.replica.Entry
+	(*RollCall)(nil),  // 4: keelson.replica.RollCall
+	(*Standing)(nil),  // 5: keelson.replica.Standing
+	(*Roster)(nil),    // 6: keelson.replica.Roster
+	(*Past)(nil),      // 7: keelson.replica.Past
+	(*Verdict)(nil),   // 8: keelson.replica.Verdict
+	(*Report)(nil),    // 9: keelson.replica.Report
+	(*Position)(nil),  // 10: keelson.replica.Position
+	(*Offer)(nil),     // 11: keelson.replica.Offer
+	(*File)(nil),      // 12: keelson.replica.File
+	(*Fetch)(nil),     // 13: keelson.replica.Fetch
+	(*Chunk)(nil),     // 14: keelson.replica.Chunk
+	(*Clock)(nil),     // 15: keelson.replica.Clock
+	(*Digest)(nil),    // 16: keelson.replica.Digest
+	(*State)(nil),     // 17: keelson.replica.State
+	(*Fork)(nil),      // 18: keelson.replica.Fork
+	(*Members)(nil),   // 19: keelson.replica.Members
+	(*Member)(nil),    // 20: keelson.replica.Member
+	(*Placement)(nil), // 21: keelson.replica.Placement
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
-	1,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
-	3,  // 1: keelson.replica.Message.roll_call:type_name -> keelson.replica.RollCall
-	8,  // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
-	10, // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
-	12, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
-	13, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
-	14, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
-	15, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
-	2,  // 8: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
-	6,  // 9: keelson.replica.Raft.past:type_name -> keelson.replica.Past
-	18, // 10: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
-	4,  // 11: keelson.replica.RollCall.roster:type_name -> keelson.replica.Standing
-	6,  // 12: keelson.replica.RollCall.past:type_name -> keelson.replica.Past
-	4,  // 13: keelson.replica.Roster.list:type_name -> keelson.replica.Standing
-	9,  // 14: keelson.replica.Past.committed:type_name -> keelson.replica.Position
-	6,  // 15: keelson.replica.Verdict.past:type_name -> keelson.replica.Past
-	9,  // 16: keelson.replica.Report.last:type_name -> keelson.replica.Position
-	18, // 17: keelson.replica.Report.members:type_name -> keelson.replica.Members
-	9,  // 18: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
-	20, // 19: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
-	4,  // 20: keelson.replica.Report.roster:type_name -> keelson.replica.Standing
-	7,  // 21: keelson.replica.Report.verdict:type_name -> keelson.replica.Verdict
-	16, // 22: keelson.replica.Offer.state:type_name -> keelson.replica.State
-	11, // 23: keelson.replica.Offer.files:type_name -> keelson.replica.File
-	4,  // 24: keelson.replica.Offer.roster:type_name -> keelson.replica.Standing
-	12, // 25: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
-	9,  // 26: keelson.replica.State.applied:type_name -> keelson.replica.Position
-	18, // 27: keelson.replica.State.members:type_name -> keelson.replica.Members
-	17, // 28: keelson.replica.State.forks:type_name -> keelson.replica.Fork
-	9,  // 29: keelson.replica.State.born:type_name -> keelson.replica.Position
-	9,  // 30: keelson.replica.Fork.at:type_name -> keelson.replica.Position
-	18, // 31: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
-	19, // 32: keelson.replica.Members.list:type_name -> keelson.replica.Member
-	9,  // 33: keelson.replica.Members.at:type_name -> keelson.replica.Position
-	20, // 34: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	2,  // 0: keelson.replica.Message.raft:type_name -> keelson.replica.Raft
+	4,  // 1: keelson.replica.Message.roll_call:type_name -> keelson.replica.RollCall
+	9,  // 2: keelson.replica.Message.report:type_name -> keelson.replica.Report
+	11, // 3: keelson.replica.Message.offer:type_name -> keelson.replica.Offer
+	13, // 4: keelson.replica.Message.fetch:type_name -> keelson.replica.Fetch
+	14, // 5: keelson.replica.Message.chunk:type_name -> keelson.replica.Chunk
+	15, // 6: keelson.replica.Message.clock:type_name -> keelson.replica.Clock
+	16, // 7: keelson.replica.Message.digest:type_name -> keelson.replica.Digest
+	1,  // 8: keelson.replica.Message.lineage:type_name -> keelson.replica.Lineage
+	10, // 9: keelson.replica.Lineage.starts:type_name -> keelson.replica.Position
+	3,  // 10: keelson.replica.Raft.entries:type_name -> keelson.replica.Entry
+	7,  // 11: keelson.replica.Raft.past:type_name -> keelson.replica.Past
+	19, // 12: keelson.replica.RollCall.members:type_name -> keelson.replica.Members
+	5,  // 13: keelson.replica.RollCall.roster:type_name -> keelson.replica.Standing
+	7,  // 14: keelson.replica.RollCall.past:type_name -> keelson.replica.Past
+	5,  // 15: keelson.replica.Roster.list:type_name -> keelson.replica.Standing
+	10, // 16: keelson.replica.Past.committed:type_name -> keelson.replica.Position
+	7,  // 17: keelson.replica.Verdict.past:type_name -> keelson.replica.Past
+	10, // 18: keelson.replica.Report.last:type_name -> keelson.replica.Position
+	19, // 19: keelson.replica.Report.members:type_name -> keelson.replica.Members
+	10, // 20: keelson.replica.Report.acknowledged:type_name -> keelson.replica.Position
+	21, // 21: keelson.replica.Report.placement:type_name -> keelson.replica.Placement
+	5,  // 22: keelson.replica.Report.roster:type_name -> keelson.replica.Standing
+	8,  // 23: keelson.replica.Report.verdict:type_name -> keelson.replica.Verdict
+	17, // 24: keelson.replica.Offer.state:type_name -> keelson.replica.State
+	12, // 25: keelson.replica.Offer.files:type_name -> keelson.replica.File
+	5,  // 26: keelson.replica.Offer.roster:type_name -> keelson.replica.Standing
+	13, // 27: keelson.replica.Chunk.fetch:type_name -> keelson.replica.Fetch
+	10, // 28: keelson.replica.State.applied:type_name -> keelson.replica.Position
+	19, // 29: keelson.replica.State.members:type_name -> keelson.replica.Members
+	18, // 30: keelson.replica.State.forks:type_name -> keelson.replica.Fork
+	10, // 31: keelson.replica.State.born:type_name -> keelson.replica.Position
+	1,  // 32: keelson.replica.State.lineage:type_name -> keelson.replica.Lineage
+	10, // 33: keelson.replica.Fork.at:type_name -> keelson.replica.Position
+	19, // 34: keelson.replica.Fork.founders:type_name -> keelson.replica.Members
+	20, // 35: keelson.replica.Members.list:type_name -> keelson.replica.Member
+	10, // 36: keelson.replica.Members.at:type_name -> keelson.replica.Position
+	21, // 37: keelson.replica.Members.placement:type_name -> keelson.replica.Placement
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -2067,14 +2159,14 @@ func file_internal_replica_replicapb_replica_proto_init() {
 	if File_internal_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_replica_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_replica_replicapb_replica_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,11 +93,14 @@ var bugs = []bug{
 		{"internal/replica/readmit.go", "range table.List {", "range table.List { if m.Id != r.home.member { continue }"},
 	}},
 	{"vouch-begins-no-era", []edit{
-		{"internal/replica/doubt.go", "d.term = r.nextEra(d.term)", ""},
+		{"internal/replica/doubt.go", "d.term = r.nextEra(d.term) + r.rand.Uint64N(firstTerms)", ""},
 	}},
 	{"silent-node-is-not-judged", []edit{
 		{"internal/replica/fence.go", "if diverged || past.LastTerm < below && below <= r.applied.term {", "if below < 0 {"},
 		{"internal/replica/fence.go", " && !r.contradicts(w.Past)", ""},
+	}},
+	{"higher-era-wins", []edit{
+		{"internal/replica/replica.go", "case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):", "case false:"},
 	}},
 	{"refusal-fences-nobody", []edit{
 		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
@@ -222,6 +225,7 @@ type pointedTest struct{ pkg, name string }
 var pointedTests = map[string]pointedTest{
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
+	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"silent-node-holds-nothing":       {simulator, "TestANodeWithAnotherHistoryCountsAsEmpty"},
