@@ -49,6 +49,8 @@ type Options struct {
 	// Shared is for a Driver that works for many clients, each of which says for itself what its stale reads must reflect.
 	// What one of them has heard of a run then does not send the others' stale reads to the leader.
 	Shared bool
+	// DoubtClock is for a Driver that has the same clock as the node which greets it.
+	DoubtClock bool
 	// ReplyRoom is for a Driver that works for many clients, and gives the room of the one that a request is for, or nil.
 	ReplyRoom func(context.Context) ReplyRoom
 	// CallersStopwatch, if set, gives the Stopwatch for a request whose context has none, or nil.
@@ -103,8 +105,8 @@ type Driver struct {
 	sessionPrefix []byte
 	// dialRefusal is why the last dialing was refused, if that is something for a person to mend.
 	dialRefusal atomic.Pointer[api.Error]
-	// clockOffsetMs is what to add to this machine's clock to get the cluster's.
-	clockOffsetMs atomic.Int64
+	// clock is nil while this machine's clock is in doubt.
+	clock atomic.Pointer[clockReading]
 	// effectsHeard counts the answers that told of a step's effects. Those may lie in another partition than
 	// the one that answered, whose index is then unknown. So the next stale read in each is made linearizable.
 	effectsHeard atomic.Uint64
@@ -165,6 +167,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	}
 	d.life, d.end = context.WithCancelCause(context.Background())
 	d.grant, d.sessionPrefix = first.greeting.Grant, first.greeting.SessionPrefix
+	d.compareClock(first.greeting.TimeMs)
 	s := &supervisor{Driver: d, main: first, mainPatience: nodePatience, directLinks: newDirectLinks()}
 	s.add(first)
 	d.running.Go(s.supervise)

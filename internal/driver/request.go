@@ -66,7 +66,8 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 
 	var pause Backoff
 	for {
-		reply, maybeApplied, err := d.submit(ctx, lane, cmd, how)
+		sentMs := d.clusterTime()
+		reply, maybeApplied, err := d.submit(ctx, lane, cmd, how, sentMs)
 		if err == nil {
 			return reply, maybeApplied, nil
 		}
@@ -74,7 +75,10 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 		if refusal.Code != api.Code_CODE_TOO_OLD {
 			return nil, false, err
 		}
-		d.clockOffsetMs.Store(refusal.TimeMs - time.Now().UnixMilli())
+		d.setClock(refusal.TimeMs)
+		if sentMs == longAgoMs {
+			continue
+		}
 		if maybeApplied {
 			return nil, false, err
 		}
@@ -113,13 +117,13 @@ func address(cmd *api.Command) *api.Error {
 }
 
 // submit gives the command a new id, and settles it under that id.
-func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how sending) (reply *api.Reply, maybeApplied bool, err error) {
+func (d *Driver) submit(ctx context.Context, lane *lane, cmd *api.Command, how sending, sentMs int64) (reply *api.Reply, maybeApplied bool, err error) {
 	turn, c := how.turn, d.newCall(cmd.Slot, cmd.WaitMs)
 	defer d.recycle(c)
 	cmd.Id = &c.id
 	defer func() { cmd.Id = nil }() // The call will soon be another command's.
 	session := lane.assignID(cmd)
-	cmd.Id.FirstSentMs = time.Now().UnixMilli() + d.clockOffsetMs.Load()
+	cmd.Id.FirstSentMs = sentMs
 	c.wire.Command, c.wire.AbandonOnClose, c.into = c.encode(cmd), how.abandonOnClose, how.into
 	var urgent bool
 	if c.renews, urgent = renewalIn(cmd); urgent && !d.opts.Shared {

@@ -87,6 +87,7 @@ func (g *Gateway) enter(conn *transport.Conn, client Client) bool {
 	defer g.mu.Unlock()
 	greeting := &api.Answer{
 		Node: g.node, Layout: client.sees(g.layout.Load(), g.public), Grant: client.Grant, SessionPrefix: client.Grant.SessionPrefix(),
+		TimeMs: max(g.Now().UnixMilli(), g.logTimeMs.Load()),
 	}
 	if g.ctx.Err() != nil || conn.Send(greeting) != nil {
 		return false

@@ -10,6 +10,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/transport"
@@ -46,6 +47,11 @@ type Sender interface {
 
 // Gateway is safe for concurrent use.
 type Gateway struct {
+	// Now is the node's wall clock. It may be replaced before the first client comes.
+	Now func() time.Time
+	// logTimeMs is the latest that NoteLogTime was told.
+	logTimeMs atomic.Int64
+
 	node   uint32
 	dial   Dial
 	layout atomic.Pointer[api.Layout]
@@ -65,10 +71,17 @@ type Gateway struct {
 
 // New makes the gateway of a node. It links to a partition when it first has a call for it.
 func New(node uint32, layout *api.Layout, dial Dial) *Gateway {
-	g := &Gateway{node: node, dial: dial, routes: map[Target]*route{}, clients: map[*transport.Conn]Client{}, public: layout.Public()}
+	g := &Gateway{Now: time.Now, node: node, dial: dial, routes: map[Target]*route{}, clients: map[*transport.Conn]Client{}, public: layout.Public()}
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	g.layout.Store(layout)
 	return g
+}
+
+// NoteLogTime takes a time that a partition has reached. So clients learn of a slow clock even if they share it with this node.
+func (g *Gateway) NoteLogTime(ms int64) {
+	for known := g.logTimeMs.Load(); ms > known && !g.logTimeMs.CompareAndSwap(known, ms); {
+		known = g.logTimeMs.Load()
+	}
 }
 
 // SetLayout takes a newer layout. Every client has it before any answer that was routed by it.

@@ -55,7 +55,8 @@ type loop struct {
 	timeUncertain bool
 
 	// heldSyncs counts the commands that wait in holdForPositions.
-	heldSyncs atomic.Int32
+	heldSyncs     atomic.Int32
+	checkProgress checkProgress
 
 	peers map[uint32]*peer
 	// relays holds the callbacks of the batches that the gateway has not answered.
@@ -194,9 +195,12 @@ func (l *loop) sampleFitness(now time.Duration) {
 	}
 }
 
-// reportClocks says why runs wait for the time, which nothing else would show.
+// reportClocks tells the gateway the time, and says in the log why runs wait for it.
 func (l *loop) reportClocks() {
 	at := partition.ViewTime(l.partition.Now(), 0)
+	if l.cfg.Gateway != nil {
+		l.cfg.Gateway.NoteLogTime(at.Now)
+	}
 	uncertain := l.leading && at.Uncertain()
 	if uncertain && !l.timeUncertain && l.cfg.Replica.Logger != nil {
 		l.cfg.Replica.Logger.Warn("the partition's clocks disagree, and too few answer to outvote the wrong one: "+

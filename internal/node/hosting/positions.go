@@ -3,8 +3,11 @@ package hosting
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,13 +29,47 @@ const (
 	// These bound the same for the whole process, since each takes a goroutine that no client's budget counts.
 	allHeldSyncs = 4 * maxHeldSyncs
 	allEndReads  = 1024
-	// endReadTime is how long a command is held at most. Its client then sends it again.
+	// endReadTime is how long a command is held at most. Its client then sends it again, and the check goes on where it was.
 	endReadTime = 2 * time.Second
+	// progressTime is how long that place is remembered.
+	progressTime = 10 * time.Second
 )
 
 var heldSyncs, endReads = semaphore.NewWeighted(allHeldSyncs), semaphore.NewWeighted(allEndReads)
 
 var errTooManySyncs = api.Errorf(api.Code_CODE_OVERLOADED, "too many consumer groups' positions are being checked: try again")
+
+// checkProgress remembers how many of a sync's first positions have passed, for the few whose check has run out of time.
+type checkProgress struct {
+	mu    sync.Mutex
+	syncs map[[sha256.Size]byte]passedPositions
+}
+
+type passedPositions struct {
+	count int
+	at    time.Time
+}
+
+func (p *checkProgress) passed(key [sha256.Size]byte) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if passed, ok := p.syncs[key]; ok && time.Since(passed.at) < progressTime {
+		return passed.count
+	}
+	return 0
+}
+
+func (p *checkProgress) note(key [sha256.Size]byte, count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.syncs == nil {
+		p.syncs = map[[sha256.Size]byte]passedPositions{}
+	}
+	maps.DeleteFunc(p.syncs, func(_ [sha256.Size]byte, old passedPositions) bool { return time.Since(old.at) >= progressTime })
+	if old, ok := p.syncs[key]; count > old.count && (ok || len(p.syncs) < maxHeldSyncs) {
+		p.syncs[key] = passedPositions{count, time.Now()}
+	}
+}
 
 // holdForPositions takes a request that saves positions, and submits it once they are checked. It reports false for any other.
 func (l *loop) holdForPositions(r *partition.Request) bool {
@@ -92,23 +129,34 @@ func (l *loop) checkPositions(ctx context.Context, namespace string, sync *api.S
 	for _, s := range reply.GetGroup().GetStreams() {
 		saved[s.Stream] = s
 	}
+	positions := slices.Concat(sync.Holding, sync.Releasing)
+	key := sha256.Sum256(append([]byte(namespace+"\x00"), api.Encode(sync)...))
+	from, passed := l.checkProgress.passed(key), make([]bool, len(positions))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxEndReads)
-	for _, position := range slices.Concat(sync.Holding, sync.Releasing) {
-		if old := saved[position.Stream]; position.Offset <= old.GetOffset() && position.GetEpoch() <= old.GetEpoch() {
-			continue
+	for i := from; i < len(positions) && err == nil; i++ {
+		position := positions[i]
+		check := func() error {
+			err := l.checkPosition(ctx, namespace, position)
+			passed[i] = err == nil
+			return err
 		}
-		// Without a place it reads for itself. To wait for one would be to wait for other groups, whose streams may be down.
-		if endReads.TryAcquire(1) {
+		switch old := saved[position.Stream]; {
+		case position.Offset <= old.GetOffset() && position.GetEpoch() <= old.GetEpoch():
+			passed[i] = true
+		case endReads.TryAcquire(1):
 			reads.Go(func() error {
 				defer endReads.Release(1)
-				return l.checkPosition(ctx, namespace, position)
+				return check()
 			})
-		} else if err := l.checkPosition(ctx, namespace, position); err != nil {
-			return cmp.Or(reads.Wait(), err)
+		default: // It reads for itself. To wait for a place would be to wait for other groups, whose streams may be down.
+			err = check()
 		}
 	}
-	return reads.Wait()
+	if err = cmp.Or(reads.Wait(), err); err != nil {
+		l.checkProgress.note(key, from+slices.Index(passed[from:], false))
+	}
+	return err
 }
 
 // checkPosition first asks any replica, which can answer without a leader. Only a linearizable read may refuse the position.

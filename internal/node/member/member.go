@@ -111,6 +111,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	}
 	m.detours = detour.New(life, detour.Config{Ping: m.ping, Helpers: m.helpers, Logger: cfg.Logger})
 	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
+	m.Gateway.Now = cfg.Now
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, Network: measured{m},
@@ -162,6 +163,7 @@ func (m *Member) connect(client gateway.Client) (*driver.Driver, error) {
 	return driver.Connect(m.life, driver.Options{
 		Addrs:         []string{m.cfg.Addr},
 		Shared:        true,
+		DoubtClock:    !client.Trusted,
 		OneConnection: true,
 		Dial: func(context.Context, string) (*transport.Conn, error) {
 			near, far := transport.Pipe()

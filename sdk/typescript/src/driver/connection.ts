@@ -5,6 +5,7 @@ import { ReplySchema, type Answer, type Reply } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
+import { ClusterClock } from "./clock.js";
 import { race } from "./dial.js";
 import type { Call } from "./frames.js";
 import { BadToken, type Link } from "./link.js";
@@ -51,6 +52,7 @@ export class Connection implements Owner {
   layout: Layout;
   /** What the ids of sessions must begin with. */
   readonly sessionPrefix: Uint8Array;
+  readonly clock: ClusterClock;
   readonly layoutChanged = new Bell();
   /** Where this process runs, or "". */
   readonly zone: string;
@@ -82,6 +84,7 @@ export class Connection implements Owner {
   private constructor(link: Link, reach: Reach) {
     this.layout = link.greeting.layout!;
     this.sessionPrefix = link.greeting.sessionPrefix;
+    this.clock = new ClusterClock(link.greeting.timeMs);
     this.zone = reach.zone;
     this.#links = new Links(this, reach);
     this.#links.start(link);

@@ -8,6 +8,7 @@ import { Code } from "../gen/api/errors_pb.js";
 import { RunStatus, StepKind } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
 import type { Activation, ClaimSchema } from "../gen/api/workers_pb.js";
+import { LONG_AGO_MS } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";
 import { MAX_COMMAND_BYTES, MAX_WAIT_MS } from "./limits.js";
@@ -61,8 +62,6 @@ export interface Claimed {
 export class Driver {
   readonly turns: Turns = new Turns(this);
   readonly #lanes = new Map<number, Lane>();
-  /** What to add to this machine's clock to get the cluster's. */
-  #clockMs = 0;
   /**
    * Counts the steps with effects that it has been told of. Those may lie in a partition that has given it no index since,
    * so the next stale read in each is made linearizable.
@@ -137,9 +136,9 @@ export class Driver {
       let request: Request | undefined;
       let reply: Reply | undefined;
       let abandoning: Promise<unknown> | undefined;
+      const firstSentMs = this.connection.clock.now();
       try {
         command.endsTurn = turn?.numberToEnd() ?? 0n;
-        const firstSentMs = BigInt(Date.now() + this.#clockMs);
         command.id = create(RequestIdSchema, {
           session: session.id,
           number: BigInt(number),
@@ -158,8 +157,8 @@ export class Driver {
         request?.end(); // The abandoning may need its room.
         if (request?.doubt && isLonePop(command)) await briefly((abandoning = this.#abandon(command, lane)));
         if (codeOf(error) !== Code.TOO_OLD) throw error;
-        this.#clockMs = Number((error as KeelsonError).refusal.timeMs) - Date.now();
-        if (request?.doubt) throw error;
+        this.connection.clock.set((error as KeelsonError).refusal.timeMs);
+        if (request?.doubt && firstSentMs !== LONG_AGO_MS) throw error;
         // Every copy was refused, so it is safe to begin again under a new id and a better clock.
       } finally {
         request?.end();

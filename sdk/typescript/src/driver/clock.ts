@@ -1,0 +1,30 @@
+/** A time of first sending with which no copy of a command can be applied. The refusal tells the cluster's time. */
+export const LONG_AGO_MS = 1n;
+/** How much of the retry window a wrong clock may take away. */
+const TOLERANCE_MS = 10_000;
+
+/**
+ * Relates this machine's wall clock to the cluster's time. A client that learned of its wrong clock only from the refusal of a command
+ * might have sent a copy that went unanswered, and could not begin again.
+ */
+export class ClusterClock {
+  /** What to add to the wall clock, and how far that was ahead of the monotonic one then. There is none while the clock is in doubt. */
+  #reading?: { offsetMs: number; aheadMs: number };
+
+  /** Trusts this machine's clock if a node's agrees with it. */
+  constructor(nodeMs: bigint) {
+    if (nodeMs === 0n || Math.abs(Number(nodeMs) - Date.now()) <= TOLERANCE_MS) this.set(BigInt(Date.now()));
+  }
+
+  set(clusterMs: bigint): void {
+    const now = Date.now();
+    this.#reading = { offsetMs: Number(clusterMs) - now, aheadMs: now - performance.now() };
+  }
+
+  /** Gives LONG_AGO_MS if the clock has not been checked, or has been stepped since. */
+  now(): bigint {
+    const now = Date.now();
+    if (!this.#reading || Math.abs(now - performance.now() - this.#reading.aheadMs) > TOLERANCE_MS) return LONG_AGO_MS;
+    return BigInt(now + this.#reading.offsetMs);
+  }
+}
