@@ -33,6 +33,8 @@ type StepRecord struct {
 	Result  []byte
 	Err     error
 	Effects []EffectRecord
+	// ResultOmitted means that Result is left out, since it came from a call in a branch when the history was full. The run has it.
+	ResultOmitted bool
 	// Compensating means that it belongs to a [Run.Compensate].
 	Compensating bool
 }
@@ -69,7 +71,7 @@ func (s sealer) historyOf(record *api.HistoryResult) *History {
 	for _, e := range record.Events {
 		step := StepRecord{
 			Place: worker.PlaceName(e.Place), Name: e.Name, Kind: stepKindOf(e.Kind), Time: timeOf(e.TimeMs),
-			Result: s.show(e.Result), Err: s.showFailure(e.Failure), Compensating: e.Compensating,
+			Result: s.show(e.Result), Err: s.showFailure(e.Failure), Compensating: e.Compensating, ResultOmitted: e.ResultApart != 0,
 		}
 		for _, r := range e.Effects {
 			effect := EffectRecord{Kind: r.Kind, Name: r.Name, Sent: r.Sent, Position: r.Position, Number: r.Number}

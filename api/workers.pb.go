@@ -1074,7 +1074,10 @@ type Event struct {
 	// Only for a wait: its result is that of a child, and not a signal's payload.
 	FromChild bool `protobuf:"varint,52,opt,name=from_child,json=fromChild,proto3" json:"from_child,omitempty"`
 	// Only for a wait that a signal ended: the signal's name, unless that is the step's name too.
-	Signal        string `protobuf:"bytes,53,opt,name=signal,proto3" json:"signal,omitempty"`
+	Signal string `protobuf:"bytes,53,opt,name=signal,proto3" json:"signal,omitempty"`
+	// Only for a call in a branch whose result the history had no room for: this numbers the results that are kept apart, from 1.
+	// Such an event comes without its result in an activation and in a history. AwaitStep gives it whole.
+	ResultApart   uint32 `protobuf:"varint,54,opt,name=result_apart,json=resultApart,proto3" json:"result_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1215,13 @@ func (x *Event) GetSignal() string {
 		return x.Signal
 	}
 	return ""
+}
+
+func (x *Event) GetResultApart() uint32 {
+	if x != nil {
+		return x.ResultApart
+	}
+	return 0
 }
 
 // EffectRecord says what one effect of a step did, without its payload.
@@ -2229,7 +2239,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xfb\x03\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\x9e\x04\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2249,7 +2259,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"deadlineMs\x12\x1d\n" +
 	"\n" +
 	"from_child\x184 \x01(\bR\tfromChild\x12\x16\n" +
-	"\x06signal\x185 \x01(\tR\x06signal\"\xb5\x01\n" +
+	"\x06signal\x185 \x01(\tR\x06signal\x12!\n" +
+	"\fresult_apart\x186 \x01(\rR\vresultApart\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -17,7 +17,7 @@ Home lets a call use half of the reserve, which has grown from 1 MiB to 4 MiB, a
 before its code runs. It does not refuse the first that a branch comes to in an activation, since a former holder may have made that one.
 
 If home refuses a call that may have been made, the run is blocked, as it is for any other result that cannot be stored. A deploy with a smaller result repeats the call under
-the same key. That covers a permanent failure whose details do not fit, and the calls of a wide parallel step that overrun the reserve together.
+the same key. That covers a permanent failure whose details do not fit.
 
 ## Test
 
@@ -30,7 +30,7 @@ the same key. That covers a permanent failure whose details do not fit, and the 
 ## Review
 
 A second reader ran 150 calls of 100 kB in one parallel step. None that had been made was reported as refused. The run was blocked, and a cancel then ended it, with its compensation.
-That block is a known issue, G14b: the sizes are known only once the calls have been made, and the history has no room for them.
+That block was G14b, which has [a fix of its own](bug-G14b-results-that-are-kept-apart.md).
 
 A former holder could have gone on to a call from a step that only its site had answered. That leaves no gap, since no run is claimed while a step of it is out.
 The two changed tests follow the new behaviour. "large step" now checks the refusal on a commit, and `refused-call.test.ts` has the call.

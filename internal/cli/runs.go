@@ -112,6 +112,7 @@ func (g *globals) workflowHistory() *cobra.Command {
 			return printList(s, listOf(reply.GetHistory().GetEvents()), 0, []any{"STEP", "NAME", "KIND", "TIME", "OUTCOME", "EFFECTS"},
 				func(e *api.Event) []any {
 					outcome := choose(e.Failure == nil, brief(e.Result), "failed: "+brief([]byte(failureText(e.Failure))))
+					outcome = choose(e.ResultApart == 0, outcome, "(a result that is kept apart)")
 					return []any{placeName(e.Place), e.Name, enumName(e.Kind, "STEP_KIND_"), stamp(e.TimeMs), outcome, effectsText(e.Effects)}
 				})
 		})

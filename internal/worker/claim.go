@@ -71,6 +71,7 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 	r.main.heard = claimed
 	defer func() { r.main.unwound(recover()) }()
 	r.awaitProbation()
+	r.fetchResults()
 	r.play()
 }
 

@@ -131,3 +131,19 @@ var kindNames = func() map[api.StepKind]string {
 func PlaceName(place *api.Place) string {
 	return place.GetBranch() + decimal(place.GetNumber())
 }
+
+// fetchResults completes the events whose results are kept apart from the history.
+func (r *run) fetchResults() {
+	for _, event := range r.History {
+		if event.ResultApart == 0 {
+			continue
+		}
+		question := &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: event.Place}}
+		reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{Namespace: r.worker.Namespace, Kind: question})
+		whole := reply.GetStep().GetEvent()
+		if err != nil || whole == nil {
+			r.leave(r.handBack())
+		}
+		event.Result, event.ResultApart = whole.GetResult(), 0
+	}
+}

@@ -16,6 +16,12 @@ func Replay(config Config, h *api.HistoryResult) error {
 	if config.Handlers[info.GetWorkflow()] == nil {
 		return fmt.Errorf("the history is of the workflow %q, which this worker does not handle", info.GetWorkflow())
 	}
+	for _, event := range h.Events {
+		if event.ResultApart != 0 {
+			return fmt.Errorf("run %s/%s cannot be replayed, since the result of step %s was too much for its history, and is kept apart",
+				info.Workflow, info.RunId, PlaceName(event.Place))
+		}
+	}
 	w := &worker{Config: Config{Handlers: config.Handlers, Sources: config.Sources}}
 	version := w.versionOf(info.Workflow)
 	if version < info.NeedsVersion {

@@ -78,6 +78,10 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 	r.tx.Spend(len(all) * eventWork)
 	last := slices.IndexFunc(all, func(e *api.Event) bool { return e.Place.Branch == "" && e.Place.Number+1 == from })
 	events := all[:last+1] // none for a fork from step 0
+	if slices.ContainsFunc(events, func(e *api.Event) bool { return e.ResultApart != 0 }) {
+		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "the history of run %q had overflowed by step %d, and a fork cannot copy that: "+
+			"fork it from before the parallel step that has filled it", r.id, from)
+	}
 	inherits := slices.ContainsFunc(events, couldBeUndone)
 	if inherits && r.Heir != "" {
 		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has passed its effects on to its fork %q, and two runs must not both "+

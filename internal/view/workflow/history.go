@@ -91,7 +91,7 @@ func (r *run) eventAt(place *api.Place) *api.Event {
 	for piece := range r.piecesBackward(r.History) {
 		for data := range encodedEvents(piece) {
 			if bytes.HasPrefix(data, prefix) {
-				return decodeEvent(data)
+				return r.withResult(decodeEvent(data))
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func (r *run) pauseIfStuck(step *api.Step) (paused bool) {
 
 // isFull tells whether the history has reached one of its ordinary limits.
 func (r *run) isFull() bool {
-	return int(r.Steps) >= api.MaxHistorySteps || tapeSize(r.History) >= api.MaxHistoryBytes
+	return int(r.Steps) >= api.MaxHistorySteps || tapeSize(r.History) >= api.MaxHistoryBytes || r.Overflow != nil
 }
 
 // room is how many more bytes a step may add to the history.
@@ -166,7 +166,7 @@ func (r *run) checkLimits(step *api.Step, isOpen bool) *api.Error {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "step %q of run %q would take its history over %d steps: "+
 			"continue as new before that", step.Name, r.id, api.MaxHistorySteps)
 	}
-	if eventBytes(step) > r.room(step) {
+	if eventBytes(step) > r.room(step) && !r.overflows(step) {
 		return errHistoryFull(step)
 	}
 	return nil

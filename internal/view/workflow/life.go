@@ -125,7 +125,7 @@ func (r *run) conclude() {
 // It drops the trace, which might otherwise never end.
 func (r *run) continueAsNew() {
 	r.rememberBeginning()
-	r.eraseTape(r.History)
+	r.eraseHistory()
 	r.eraseTape(r.Input)
 	r.extendTape(r.Input, r.Ending.Result)
 	r.Incarnation = hash(r.Incarnation, r.id)

@@ -251,7 +251,7 @@ func removePast(tx *state.Tx, row state.Key) (rows int) {
 		return 1
 	}
 	tx.Delete(row)
-	return 1 + r.eraseTape(r.Input) + r.eraseTape(r.History)
+	return 1 + r.eraseTape(r.Input) + r.eraseHistory()
 }
 
 // isStartedAgain tells whether a start comes from the very step that started this child. A parent repeats

@@ -152,7 +152,7 @@ func (r *run) indexState() indexState {
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 &&
-			r.Input.Number == 0 && r.History.Number == 0 && r.SignalKeys.Number == 0
+			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0
 	}
 	return s
 }
@@ -316,7 +316,7 @@ func (r *run) remove() (rows int) {
 	r.reindex(indexState{})
 	r.tx.Delete(r.key)
 	r.closeMailbox(&r.Signals)
-	rows = 1 + r.eraseTape(r.Input) + r.eraseTape(r.History) + r.eraseTape(r.SignalKeys) + r.forgetChildren()
+	rows = 1 + r.eraseTape(r.Input) + r.eraseHistory() + r.eraseTape(r.SignalKeys) + r.forgetChildren()
 	sendNotice(r.tx, r.outbox...)
 	return rows
 }

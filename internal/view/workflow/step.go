@@ -106,6 +106,8 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		event = r.wait(step)
 	case step.Kind == api.StepKind_STEP_KIND_SET_ASIDE:
 		return r.setAside(step)
+	case r.overflows(step):
+		event = r.recordApart(step)
 	case step.Finish != nil:
 		return r.recordLast(step), nil
 	default:

@@ -100,6 +100,8 @@ export interface StepRecord extends StepIdentity {
   time: Date;
   /** As it is stored. */
   result: Uint8Array;
+  /** The result is left out, since it came from a call in a branch when the history was full. The run has it. */
+  resultOmitted?: true;
   /** What it threw. */
   failure?: Failure;
   /** Its writes, such as a "put" to some key. Those through the outbox are `sent`. */
@@ -310,6 +312,7 @@ function stepRecordOf(event: Event, sealer: Sealer): StepRecord {
     ...identityOf(event),
     time: new Date(Number(event.timeMs)),
     result: sealer.show(event.result),
+    ...(event.resultApart > 0 && { resultOmitted: true }),
     failure: event.failure && new Failure(sealer.showFailure(event.failure)),
     effects: event.effects.map(({ kind, name, sent }) => ({ kind, name, sent })),
     compensating: event.compensating,

@@ -61,6 +61,7 @@ function step(event, run) {
     time(event.timeMs, `+${duration(num(event.timeMs) - num(run.createdAtMs))}`),
     timer ? h("p.quiet", "Ended by its timer.") : failure && h("pre.failure", failure.message ?? word(failure.kind)),
     result && !isShort(result) && value(result),
+    event.resultApart && h("p.quiet", "Its result is kept apart, since the history was full."),
     effects && h("ul.effects", effects.map((effect) => h("li", h("span.tag", effect.kind), describe(effect)))));
 }
 

@@ -146,6 +146,8 @@ type Run struct {
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
 	// See Activation.input_version.
 	InputVersion *uint32 `protobuf:"varint,141,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
+	// The results that are kept apart from the history, one in each chunk. See overflow.go.
+	Overflow *Tape `protobuf:"bytes,142,opt,name=overflow,proto3" json:"overflow,omitempty"`
 	// The places at which a site has refused a request, and which are not yet written.
 	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
 	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
@@ -665,6 +667,13 @@ func (x *Run) GetInputVersion() uint32 {
 		return *x.InputVersion
 	}
 	return 0
+}
+
+func (x *Run) GetOverflow() *Tape {
+	if x != nil {
+		return x.Overflow
+	}
+	return nil
 }
 
 func (x *Run) GetRefusedPlaces() []*RefusedPlace {
@@ -2202,7 +2211,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xe9\x15\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xa3\x16\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2280,7 +2289,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\breleased\x18| \x01(\bR\breleased\x12\x19\n" +
 	"\bdoubt_ms\x18} \x01(\x03R\adoubtMs\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12)\n" +
-	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x12J\n" +
+	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x128\n" +
+	"\boverflow\x18\x8e\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\boverflow\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
 	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequestsB\x10\n" +
 	"\x0e_input_version\"k\n" +
@@ -2475,32 +2485,33 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	24, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	1,  // 18: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	25, // 19: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	20, // 20: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	25, // 21: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	8,  // 22: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	26, // 23: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	27, // 24: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	24, // 25: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	14, // 26: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	28, // 27: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 28: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	29, // 29: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	30, // 30: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	20, // 31: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	26, // 32: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	21, // 33: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	21, // 34: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	24, // 35: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	8,  // 36: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 37: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	31, // 38: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	8,  // 18: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
+	1,  // 19: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
+	25, // 20: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	20, // 21: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	25, // 22: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	8,  // 23: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	26, // 24: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	27, // 25: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	24, // 26: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	14, // 27: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	28, // 28: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 29: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	29, // 30: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	30, // 31: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	20, // 32: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	26, // 33: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	21, // 34: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	21, // 35: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	24, // 36: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	8,  // 37: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 38: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	31, // 39: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }

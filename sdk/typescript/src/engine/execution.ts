@@ -1,10 +1,11 @@
 import { inspect } from "node:util";
-import { Bell, drained, leaseClock, never } from "../async.js";
+import { Bell, drained, ignore, leaseClock, never } from "../async.js";
+import { partOf } from "../driver/driver.js";
 import { enclosing } from "../enclosing.js";
 import { invalid } from "../errors.js";
 import { newFailure } from "../failure.js";
 import { Failure_Kind, type Failure } from "../gen/api/runs_pb.js";
-import type { Activation, Finish, Yield } from "../gen/api/workers_pb.js";
+import type { Activation, Event, Finish, Yield } from "../gen/api/workers_pb.js";
 import { Branch } from "./branch.js";
 import { STUCK_MS, type Handler } from "./config.js";
 import { describeStep, History } from "./history.js";
@@ -99,6 +100,7 @@ export class Execution {
       const { activation, history } = this;
       if (this.probation) await this.probation.begin();
       else if (this.mustMakeRoom) this.stop(HAND_BACK);
+      for (const event of activation.history) if (event.resultApart > 0 && !this.stopped) await this.#fetchResult(event);
       if (this.stopped) return;
       this.lease?.config.observe?.(activation.first ? "acknowledged" : history.unmatched > 0 ? "replayed" : "found", activation);
       const main = new Branch(this, "");
@@ -106,6 +108,16 @@ export class Execution {
     } catch (bug) {
       await this.panic(bug);
     }
+  }
+
+  /** Completes an event whose result is kept apart from the history. */
+  async #fetchResult(event: Event): Promise<void> {
+    if (!this.lease) throw new Error("the run cannot be replayed, since some results were too much for its history, and are kept apart");
+    const kind = { case: "awaitStep", value: { hold: this.activation.hold, place: event.place } } as const;
+    const reply = await this.lease.config.driver.ask({ kind }).catch(ignore);
+    const whole = reply && partOf(reply, "step").event;
+    if (whole) [event.result, event.resultApart] = [whole.result, 0];
+    else this.stop(HAND_BACK);
   }
 
   /** Refuses a request through the client from between the steps. It blocks the run too, since the code could catch the error. */
