@@ -82,14 +82,6 @@ func TestACallWhoseOutcomeCannotBeRecordedBlocksItsRun(t *testing.T) {
 	}
 }
 
-func (f fixture) endedOrBlocked(id string) (info keelson.RunInfo) {
-	f.cluster.Await("the run to end or be blocked", func() bool {
-		info, _ = f.client.DescribeRun(f.ctx, id)
-		return info.Err != nil || !info.EndedAt.IsZero()
-	})
-	return info
-}
-
 // Each result is small, and all calls are under way before the history is full. Together they take more than the reserve has for them.
 func TestTheCallsOfAWideParallelThatFillTheHistoryDoNotBlockTheRun(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory})

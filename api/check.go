@@ -161,3 +161,6 @@ func CheckStepName(name string) *Error {
 	k.name("step's name", name)
 	return k.err
 }
+
+// LongAgoMs is a RequestId.FirstSentMs that is always refused as too old. A client that doubts its clock learns the time from the refusal.
+const LongAgoMs = 1

@@ -3,6 +3,7 @@
 ## How it showed
 
 150 calls of 100 kB ran in one parallel step. All had been made when the history filled, the last ones could not be recorded, and the run was blocked until a deploy or a cancel.
+Found by a second reader of the fix for G14.
 
 ## Cause
 

@@ -4,6 +4,7 @@
 
 A client's clock was an hour slow, and the answer to its first write was lost. It got `too_old`, with an unknown outcome. So did HTTP callers of a node with such a clock.
 A clock that was nearly ten minutes slow was never corrected, and left only seconds for retries.
+W3 was found by the check of the promises on real processes, and lead 28 by the review before this round.
 
 ## Cause
 
@@ -15,13 +16,18 @@ The greeting has the node's time, or the latest log time of its replicas if that
 Both SDKs then send commands with a time at which no copy can be applied. The refusal gives the partition's time, and it is safe to begin again whatever was lost. A node's own client, which serves
 HTTP and gRPC, has no second clock to compare, and so always begins in that way. That a command applies only once still depends on no client's clock.
 
+A second reader found two holes in the first version. A partition whose time was in the first ten minutes of 1970 would have applied such a command, so that time is now refused whatever the partition's is.
+And a client followed a partition's time back, though that may trail and then jump, which would have left it with a slow clock.
+`TestWallClocksThatAreSteppedForwardEndNoLeaseEarly` failed once in that way. A client now keeps a clock that is ahead by up to an hour.
+
 ## Test
 
-`TestAClientWithASlowClockLearnsTheOutcomeOfItsFirstWrite`, `TestAClientWithASlowClockHasTheWholeRetryWindow`, `TestANodesOwnClientChecksItsClockBeforeItsFirstWrite` and `slow-clock.test.ts`.
+`TestAClientWithASlowClockLearnsTheOutcomeOfItsFirstWrite`, `TestAClientWithASlowClockHasTheWholeRetryWindow`, `TestANodesOwnClientChecksItsClockBeforeItsFirstWrite`,
+`TestAClientDoesNotFollowATimeThatTrails`, `TestACommandThatAsksForTheTimeNeverRuns` and `slow-clock.test.ts`. A node's own client is tested as a driver, and not with a slow clock behind HTTP.
 
 ## Cost
 
-Protocol: one field in the greeting. One more commit for a node's first write over HTTP or gRPC, and for that of a client whose clock is in doubt.
+Protocol: one field in the greeting, and a `first_sent_ms` of 1 is always refused. One more commit for a node's first write over HTTP or gRPC, and for that of a client whose clock is in doubt.
 
 ## Relatives
 

@@ -25,13 +25,13 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 19 | A restore that fails late cannot be repeated. | Real, and fixed. |
 | 20 | An empty node takes a removed node's place. | Real, and fixed while any node that knows of the removal answers. |
 | 21 | A site's refusal is dropped behind a slow relay. | Real, and fixed with N1. |
-| 22 | A large group on a slow link never saves its positions. | Not examined. |
+| 22 | A large group on a slow link never saves its positions. | Real for the check alone, and [fixed](bug-lead22-large-group-slow-link.md). |
 | 23 | A node that restarts often is never fully scrubbed. | Real, and fixed. |
 | 24 | TypeScript's watch can throw a `TypeError`. | Real, and fixed. |
 | 25 | Leaders' queues are not bounded for the node. | Real. The queues are [bounded now](bug-lead25-queues-of-many-partitions.md). The replicas' write buffers are not, which is the known issue L25. |
 | 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | All four are real. [The last three are fixed](bug-lead26-scrapes-flows-and-terminals.md), and the certificate is the known issue L26. |
 | 27 | A quota counts as a failed disk, and an idle store keeps dead blob files. | Both are real. The first is fixed, and the second is open as L27. |
-| 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real by reading, and not fixed. It gives "outcome unknown". W3 is its relative. |
+| 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real, and [fixed with W3](bug-W3-slow-client-clock.md). |
 | 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Real, and the price of bounded memory. [The guide now says so](bug-lead29-a-calls-key-outlives-its-record.md). |
 | 30 | The report of a recovery does not say that a refused write can come back. | Real, and the report now says so. |
 | 31 | The limits and the guide to encryption are out of date. | Real, and both pages are corrected. |

@@ -3,7 +3,7 @@ package driver
 import "time"
 
 // SkewClock makes the Driver's clock wrong.
-func (d *Driver) SkewClock(by time.Duration) { d.setClock(time.Now().Add(by).UnixMilli()) }
+func (d *Driver) SkewClock(by time.Duration) { d.setOffset(by.Milliseconds()) }
 
 const SearchTime = searchTime
 

@@ -76,7 +76,7 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 			return nil, false, err
 		}
 		d.setClock(refusal.TimeMs)
-		if sentMs == longAgoMs {
+		if sentMs == api.LongAgoMs {
 			continue
 		}
 		if maybeApplied {

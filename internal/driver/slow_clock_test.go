@@ -75,3 +75,22 @@ func TestANodesOwnClientChecksItsClockBeforeItsFirstWrite(t *testing.T) {
 		}
 	})
 }
+
+// The partition's time may yet jump to the true one, and a client that had followed it back would then have a slow clock.
+func TestAClientDoesNotFollowATimeThatTrails(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Configure: func(_ int, cfg *node.Config) {
+		cfg.Now = func() time.Time { return time.Now().Add(-api.RetryWindow) }
+	}})
+	var sentMs int64
+	p := &tap{onCall: func(r *request) *api.Error {
+		sentMs = max(sentMs, r.command.Id.GetFirstSentMs())
+		return nil
+	}}
+	began := time.Now()
+	connect(t, p, cluster.Addrs...).do(increment("n"))
+	p.locked(func() {
+		if sent := time.UnixMilli(sentMs); began.Sub(sent) > time.Minute {
+			t.Errorf("it was sent at %v, and says %v", began, sent)
+		}
+	})
+}

@@ -120,7 +120,7 @@ func knownAnswer(tx *state.Tx, cmd *api.Command, session *viewpb.Session) ([]byt
 			return reply, true
 		}
 	}
-	if id.FirstSentMs < tx.Now-windowMs || id.FirstSentMs > tx.Now+aheadMs {
+	if id.FirstSentMs == api.LongAgoMs || id.FirstSentMs < tx.Now-windowMs || id.FirstSentMs > tx.Now+aheadMs {
 		return tooOld(tx, "the request was first sent too long ago to be judged, or the client's clock is wrong"), true
 	}
 	return nil, false

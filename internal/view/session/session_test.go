@@ -134,3 +134,13 @@ func onceAlone(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	defer ledger.Close(tx)
 	return ledger.Once(tx, cmd, run)
 }
+
+// A client begins such a command again even if it is in doubt. Machines without a battery for their clocks start in 1970.
+func TestACommandThatAsksForTheTimeNeverRuns(t *testing.T) {
+	tx := statetest.New(t)
+	tx.Now = 5000
+	onceAlone(tx, request(1, 0, api.LongAgoMs), func() []byte {
+		t.Error("it ran")
+		return nil
+	})
+}

@@ -6,6 +6,7 @@ import { connect as dial, createServer, type AddressInfo, type Socket } from "no
 import { test, type TestContext } from "node:test";
 import { queue } from "keelson";
 import { ignore } from "../src/async.js";
+import { ClusterClock } from "../src/driver/clock.js";
 import { parseAddr } from "../src/driver/link.js";
 import { open } from "./fixture.js";
 
@@ -45,3 +46,10 @@ for (const when of ["before", "after"]) {
     assert.equal(await jobs.popFrom(client, { route: "r" }), undefined);
   });
 }
+
+test("a client does not follow a time that trails", () => {
+  const began = BigInt(Date.now());
+  const clock = new ClusterClock(began - 600_000n);
+  clock.set(began - 600_000n);
+  assert.ok(clock.now() > began - 60_000n);
+});

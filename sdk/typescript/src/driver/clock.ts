@@ -2,6 +2,8 @@
 export const LONG_AGO_MS = 1n;
 /** How much of the retry window a wrong clock may take away. */
 const TOLERANCE_MS = 10_000;
+/** Well within what a partition lets a clock be ahead. */
+const HARMLESS_LEAD_MS = 3_600_000;
 
 /**
  * Relates this machine's wall clock to the cluster's time. A client that learned of its wrong clock only from the refusal of a command
@@ -16,9 +18,11 @@ export class ClusterClock {
     if (nodeMs === 0n || Math.abs(Number(nodeMs) - Date.now()) <= TOLERANCE_MS) this.set(BigInt(Date.now()));
   }
 
+  /** Keeps a clock that is a little ahead. A partition's time may trail and then jump, so to follow it back could make a right clock slow. */
   set(clusterMs: bigint): void {
     const now = Date.now();
-    this.#reading = { offsetMs: Number(clusterMs) - now, aheadMs: now - performance.now() };
+    const gapMs = Number(clusterMs) - now;
+    this.#reading = { offsetMs: gapMs < 0 && gapMs >= -HARMLESS_LEAD_MS ? 0 : gapMs, aheadMs: now - performance.now() };
   }
 
   /** Gives LONG_AGO_MS if the clock has not been checked, or has been stepped since. */
