@@ -120,6 +120,7 @@ var promises = []promise{
 	exercised("7l", "An entry that kills its replicas is quarantined, other partitions go on, and refusing it loses nothing.", record.Poison),
 	exercised("7m", "A drain and a replacement end while a link between two nodes stays cut.", record.LastingCut),
 	exercised("7n", "They end while a disk stays full during a split, or a spare's disk has failed.", record.LastingDisks),
+	exercised("7o", "Two histories are reported on both sides, nothing is deleted, and an operator can go on with one.", record.TwoHistories),
 	promised("8a", "A queue's concurrency limits hold, for all keys and for each.", queuesKeepToTheirConcurrency),
 	promised("8b", "A queue's rate limit holds in every window.", queuesKeepToTheirRate),
 	promised("8c", "A workflow's concurrency limit holds.", workflowsKeepToTheirConcurrency),
@@ -145,6 +146,7 @@ var promises = []promise{
 	exercised("12a", "Values, names, operations, records, signals, steps and branches work up to their limits, and no further.", record.AtTheLimits),
 	exercised("12b", "No request with extreme fields, and no noise, meets a bug or stops a partition.", record.WildRequests),
 	exercised("12c", "When 500,000 timers and leases come due at once, all are handled, and other work is served within 5 s.", record.Wave),
+	exercised("12d", "Connections that never finish their requests make a node hold a bounded amount, and others are answered.", record.Hoarders),
 	exercised("13a", "A replay fails if the code no longer matches the history.", record.ChangedCode),
 	exercised("13b", "\"keelson dev\" keeps its data through a restart.", record.Dev),
 }

@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -194,6 +195,29 @@ func (s *script) wildValue(field protoreflect.FieldDescriptor, zero protoreflect
 		return protoreflect.ValueOfFloat64([]float64{0.5, -1, 1e-300, math.Inf(1), math.NaN()}[s.IntN(5)])
 	}
 	return zero
+}
+
+// hoarders sends one node all but the last byte of requests that add up to 4 GiB, beside a client that has no other node.
+func hoarders(s *script) {
+	const connections, size = 1024, 4 << 20
+	n, body := s.nodes[0], []byte(`{"key":"k","value":"`+strings.Repeat("A", size))
+	client := s.connectWith(func(o *keelson.Options) { o.Addr, o.OneConnection = n.addr, true })
+	for range connections {
+		conn := need(net.Dial("tcp", n.addr))
+		s.ending = append(s.ending, func() { conn.Close() })
+		go func() { // the node may hang up as it likes
+			_, _ = fmt.Fprintf(conn, "POST /keelson.v1.Keys/Put HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n", n.addr, size)
+			_, _ = conn.Write(body[:size-1])
+		}()
+	}
+	for i := range 150 {
+		s.find("a write beside them", codeOf(texts.Put(s.within(5*time.Second), client, strconv.Itoa(i), "")), "ok")
+		time.Sleep(100 * time.Millisecond)
+	}
+	var peak int
+	_, rest, _ := strings.Cut(string(need(os.ReadFile(fmt.Sprint("/proc/", n.pid.Load(), "/status")))), "VmHWM:")
+	need(fmt.Sscan(rest, &peak))
+	s.find(fmt.Sprintf("whether the node's peak of %d KiB is under 1 GiB", peak), peak < 1<<20, true)
 }
 
 // wave has 250,000 timers and as many leases come due at one time, beside a client, a queue and a workflow that are to be served meanwhile.

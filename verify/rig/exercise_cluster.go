@@ -237,6 +237,33 @@ func lostMajority(s *script) {
 	s.find("the key", s.textAt(s.connect(), "k"), "kept")
 }
 
+// twoHistories lets the nodes that a recovery has given up go on by themselves, and then follows docs/operations.md.
+func twoHistories(s *script) {
+	layout, heir, lost := s.layout(), s.nodes[0], s.nodes[1:]
+	at := func(n *node) *keelson.Client { return s.connectWith(func(o *keelson.Options) { o.Addr = n.addr }) }
+	alone := func(n *node) *Cluster { return &Cluster{Program: s.Program, Addrs: []string{n.addr}} }
+	stop(lost...)
+	s.eventually("the recovery is taken", func() bool { return s.recoverWithout(layout, lost...) })
+	s.must(texts.Put(s.soon(), at(heir), "k", "the-true-side"))
+	stop(heir)
+	s.start(lost...)
+	s.must(alone(lost[0]).Configure("--replace-after", "1h"), texts.Put(s.soon(), at(lost[0]), "k", "the-wrong-side"))
+	s.start(heir)
+	for _, n := range s.nodes {
+		s.eventually(n.addr+" reports two histories", func() bool {
+			status, err := alone(n).run(10*time.Second, "cluster", "status")
+			return strings.Contains(strings.ToLower(fmt.Sprint(string(status), err)), "two histories")
+		})
+	}
+	stop(lost...)
+	need(alone(heir).run(settleTime, "cluster", "vouch", "--force"))
+	s.find("the key on the true side", s.textAt(at(heir), "k"), "the-true-side")
+	for _, n := range lost {
+		entries := need(alone(n).run(settleTime, "debug", "log", n.disk))
+		s.find("whether a folder of the wrong side still has its write", strings.Contains(string(entries), "the-wrong-side"), true)
+	}
+}
+
 // lostSite has runs take steps in another partition, which loses its last entries while theirs loses none. Each step counts in a key of its own.
 func lostSite(s *script) {
 	const runs, steps = 40, 60
