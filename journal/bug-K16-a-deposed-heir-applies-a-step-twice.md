@@ -26,11 +26,23 @@ A second reader sent the next attempt to another site, before the recovery and a
 to each of those first, marked to be skipped. An old success is ahead of the skip and becomes the outcome. Otherwise the step is tried again. `TestAStepThatGoesElsewhereAfterARecoveryWaitsForItsFormerSite` fails without that.
 It costs a few bytes for each refusal, and after a recovery one more attempt for each such slot.
 
-**Before that, it is open** (`TestAStepThatIsTriedAgainAtAnotherSiteIsNotAppliedTwice`). Take two stories. In one the majority has refused the request, and the step has gone elsewhere. In the other the deposed leader's entry was committed and
-acknowledged. The heir's disk is the same in both, and in the second it must keep the entry. So no rule of the site can be right in both, and the other site has long committed. Two ways are left, and neither was built:
+**Before that, the heir must not bring the old success back.** Take two stories. In one the majority has refused the request, and the step has gone elsewhere. In the other the deposed leader's entry was committed and
+acknowledged. The heir's disk is the same in both, so it cannot tell them apart by itself. But home can: it acts on a refusal only once that has come as a message, and it keeps a mark for each term of each sender.
 
-- Home acts on a refusal only when *every* replica of the site has it. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.
-- The heir asks each home about the requests in its unconfirmed entries before it applies them, and cuts its log at the first that was refused. Homes would have to keep refusals beyond the ends of their runs, and a recovery
-  would wait for other partitions. That fails where home has lost entries too, which is the usual case, since partitions share nodes.
+So an heir that has unconfirmed entries first asks all nodes whether any replica has applied a message of its partition from a later term than its own last entry's, with a number above its own counter.
+If one has, the heir is *overtaken*. It applies only what it knows to be committed, and drops the rest. Otherwise it keeps all, as before.
 
-The run is paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
+- **Why that is enough.** A log has all that was committed before the term of its last entry, and agrees with that term's leader. So only a leader of a later term can have replaced one of its entries, and the refusal came from such a leader.
+- **Why it is allowed.** The message shows that the heir lacks committed entries, so this recovery loses writes in any case. All that is dropped is later than the time in the report of `cluster recover`.
+  The heir ends up like one that had stopped a few entries sooner, which needs no new rule.
+- **Why the counter.** The terms of a majority that an earlier recovery gave up may be higher than the heir's, but the counter has leapt past their numbers.
+
+`TestAStepThatIsTriedAgainAtAnotherSiteIsNotAppliedTwice` showed the bug. Its heir used to keep its last entry by the test's own hand, and now does so unless home's marks say otherwise.
+`TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf` has whole nodes, and `TestAnHeirThatWasOvertakenDropsWhatItDidNotKnowToBeCommitted` the replica. The mutant is `overtaken-heir-keeps-all`.
+
+**Cost.** An overtaken heir also drops entries that had been acknowledged, if it had not heard of their commit. That is at most the number that the report calls unconfirmed. Each heir asks every node once, and waits up to two seconds for one that is silent. Nodes have a new call.
+
+**What is left.** The heir keeps its entries if no replica that answers has applied such a message. Home has then lost the refusal too, or has it only in unconfirmed entries of its own, or it came from a half that was split off in the lost time.
+The first two are within what home's own recovery says may be lost. The third was read from the code, and not reproduced. The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
+
+Having home act on a refusal only when *every* replica of the site has it would close all three. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.

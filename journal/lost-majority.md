@@ -20,7 +20,7 @@ order again, and founds a second group. So the order is a call, and lives in mem
 
 ## The heir
 
-It applies its whole log. A follower learns of a commit one message late, so its last entry has usually been acknowledged. Joint tables and forks in that
+It applies its whole log. A follower learns of a commit one message late, so its last entry has usually been acknowledged. Only if another partition has [heard from a later leader](bug-K16-a-deposed-heir-applies-a-step-twice.md#a-next-attempt-at-another-site) does it stop at what it knows to be committed. Joint tables and forks in that
 stretch are applied like any others. Then one flush writes a table of one member, and the replica starts as it does after a snapshot. A crash before
 that flush leaves a stricken group, and one after it a whole one. Other survivors find themselves removed, and join as new members, keeping their folders until then.
 

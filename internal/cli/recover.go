@@ -37,6 +37,7 @@ Runs that were under way are paused before a call whose idempotency key may have
 Limits count afresh, so for a while more work may go on at once than they allow.
 Unconfirmed entries are kept, so a request that ended with an unknown outcome may turn out to be applied.
 If the heir was a deposed leader, so may one that was answered as not applied.
+They are dropped only if another partition has heard from a later leader than the heir knows of.
 `
 
 const lostLayout = `

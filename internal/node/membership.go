@@ -146,6 +146,14 @@ func (s peerServices) Bequeath(ctx context.Context, bequest *nodepb.Bequest) (*a
 	return &api.Empty{}, m.Inherit(ctx, bequest)
 }
 
+func (s peerServices) Recall(ctx context.Context, at *nodepb.Standpoint) (*nodepb.Recollection, error) {
+	m, err := s.asMemberOf(at.ClusterId)
+	if err != nil {
+		return nil, err
+	}
+	return m.Recall(ctx, at), nil
+}
+
 func (s peerServices) Measure(ctx context.Context, group *nodepb.Group) (*nodepb.Measurement, error) {
 	m, err := s.asMemberOf(group.ClusterId)
 	if err != nil {

@@ -48,7 +48,7 @@ var routeNeeds = map[access.Need]string{
 		Cluster/Refuse Cluster/Reopen Cluster/Recover Cluster/Upgrade Tokens/Create Tokens/List Tokens/Revoke /debug/pprof/ /debug/pprof/profile /debug/pprof/trace`,
 	access.Peer: `/keelson.node/links/{partition}/{purpose} /keelson.node.Founding/Reserve /keelson.node.Founding/Found
 		/keelson.node.Admission/Admit /keelson.node.Gossip/Compare /keelson.node.Gossip/Confirm /keelson.node.Gossip/Relink
-		/keelson.node.Succession/Bequeath /keelson.node/tunnels/{node} /keelson.node.Fitness/Measure`,
+		/keelson.node.Succession/Bequeath /keelson.node.Succession/Recall /keelson.node/tunnels/{node} /keelson.node.Fitness/Measure`,
 }
 
 // kindNeeds has the effects and the queries, by their field names.

@@ -33,7 +33,7 @@ func (n *Node) routes() *access.Mux {
 	mux.Service(access.Methods{"Reserve": access.Peer, "Found": access.Peer})(nodepbconnect.NewFoundingHandler(founding{n}, options))
 	mux.Service(access.Methods{"Admit": access.Peer})(nodepbconnect.NewAdmissionHandler(peerServices{n}, options))
 	mux.Service(access.Methods{"Measure": access.Peer})(nodepbconnect.NewFitnessHandler(peerServices{n}, options))
-	mux.Service(access.Methods{"Bequeath": access.Peer})(nodepbconnect.NewSuccessionHandler(peerServices{n}, options))
+	mux.Service(access.Methods{"Bequeath": access.Peer, "Recall": access.Peer})(nodepbconnect.NewSuccessionHandler(peerServices{n}, options))
 	mux.Service(access.Methods{
 		"Compare": access.Peer, "Confirm": access.Peer, "Relink": access.Peer,
 	})(nodepbconnect.NewGossipHandler(peerServices{n}, options))

@@ -51,6 +51,7 @@ type group struct {
 	givenUp  map[uint32]uint64 // by node: a member whose history a vouch has given up
 
 	readmitsNobody bool
+	overtaken      bool // what heirs are told
 }
 
 type applied struct {

@@ -11,6 +11,7 @@ import (
 //
 //  1. A Placement with more recoveries supersedes every replica that hears of it: it takes no part in Raft.
 //  2. The heir is told to Refound. It applies all of its log, since any of that may have been acknowledged.
+//     But if the lost majority is known to have had a later leader, it applies only what it knows to be committed.
 //  3. One flush gives it a table with itself alone. The table's version and the index leap past all that the
 //     lost members can have reached, so those count as removed, and no reader is ahead of the log.
 
@@ -62,11 +63,13 @@ func (r *Replica) isSuperseded() bool {
 }
 
 // Refound makes this replica the heir in the Placement's recovery with that count. Nothing else may
-// ever be told the same. Call it until it reports that this recovery is over, or has been overtaken.
-func (r *Replica) Refound(recoveries uint32) (over bool) {
+// ever be told the same. Call it until it reports that this recovery is over, or that a later one has begun.
+//
+// overtaken says that the group has had a leader of a later term than this replica's last entry.
+func (r *Replica) Refound(recoveries uint32, overtaken bool) (over bool) {
 	placed := r.cfg.Placement.GetRecoveries()
 	if placed == recoveries && r.isSuperseded() && r.Holding().hasCopy() {
-		r.heir = recoveries
+		r.heir, r.overtaken = recoveries, overtaken
 	}
 	return placed > recoveries || r.newestTable.GetRecoveries() >= recoveries
 }
@@ -81,9 +84,9 @@ func (r *Replica) refound() {
 		return
 	}
 	switch last := r.last(); {
-	case r.commit < last.index:
+	case r.commit < last.index && !r.overtaken:
 		r.commitUpTo(last.index)
-	case r.applied == last && !r.flusher.running && !r.forks.unsettled:
+	case r.applied.index == r.commit && !r.flusher.running && !r.forks.unsettled:
 		r.leap()
 	}
 }

@@ -30,7 +30,7 @@ func (g *group) refound(heir uint32) {
 	p := g.procs[heir]
 	g.history, g.acked, g.leaders = g.history[:p.count], min(g.acked, p.count), map[uint64]uint32{}
 	g.losses = append(g.losses, loss{heir, p.r.Applied(), uint64(g.placement.Recoveries) * replica.LeapSize})
-	p.Do(func() { p.r.Refound(g.placement.Recoveries) })
+	p.Do(func() { p.r.Refound(g.placement.Recoveries, g.overtaken) })
 }
 
 func (g *group) recover(heir uint32, others ...uint32) {
@@ -63,6 +63,32 @@ func TestAnHeirKeepsAWriteThatItDidNotKnowToBeCommitted(t *testing.T) {
 	if len(g.history) != 6 {
 		t.Fatalf("%d of 6 writes are left", len(g.history))
 	}
+	g.move(heir, 4, 5)
+}
+
+// The others replace the leader's last entry, and go on.
+func TestAnHeirThatWasOvertakenDropsWhatItDidNotKnowToBeCommitted(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.settle()
+	heir := g.awaitLeader(g.ids...)
+	p := g.procs[heir]
+	g.Net.Isolate(heir)
+	p.Do(p.propose)
+	g.refused[uint64(len(g.proposed)-1)] = true
+	g.awaitLeader(g.others(heir)...)
+	g.write(5)
+	g.kill(g.others(heir)...)
+	g.Net.Heal()
+	g.supersede(heir)
+	g.overtaken = true
+	g.refound(heir)
+	g.write(1)
+	if len(g.history) != 6 {
+		t.Fatalf("there are %d writes, and not 6", len(g.history))
+	}
+	g.powerCut(heir)
+	g.start(heir)
 	g.move(heir, 4, 5)
 }
 

@@ -78,15 +78,16 @@ type Replica struct {
 	roster   roster
 	copies   copies
 
-	life     uint64    // tells this Open from every other
-	doubt    *doubt    // nil once the disk is proven
-	incoming *incoming // the snapshot being fetched
-	partial  partial
-	chunks   chunkPace
-	badOffer uint64   // the last whose files did not have their sums
-	heir     uint32   // the recovery in which it has yet to make the group anew, or 0
-	leftover []string // folders set aside, to delete once this replica is whole
-	rivals   []NodeID // the nodes that were last heard from with another history (lineage.go)
+	life      uint64    // tells this Open from every other
+	doubt     *doubt    // nil once the disk is proven
+	incoming  *incoming // the snapshot being fetched
+	partial   partial
+	chunks    chunkPace
+	badOffer  uint64   // the last whose files did not have their sums
+	heir      uint32   // the recovery in which it has yet to make the group anew, or 0
+	overtaken bool     // of an heir: see Refound
+	leftover  []string // folders set aside, to delete once this replica is whole
+	rivals    []NodeID // the nodes that were last heard from with another history (lineage.go)
 }
 
 // Receive takes a message from the group's replica on another node. It keeps parts of m.

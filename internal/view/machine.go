@@ -283,6 +283,15 @@ func (m *Machine) owns(slot, end uint32) *api.Error {
 	return api.Errorf(api.Code_CODE_MOVED, "partition %d does not own all of the slots %d to %d", m.Config().Partition, slot, end-1)
 }
 
+// Counter is the last number that the partition has given out.
+func (m *Machine) Counter() uint64 { return m.tx.Last() }
+
+// HeardAfter is relay.HeardAfter.
+func (m *Machine) HeardAfter(from uint32, term, counter uint64) bool {
+	m.tx.Enter("")
+	return relay.HeardAfter(m.tx, from, term, counter)
+}
+
 // Unsent yields the outbox above a number, in order.
 func (m *Machine) Unsent(after uint64, yield func(*viewpb.RelayMessage) bool) {
 	m.tx.Enter("")

@@ -90,7 +90,7 @@ func (n *nemesis) loseMajority(nodes []uint32) {
 	for _, p := range stricken {
 		n.runWhile(func() string {
 			over := false
-			n.replica(heir, p.Id).touch(func(p *partition.Partition) { over = p.Refound(1) })
+			n.replica(heir, p.Id).touch(func(p *partition.Partition) { over = p.Refound(1, false) })
 			if !over {
 				return fmt.Sprint("the heir of partition ", p.Id)
 			}

@@ -125,7 +125,7 @@ func (n *nemesis) recoverFrom(heir uint32, lost ...uint32) {
 	for _, id := range slices.Sorted(maps.Keys(n.groups)) {
 		n.runWhile(func() string {
 			over := false
-			n.replica(heir, id).touch(func(p *partition.Partition) { over = p.Refound(next.Partition(id).GetRecoveries()) })
+			n.replica(heir, id).touch(func(p *partition.Partition) { over = p.Refound(next.Partition(id).GetRecoveries(), false) })
 			if !over {
 				return fmt.Sprint("the heir of partition ", id)
 			}

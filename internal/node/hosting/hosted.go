@@ -207,9 +207,25 @@ func (h *Hosted) SetLayout(layout *api.Layout) {
 }
 
 // Refound asks the replica to make its group anew, and tells whether that is over. It is false while the replica is closed.
-func (h *Hosted) Refound(ctx context.Context, recoveries uint32) (over bool) {
+func (h *Hosted) Refound(ctx context.Context, recoveries uint32, overtaken bool) (over bool) {
 	answer := make(chan bool, 1)
-	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries) }) == nil && <-answer
+	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries, overtaken) }) == nil && <-answer
+}
+
+// Holding gives what the replica holds, which is nil while the disk is empty, and the last number that its state has given out.
+func (h *Hosted) Holding(ctx context.Context) (*replica.Holding, uint64, error) {
+	var holding *replica.Holding
+	var counter uint64
+	if err := h.call(ctx, func(l *loop) { holding, counter = l.partition.Holding(), l.partition.Counter() }); err != nil {
+		return nil, 0, err
+	}
+	return holding, counter, nil
+}
+
+// HeardAfter is partition.Partition's. It is false while the replica is closed.
+func (h *Hosted) HeardAfter(ctx context.Context, from uint32, term, counter uint64) bool {
+	answer := make(chan bool, 1)
+	return h.call(ctx, func(l *loop) { answer <- l.partition.HeardAfter(from, term, counter) }) == nil && <-answer
 }
 
 // WillFork tells whether the replica has yet to make the new half that begins at a slot. It fails unless that answers at once.

@@ -478,6 +478,121 @@ func (x *Measurement) GetYielded() bool {
 	return false
 }
 
+// Standpoint is how far an heir has come.
+type Standpoint struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The term of its last entry.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The last number that its state has given out.
+	Counter       uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standpoint) Reset() {
+	*x = Standpoint{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standpoint) ProtoMessage() {}
+
+func (x *Standpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standpoint.ProtoReflect.Descriptor instead.
+func (*Standpoint) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Standpoint) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Standpoint) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Standpoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Standpoint) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+type Recollection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Overtaken     bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollection) Reset() {
+	*x = Recollection{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollection) ProtoMessage() {}
+
+func (x *Recollection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
+func (*Recollection) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Recollection) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 type Bequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Layout    *api.Layout            `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -490,7 +605,7 @@ type Bequest struct {
 
 func (x *Bequest) Reset() {
 	*x = Bequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +617,7 @@ func (x *Bequest) String() string {
 func (*Bequest) ProtoMessage() {}
 
 func (x *Bequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +630,7 @@ func (x *Bequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bequest.ProtoReflect.Descriptor instead.
 func (*Bequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Bequest) GetLayout() *api.Layout {
@@ -580,7 +695,16 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\rworst_sync_us\x18\x05 \x01(\x03R\vworstSyncUs\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\x12\x18\n" +
 	"\adetours\x18\x03 \x01(\rR\adetours\x12\x18\n" +
-	"\ayielded\x18\x04 \x01(\bR\ayielded\"v\n" +
+	"\ayielded\x18\x04 \x01(\bR\ayielded\"w\n" +
+	"\n" +
+	"Standpoint\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
+	"\acounter\x18\x04 \x01(\x04R\acounter\",\n" +
+	"\fRecollection\x12\x1c\n" +
+	"\tovertaken\x18\x01 \x01(\bR\tovertaken\"v\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
@@ -595,10 +719,11 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\aConfirm\x12\x15.keelson.node.Version\x1a\x11.keelson.v1.Empty\x12.\n" +
 	"\x06Relink\x12\x11.keelson.v1.Empty\x1a\x11.keelson.v1.Empty2D\n" +
 	"\aFitness\x129\n" +
-	"\aMeasure\x12\x13.keelson.node.Group\x1a\x19.keelson.node.Measurement2B\n" +
+	"\aMeasure\x12\x13.keelson.node.Group\x1a\x19.keelson.node.Measurement2\x82\x01\n" +
 	"\n" +
 	"Succession\x124\n" +
-	"\bBequeath\x12\x15.keelson.node.Bequest\x1a\x11.keelson.v1.EmptyB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
+	"\bBequeath\x12\x15.keelson.node.Bequest\x1a\x11.keelson.v1.Empty\x12>\n" +
+	"\x06Recall\x12\x18.keelson.node.Standpoint\x1a\x1a.keelson.node.RecollectionB*Z(keelson.dev/keelson/internal/node/nodepbb\x06proto3"
 
 var (
 	file_internal_node_nodepb_node_proto_rawDescOnce sync.Once
@@ -612,42 +737,46 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
-	(*Identity)(nil),    // 0: keelson.node.Identity
-	(*Reservation)(nil), // 1: keelson.node.Reservation
-	(*Application)(nil), // 2: keelson.node.Application
-	(*Version)(nil),     // 3: keelson.node.Version
-	(*Comparison)(nil),  // 4: keelson.node.Comparison
-	(*Group)(nil),       // 5: keelson.node.Group
-	(*Measurement)(nil), // 6: keelson.node.Measurement
-	(*Bequest)(nil),     // 7: keelson.node.Bequest
-	(*api.Layout)(nil),  // 8: keelson.v1.Layout
-	(*api.Empty)(nil),   // 9: keelson.v1.Empty
+	(*Identity)(nil),     // 0: keelson.node.Identity
+	(*Reservation)(nil),  // 1: keelson.node.Reservation
+	(*Application)(nil),  // 2: keelson.node.Application
+	(*Version)(nil),      // 3: keelson.node.Version
+	(*Comparison)(nil),   // 4: keelson.node.Comparison
+	(*Group)(nil),        // 5: keelson.node.Group
+	(*Measurement)(nil),  // 6: keelson.node.Measurement
+	(*Standpoint)(nil),   // 7: keelson.node.Standpoint
+	(*Recollection)(nil), // 8: keelson.node.Recollection
+	(*Bequest)(nil),      // 9: keelson.node.Bequest
+	(*api.Layout)(nil),   // 10: keelson.v1.Layout
+	(*api.Empty)(nil),    // 11: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	8,  // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
+	10, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
 	3,  // 1: keelson.node.Comparison.version:type_name -> keelson.node.Version
-	8,  // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
-	8,  // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
+	10, // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
+	10, // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
 	0,  // 4: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
 	0,  // 5: keelson.node.Founding.Found:input_type -> keelson.node.Identity
 	2,  // 6: keelson.node.Admission.Admit:input_type -> keelson.node.Application
 	3,  // 7: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
 	3,  // 8: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	9,  // 9: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
+	11, // 9: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
 	5,  // 10: keelson.node.Fitness.Measure:input_type -> keelson.node.Group
-	7,  // 11: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	1,  // 12: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
-	9,  // 13: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	8,  // 14: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	4,  // 15: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
-	9,  // 16: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	9,  // 17: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
-	6,  // 18: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
-	9,  // 19: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
-	12, // [12:20] is the sub-list for method output_type
-	4,  // [4:12] is the sub-list for method input_type
+	9,  // 11: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	7,  // 12: keelson.node.Succession.Recall:input_type -> keelson.node.Standpoint
+	1,  // 13: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
+	11, // 14: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	10, // 15: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	4,  // 16: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
+	11, // 17: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	11, // 18: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
+	6,  // 19: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
+	11, // 20: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	8,  // 21: keelson.node.Succession.Recall:output_type -> keelson.node.Recollection
+	13, // [13:22] is the sub-list for method output_type
+	4,  // [4:13] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name
@@ -664,7 +793,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   5,
 		},

@@ -89,6 +89,17 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 	return nil
 }
 
+// HeardAfter tells whether a message has been applied that a partition sent in a later term than term, with a number above counter.
+// The number leaves out the terms of a majority that an earlier recovery has given up, since the counter has leapt past theirs.
+func HeardAfter(tx *state.Tx, from uint32, term, counter uint64) bool {
+	for _, value := range tx.Scan(inboxKey(tx, from, term+1), tx.BareKey(state.Inbox).Uint(uint64(from)).End()) {
+		if binary.BigEndian.Uint64(value) > counter {
+			return true
+		}
+	}
+	return false
+}
+
 // mark is the highest number that has been applied from one term of a partition.
 func mark(tx *state.Tx, from uint32, term uint64) uint64 {
 	if value, ok := tx.Get(inboxKey(tx, from, term)); ok {

@@ -10,6 +10,11 @@ import (
 // The site's deposed leader logs a request, which succeeds there. The majority logs a rival's write first, and refuses it.
 // Then the majority is lost, and the deposed leader is the heir.
 func refusedButInDeposedLog(t *testing.T) (c *cluster, h *held, key string, attempt func() *api.Command, recoverSite func()) {
+	return deposeSite(t, false)
+}
+
+// If asks is true, the heir asks home what it has heard, and may go on from before its last entry.
+func deposeSite(t *testing.T, asks bool) (c *cluster, h *held, key string, attempt func() *api.Command, recoverSite func()) {
 	c, _, h = story(t)
 	gate, key := in(site, "gate"), in(site, "n")
 	attempt = func() *api.Command {
@@ -20,8 +25,10 @@ func refusedButInDeposedLog(t *testing.T) (c *cluster, h *held, key string, atte
 	c.do(&api.Put{Key: gate, Value: []byte("open")})
 	h.step("0", attempt())
 	request, majority := c.unsent(home, site), c.copyOf(site)
+	confirmed, counter := c.copyOf(site), c.partitions[site].machine.Counter()
 	c.receive(request)
-	deposed := c.copyOf(site)
+	deposed, term := c.copyOf(site), c.term
+	want(t, "overtaken too soon", c.heardAfter(term, counter), false)
 
 	c.partitions[site].store, c.partitions[site].machine = majority, view.New(majority)
 	c.term++
@@ -31,7 +38,12 @@ func refusedButInDeposedLog(t *testing.T) (c *cluster, h *held, key string, atte
 	c.settle()
 	want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
 
-	return c, h, key, attempt, func() { c.recoverFrom(site, deposed) }
+	return c, h, key, attempt, func() {
+		if asks && c.heardAfter(term, counter) {
+			deposed = confirmed
+		}
+		c.recoverFrom(site, deposed)
+	}
 }
 
 // The heir's messages to home are slower than home's to it.
@@ -64,7 +76,26 @@ func TestARunIsToldThatTheEffectsOfAStepWhichIsRecordedAsFailedAreBack(t *testin
 	c.wantPausedOver(h.id(), "go on past the step")
 }
 
-// The second attempt was applied before the recovery, so both have effects. At least nobody must miss that.
+// The second attempt is applied and recorded before the recovery. Home's marks then tell the heir to drop its last entry.
+func TestAStepThatIsTriedAgainAtAnotherSiteIsNotAppliedTwice(t *testing.T) {
+	c, h, first, _, recoverSite := deposeSite(t, true)
+	second := in(third, "n")
+	h.step("0", commit("remote", add(second)))
+	c.settle()
+	recoverSite()
+	c.hearOfRecovery()
+	c.settle()
+	want(t, "the effects of both attempts", c.value(first)+c.value(second), "1")
+	c.wantStatus(h.id(), running)
+	// The lost majority's terms say nothing at a later recovery, even to an heir whose own are lower.
+	want(t, "overtaken again", c.heardAfter(0, c.partitions[site].machine.Counter()), false)
+}
+
+func (c *cluster) heardAfter(term, counter uint64) bool {
+	return c.partitions[home].machine.HeardAfter(c.partitions[site].config.Partition, term, counter)
+}
+
+// If no survivor has heard from the majority, as when home has lost entries too, both attempts have effects. At least nobody must miss that.
 func TestARunIsPausedIfItsStepHasEffectsAtTwoSites(t *testing.T) {
 	c, h, _, _, recoverSite := refusedButInDeposedLog(t)
 	h.try("0", commit("remote", add(in(third, "n"))))

@@ -102,6 +102,9 @@ var bugs = []bug{
 	{"higher-era-wins", []edit{
 		{"internal/replica/replica.go", "case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):", "case false:"},
 	}},
+	{"overtaken-heir-keeps-all", []edit{
+		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
+	}},
 	{"refusal-fences-nobody", []edit{
 		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
 	}},
@@ -226,6 +229,7 @@ var pointedTests = map[string]pointedTest{
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
+	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"silent-node-holds-nothing":       {simulator, "TestANodeWithAnotherHistoryCountsAsEmpty"},

@@ -58,6 +58,8 @@ const (
 	FitnessMeasureProcedure = "/keelson.node.Fitness/Measure"
 	// SuccessionBequeathProcedure is the fully-qualified name of the Succession's Bequeath RPC.
 	SuccessionBequeathProcedure = "/keelson.node.Succession/Bequeath"
+	// SuccessionRecallProcedure is the fully-qualified name of the Succession's Recall RPC.
+	SuccessionRecallProcedure = "/keelson.node.Succession/Recall"
 )
 
 // FoundingClient is a client for the keelson.node.Founding service.
@@ -465,6 +467,8 @@ type SuccessionClient interface {
 	// Bequeath tells a node to make a group anew from its own copy. The order lives in memory, so that
 	// it cannot reach a disk which takes the place of the one that was chosen.
 	Bequeath(context.Context, *nodepb.Bequest) (*api.Empty, error)
+	// Recall asks whether any of a node's replicas has had a message from a later leader of a partition than its heir knows of.
+	Recall(context.Context, *nodepb.Standpoint) (*nodepb.Recollection, error)
 }
 
 // NewSuccessionClient constructs a client for the keelson.node.Succession service. By default, it
@@ -484,12 +488,19 @@ func NewSuccessionClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(successionMethods.ByName("Bequeath")),
 			connect.WithClientOptions(opts...),
 		),
+		recall: connect.NewClient[nodepb.Standpoint, nodepb.Recollection](
+			httpClient,
+			baseURL+SuccessionRecallProcedure,
+			connect.WithSchema(successionMethods.ByName("Recall")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // successionClient implements SuccessionClient.
 type successionClient struct {
 	bequeath *connect.Client[nodepb.Bequest, api.Empty]
+	recall   *connect.Client[nodepb.Standpoint, nodepb.Recollection]
 }
 
 // Bequeath calls keelson.node.Succession.Bequeath.
@@ -501,11 +512,22 @@ func (c *successionClient) Bequeath(ctx context.Context, req *nodepb.Bequest) (*
 	return nil, err
 }
 
+// Recall calls keelson.node.Succession.Recall.
+func (c *successionClient) Recall(ctx context.Context, req *nodepb.Standpoint) (*nodepb.Recollection, error) {
+	response, err := c.recall.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SuccessionHandler is an implementation of the keelson.node.Succession service.
 type SuccessionHandler interface {
 	// Bequeath tells a node to make a group anew from its own copy. The order lives in memory, so that
 	// it cannot reach a disk which takes the place of the one that was chosen.
 	Bequeath(context.Context, *nodepb.Bequest) (*api.Empty, error)
+	// Recall asks whether any of a node's replicas has had a message from a later leader of a partition than its heir knows of.
+	Recall(context.Context, *nodepb.Standpoint) (*nodepb.Recollection, error)
 }
 
 // NewSuccessionHandler builds an HTTP handler from the service implementation. It returns the path
@@ -521,10 +543,18 @@ func NewSuccessionHandler(svc SuccessionHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(successionMethods.ByName("Bequeath")),
 		connect.WithHandlerOptions(opts...),
 	)
+	successionRecallHandler := connect.NewUnaryHandlerSimple(
+		SuccessionRecallProcedure,
+		svc.Recall,
+		connect.WithSchema(successionMethods.ByName("Recall")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.node.Succession/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SuccessionBequeathProcedure:
 			successionBequeathHandler.ServeHTTP(w, r)
+		case SuccessionRecallProcedure:
+			successionRecallHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -536,4 +566,8 @@ type UnimplementedSuccessionHandler struct{}
 
 func (UnimplementedSuccessionHandler) Bequeath(context.Context, *nodepb.Bequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Succession.Bequeath is not implemented"))
+}
+
+func (UnimplementedSuccessionHandler) Recall(context.Context, *nodepb.Standpoint) (*nodepb.Recollection, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.node.Succession.Recall is not implemented"))
 }
