@@ -27,6 +27,7 @@ After a pause of all consumers, as many jobs as the limit allows may overtake ol
 
 ## Relatives
 
-- Each job of a route that nobody pops still takes a place once, for 5 s. So 600 of them ahead in the line of a limit of 3 hold others up for 1,000 s.
+- A turn for each of 600 such jobs would hold others up for 1,000 s under a limit of 3. So once a gate has been recalling for six turns, and no job was done meanwhile, its permits are idle at once,
+  until its line is empty. `TestALongBacklogThatNobodyPopsHoldsOthersUpForUnderAMinute`. Consumers that come back then find a backlog without permits, as after a new limit.
 - The ready work of a partition that is down cannot give its permits back, and the gate cannot know that it has not been handed out. Counting it is what keeps the limit.
 - Parents that wait for children under one limit do use their permits, and are not changed.

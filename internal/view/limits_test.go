@@ -304,3 +304,22 @@ func TestJobsWhosePermitsWereRecalledGoAheadOfTheBacklog(t *testing.T) {
 		t.Fatalf("the jobs came in the order %v", order)
 	}
 }
+
+func TestALongBacklogThatNobodyPopsHoldsOthersUpForUnderAMinute(t *testing.T) {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 3})
+	f.settle()
+	for range 600 {
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: "away"})
+	}
+	f.settle()
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "at work"})
+	for range 60 {
+		f.settle()
+		if len(f.must(f.parts[0], &api.Pop{Queue: "q", Route: "at work"}).GetPop().GetJobs()) > 0 {
+			return
+		}
+		f.pass(1000)
+	}
+	t.Fatalf("after a minute the limit has %v", f.usages())
+}

@@ -116,6 +116,9 @@ func (g *gate) used(p *viewpb.Permit) *gate {
 
 func (g *gate) returned(p *viewpb.Permit) *gate {
 	g.forgetIdler(p.Idle)
+	if p.Idle == nil {
+		g.RecallingSinceMs = 0
+	}
 	if p.Recovered != g.Recovered {
 		return g
 	}
@@ -162,6 +165,8 @@ func (g *gate) save() (rows int) {
 	held -= rows
 	if g.mustRecall(held) {
 		rows += g.recall()
+	} else if held == 0 {
+		g.RecallingSinceMs = 0
 	}
 	due := g.nextDue(held)
 	tx.Reschedule(state.Deadlines, g.key, g.DueMs, due)
@@ -185,6 +190,9 @@ func (g *gate) grant(line ready.Line, n int) int {
 	}
 	items := line.TakeWhile(g.tx, n, func(ready.Item) bool { return true })
 	permit := &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0, Version: g.version, Recovered: g.Recovered}
+	if g.RecallingSinceMs != 0 {
+		permit.RecallingForMs = g.tx.Steady - g.RecallingSinceMs
+	}
 	for _, item := range items {
 		grant := &Grant{Permit: permit, Asker: new(viewpb.Asker)}
 		state.Decode(item.Subject, grant.Asker)

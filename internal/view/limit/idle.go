@@ -1,6 +1,8 @@
 package limit
 
 import (
+	"cmp"
+
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -12,13 +14,21 @@ import (
 
 const (
 	firstIdleMs      = 5000
-	maxIdleDoublings = 10
+	maxIdleDoublings = 7
+	// A gate that has been recalling for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
+	patientTurns = 6
 )
 
 // IdleAt is when the permits of a job that becomes ready now are idle. That doubles with each recall, or a consumer that
 // seldom pops might never find the job with its permits.
-func IdleAt(tx *state.Tx, recalls uint32) int64 {
-	return tx.After(firstIdleMs << min(recalls, maxIdleDoublings))
+func IdleAt(tx *state.Tx, permits []*viewpb.Permit, recalls uint32) int64 {
+	turn := int64(firstIdleMs) << min(recalls, maxIdleDoublings)
+	for _, p := range permits {
+		if p.RecallingForMs >= patientTurns*turn {
+			return tx.Now
+		}
+	}
+	return tx.After(turn)
 }
 
 // ReportIdle tells the gates of a job's permits that they may recall them.
@@ -60,6 +70,7 @@ func (g *gate) mustRecall(held int) bool {
 
 // recall calls back the next few idle permits. It does not count them off against those who wait, since some may be in use by now.
 func (g *gate) recall() (rows int) {
+	g.RecallingSinceMs = cmp.Or(g.RecallingSinceMs, g.tx.Steady)
 	prefix := scopeKey(g.tx, idlers, g.Scope)
 	keys, _ := g.tx.Keys(prefix, prefix.End(), int(min(g.Idle, state.StepRows)))
 	for _, key := range keys {

@@ -82,7 +82,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 			j.RouteTicket = line(j.Queue, j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
 		if len(j.Permits) > 0 && j.ByRoute {
-			j.IdleAtMs = limit.IdleAt(tx, j.Recalls)
+			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.IdleAtMs)
 		}
 		wake(tx, j.Queue)

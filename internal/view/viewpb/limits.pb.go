@@ -94,9 +94,11 @@ type Gate struct {
 	// The Config.recovered since which it has been counting.
 	Recovered uint64 `protobuf:"varint,8,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// How many rows it has of jobs whose permits are idle.
-	Idle          int64 `protobuf:"varint,9,opt,name=idle,proto3" json:"idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Idle int64 `protobuf:"varint,9,opt,name=idle,proto3" json:"idle,omitempty"`
+	// The steady time of its first recall since its line was empty, or since work was last done in the usual way.
+	RecallingSinceMs int64 `protobuf:"varint,10,opt,name=recalling_since_ms,json=recallingSinceMs,proto3" json:"recalling_since_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Gate) Reset() {
@@ -192,6 +194,13 @@ func (x *Gate) GetIdle() int64 {
 	return 0
 }
 
+func (x *Gate) GetRecallingSinceMs() int64 {
+	if x != nil {
+		return x.RecallingSinceMs
+	}
+	return 0
+}
+
 // Permit lies in the row of the job or run that has it, or has asked for it.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -205,9 +214,11 @@ type Permit struct {
 	// The gate's.
 	Recovered uint64 `protobuf:"varint,5,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// Set once the gate has been told that this job is ready, and that nobody takes it.
-	Idle          *Asker `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Idle *Asker `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
+	// For how long the gate had been recalling permits when it granted this one.
+	RecallingForMs int64 `protobuf:"varint,7,opt,name=recalling_for_ms,json=recallingForMs,proto3" json:"recalling_for_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Permit) Reset() {
@@ -280,6 +291,13 @@ func (x *Permit) GetIdle() *Asker {
 		return x.Idle
 	}
 	return nil
+}
+
+func (x *Permit) GetRecallingForMs() int64 {
+	if x != nil {
+		return x.RecallingForMs
+	}
+	return 0
 }
 
 // Asker is where a grant has to go.
@@ -678,7 +696,7 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"!internal/view/viewpb/limits.proto\x12\fkeelson.view\x1a\x12api/fairness.proto\"I\n" +
 	"\x04Rule\x12'\n" +
 	"\x05limit\x18\x01 \x01(\v2\x11.keelson.v1.LimitR\x05limit\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xf4\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa2\x02\n" +
 	"\x04Gate\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03out\x18\x02 \x01(\x03R\x03out\x12\x16\n" +
@@ -688,14 +706,17 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06due_ms\x18\a \x01(\x03R\x05dueMs\x12\x1c\n" +
 	"\trecovered\x18\b \x01(\x04R\trecovered\x12\x12\n" +
-	"\x04idle\x18\t \x01(\x03R\x04idle\"\xc1\x01\n" +
+	"\x04idle\x18\t \x01(\x03R\x04idle\x12,\n" +
+	"\x12recalling_since_ms\x18\n" +
+	" \x01(\x03R\x10recallingSinceMs\"\xeb\x01\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
 	"\x06unused\x18\x03 \x01(\bR\x06unused\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1c\n" +
 	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12'\n" +
-	"\x04idle\x18\x06 \x01(\v2\x13.keelson.view.AskerR\x04idle\"V\n" +
+	"\x04idle\x18\x06 \x01(\v2\x13.keelson.view.AskerR\x04idle\x12(\n" +
+	"\x10recalling_for_ms\x18\a \x01(\x03R\x0erecallingForMs\"V\n" +
 	"\x05Asker\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +

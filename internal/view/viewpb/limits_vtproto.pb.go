@@ -111,6 +111,11 @@ func (m *Gate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecallingSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallingSinceMs))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Idle != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Idle))
 		i--
@@ -205,6 +210,11 @@ func (m *Permit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecallingForMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecallingForMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Idle != nil {
 		size, err := m.Idle.MarshalToSizedBufferVT(dAtA[:i])
@@ -714,6 +724,9 @@ func (m *Gate) SizeVT() (n int) {
 	if m.Idle != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Idle))
 	}
+	if m.RecallingSinceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallingSinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -749,6 +762,9 @@ func (m *Permit) SizeVT() (n int) {
 	if m.Idle != nil {
 		l = m.Idle.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RecallingForMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecallingForMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1274,6 +1290,25 @@ func (m *Gate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallingSinceMs", wireType)
+			}
+			m.RecallingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecallingSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1482,6 +1517,25 @@ func (m *Permit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallingForMs", wireType)
+			}
+			m.RecallingForMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecallingForMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2703,6 +2757,25 @@ func (m *Gate) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallingSinceMs", wireType)
+			}
+			m.RecallingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecallingSinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2911,6 +2984,25 @@ func (m *Permit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecallingForMs", wireType)
+			}
+			m.RecallingForMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecallingForMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
