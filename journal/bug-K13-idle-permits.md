@@ -12,8 +12,8 @@ A job gets its permits before it is ready, and nothing took them back. Under a r
 
 ## Fix
 
-A job that has been ready for 5 s tells its gates, once, that its permits are idle. A gate that is full while others wait recalls such permits. The job stays ready without them, like one that was ready before its
-limit was set, and asks again only when a pop comes to it. It is then served ahead of the backlog, and keeps its permits twice as long each time, so that a consumer that seldom pops still gets it.
+A job that has been ready for 5 s tells its gates, once, that its permits are idle. A gate that is full while others wait recalls such permits. The job counts as ready without them,
+and asks again only at a pop. The first time it is then served ahead of its own key's backlog ([U1 and U3](bug-U1-U3-recalled-jobs-stand-in-the-way.md) were two mistakes in this). It keeps its permits twice as long each time, so that a consumer that seldom pops still gets it.
 So each job costs a bounded number of messages while nobody pops, which was the objection to a permit that lapses.
 
 ## Test

@@ -322,7 +322,7 @@ func (f *fleet) finish(tasks []*task) {
 	f.settle()
 	f.pass(10_000)
 	for _, h := range f.parts {
-		for key := range h.store.Scan([]byte{byte(limit.Gates)}, []byte{byte(state.LimitTables + 0x10)}) {
+		for key := range h.store.Scan([]byte{byte(limit.Gates)}, []byte{byte(limit.Retries + 1)}) { // The later tables count messages.
 			f.Fatalf("the row %q is left", key)
 		}
 	}

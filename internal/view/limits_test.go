@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -322,4 +323,114 @@ func TestALongBacklogThatNobodyPopsHoldsOthersUpForUnderAMinute(t *testing.T) {
 		f.pass(1000)
 	}
 	t.Fatalf("after a minute the limit has %v", f.usages())
+}
+
+// pausedQueue has a backlog of one key under a limit, which nobody has popped for some turns of 5 s.
+func pausedQueue(t *testing.T, concurrency uint32, backlog, turns int) *fleet {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: concurrency})
+	f.settle()
+	for range backlog {
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: "r", FairnessKey: "backlog"})
+	}
+	for range turns {
+		f.settle()
+		f.pass(5001)
+	}
+	f.settle()
+	return f
+}
+
+func TestJobsWhosePermitsWereRecalledOvertakeNoOtherKeyOrPriority(t *testing.T) {
+	f := pausedQueue(t, 1, 20, 5)
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "r", FairnessKey: "other", Payload: []byte("other")})
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "r", FairnessKey: "backlog", Priority: 9, Payload: []byte("urgent")})
+	var order []string
+	for range 4 {
+		f.settle()
+		for _, job := range f.must(f.parts[0], &api.Pop{Queue: "q", Route: "r"}).GetPop().GetJobs() {
+			order = append(order, string(job.Payload))
+			f.settle()
+			f.must(f.parts[0], &api.Ack{Lease: job.Lease})
+		}
+	}
+	if len(order) != 4 || order[1] != "urgent" || !slices.Contains(order, "other") {
+		t.Fatalf("the jobs came in the order %q", order)
+	}
+}
+
+func TestAPopDoesNotHaveToPassAllJobsWhosePermitsWereRecalled(t *testing.T) {
+	const backlog = 4 * state.StepRows
+	f := pausedQueue(t, state.StepRows, backlog, 3)
+	jobs := f.must(f.parts[0], &api.Pop{Queue: "q", Route: "r"}).GetPop().GetJobs()
+	info := f.ask(f.owner(api.RouteSlot(api.DefaultNamespace, "r")), &api.DescribeQueue{Queue: "q"}).GetQueue()
+	if len(jobs) != 1 || info.Held > state.StepRows || info.Held+info.Ready != backlog-1 {
+		t.Fatalf("the pop got %d jobs, and left %v", len(jobs), info)
+	}
+}
+
+// vouch has a partition go on from a copy of itself, in a new era.
+func (f *fleet) vouch(h, old *half) {
+	h.store, h.machine, old.store = old.store, old.machine, h.store
+	h.term += 1 << format.EraBits
+	f.pass(1000)
+	h.apply(new(viewpb.Entry))
+	f.settle()
+}
+
+func TestALimitLosesNoRoomAndNoWorkAtAVouch(t *testing.T) {
+	for _, lost := range []string{"nothing", "a return", "an ask", "a grant"} {
+		t.Run(lost, func(t *testing.T) {
+			f := newFleet(t, 1)
+			f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+			f.settle()
+			gate, jobs, route := f.parts[0], f.parts[1], "r"
+			if !gate.owns("q") {
+				gate, jobs = jobs, gate
+			}
+			for !jobs.owns(route) {
+				route += "r"
+			}
+			push := func() { f.must(jobs, &api.Push{Queue: "q", Route: route}) }
+			pop := func() []*api.Job {
+				f.settle()
+				return f.must(jobs, &api.Pop{Queue: "q", LeaseMs: 3_600_000}).GetPop().GetJobs()
+			}
+			copyOf := func(h *half) *half { return newHalf(t, h.slots, h) }
+			push()
+			ack := &api.Ack{Lease: pop()[0].Lease}
+			switch lost {
+			case "nothing":
+				push()
+				f.settle()
+				f.vouch(gate, copyOf(gate))
+				f.vouch(jobs, copyOf(jobs))
+				if len(pop()) > 0 {
+					t.Fatal("two jobs are out under a limit of one")
+				}
+				f.must(jobs, ack)
+			case "a return":
+				old := copyOf(gate)
+				f.must(jobs, ack)
+				f.settle()
+				f.vouch(gate, old)
+				push()
+			case "an ask":
+				old := copyOf(gate)
+				push()
+				f.settle()
+				f.vouch(gate, old)
+				f.must(jobs, ack)
+			case "a grant":
+				push()
+				f.must(jobs, ack)
+				old := copyOf(jobs)
+				f.settle()
+				f.vouch(jobs, old)
+			}
+			if len(pop()) != 1 {
+				t.Fatalf("the next job is not handed out: %v", f.usages())
+			}
+		})
+	}
 }

@@ -26,6 +26,8 @@ type half struct {
 	at      state.Time
 	slots   state.Slots
 	number  uint64
+	// term is counted from 0 here.
+	term uint64
 }
 
 func newHalf(t *testing.T, slots state.Slots, from *half) *half {
@@ -56,7 +58,7 @@ func (h *half) split() []*half {
 }
 
 func (h *half) apply(entry *viewpb.Entry) *view.Applied {
-	applied, err := h.machine.Apply(h.at, 1, api.Encode(entry))
+	applied, err := h.machine.Apply(h.at, 1+h.term, api.Encode(entry))
 	if err != nil {
 		h.t.Fatal(err)
 	}

@@ -80,30 +80,22 @@ func (g *gate) line() ready.Line {
 	return ready.Line{Base: lines, Name: "w" + g.Scope.Workflow, Lane: g.Scope.Key}
 }
 
-// frontLine has the jobs whose permits were recalled. It is served first.
-func (g *gate) frontLine() ready.Line {
-	return ready.Line{Base: lines, Name: "r" + g.Scope.Queue, Lane: g.Scope.Key}
-}
-
-// held counts those who wait, and of them those in the front line.
-func (g *gate) held() (all, front int) {
-	if g.Scope.Queue != "" {
-		front = g.frontLine().Len(g.tx)
-	}
-	return front + g.line().Len(g.tx), front
-}
-
 func (g *gate) ask(ask *viewpb.LimitMessage_Ask) {
-	if recovered := max(ask.Recovered, g.tx.Config().Recovered); recovered > g.Recovered {
+	if recovered := max(ask.Recovered, lossMark(g.tx)); recovered > g.Recovered {
 		g.Recovered, g.Out, g.Unused = recovered, 0, 0
 	}
 	g.Version = max(g.Version, ask.Version)
-	line := g.line()
+	turn := &viewpb.LimitMessage_Ask{Asker: ask.Asker, FairnessKey: ask.FairnessKey, Priority: ask.Priority}
 	if ask.Recalled {
-		line = g.frontLine()
+		g.frontOf(turn).Add(g.tx, 0, "", g.item(turn))
+		turn.Asker = nil
 	}
-	line.Add(g.tx, uint8(ask.Priority), ask.FairnessKey, ready.Item{Subject: g.tx.Encode(ask.Asker), Slot: g.key.Slot()})
+	g.line().Add(g.tx, uint8(ask.Priority), ask.FairnessKey, g.item(turn))
 	g.save()
+}
+
+func (g *gate) item(turn *viewpb.LimitMessage_Ask) ready.Item {
+	return ready.Item{Subject: g.tx.Encode(turn), Slot: g.key.Slot()}
 }
 
 func (g *gate) used(p *viewpb.Permit) *gate {
@@ -158,10 +150,8 @@ func (g *gate) freeTokens() int64 {
 func (g *gate) save() (rows int) {
 	tx := g.tx
 	g.Out, g.Unused = max(g.Out, 0), max(g.Unused, 0) // After a recovery, it may hear of grants that it has lost.
-	held, front := g.held()
-	room := int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows))
-	rows = g.grant(g.frontLine(), min(room, front))
-	rows += g.grant(g.line(), room-rows)
+	held := g.line().Len(tx)
+	rows = g.grant(int(min(g.freePlaces(), g.freeTokens(), int64(held), state.StepRows)))
 	held -= rows
 	if g.mustRecall(held) {
 		rows += g.recall()
@@ -184,18 +174,17 @@ func (g *gate) save() (rows int) {
 	return 1 + rows
 }
 
-func (g *gate) grant(line ready.Line, n int) int {
+func (g *gate) grant(n int) int {
 	if n <= 0 {
 		return 0
 	}
-	items := line.TakeWhile(g.tx, n, func(ready.Item) bool { return true })
+	items := g.line().TakeWhile(g.tx, n, func(ready.Item) bool { return true })
 	permit := &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0, Version: g.version, Recovered: g.Recovered}
 	if g.RecallingSinceMs != 0 {
 		permit.RecallingForMs = g.tx.Steady - g.RecallingSinceMs
 	}
 	for _, item := range items {
-		grant := &Grant{Permit: permit, Asker: new(viewpb.Asker)}
-		state.Decode(item.Subject, grant.Asker)
+		grant := &Grant{Permit: permit, Asker: g.whoseTurn(item)}
 		send(g.tx, grant.Asker.Slot, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Grant_{Grant: grant}})
 		g.Out++
 		if permit.Unused {

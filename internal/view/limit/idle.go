@@ -2,14 +2,16 @@ package limit
 
 import (
 	"cmp"
+	"fmt"
 
+	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // A job has its permits before anybody pops it, and perhaps nobody ever pops its route. So a job that has been ready for a
 // while tells its gates, once, that its permits are idle. A gate that must keep others waiting recalls such permits.
-// The job then stays ready without them, and asks again when a pop comes to it, ahead of those that have not had a turn.
+// The job then stays ready without them, and asks again at a pop. The first time, it goes ahead of the others with its key and priority.
 // So a queue that nobody pops costs nothing once each of its jobs has had one turn.
 
 const (
@@ -81,4 +83,27 @@ func (g *gate) recall() (rows int) {
 		g.Idle--
 	}
 	return len(keys)
+}
+
+// frontOf has the jobs that get the next turns of a fairness key and a priority. For each of them, the gate's line has a turn with no asker.
+func (g *gate) frontOf(turn *viewpb.LimitMessage_Ask) ready.Line {
+	return ready.Line{Base: lines, Name: "r" + g.Scope.Queue, Lane: fmt.Sprint(len(g.Scope.Key), " ", turn.Priority, " ", turn.FairnessKey)}
+}
+
+// whoseTurn gives the asker for an item of the gate's line. If a job at the front gets the turn, the item's own asker joins the front.
+func (g *gate) whoseTurn(item ready.Item) *viewpb.Asker {
+	turn := new(viewpb.LimitMessage_Ask)
+	state.Decode(item.Subject, turn)
+	if g.Scope.Queue == "" {
+		return turn.Asker
+	}
+	front := g.frontOf(turn)
+	for _, first := range front.TakeWhile(g.tx, 1, func(ready.Item) bool { return true }) {
+		if turn.Asker != nil {
+			front.Add(g.tx, 0, "", item)
+		}
+		turn = new(viewpb.LimitMessage_Ask)
+		state.Decode(first.Subject, turn)
+	}
+	return turn.Asker
 }

@@ -40,13 +40,16 @@ const (
 	Gates                                // scope
 	asks                                 // number
 	Reviews                              // version, the last gate that was looked at; it has no rows but on the agenda
-	Reminders                            // likewise: recovery, the next ask
+	Reminders                            // likewise: recovery, the next ask or count
 	lines                                // and the rest of ready.Tables
 )
 
 const (
-	idlers  = lines + ready.Tables + iota // scope, the job's slot and number
-	Retries                               // an ask; it has no rows but on the agenda
+	idlers   = lines + ready.Tables + iota // scope, the job's slot and number
+	Retries                                // an ask; it has no rows but on the agenda
+	sent                                   // partition, slot; from here on, rows have no namespace and stay for good
+	received                               // partition, slot
+	lastGap                                // none
 )
 
 // Grant is a permit on its way to the work that asked for it.
@@ -59,7 +62,10 @@ func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, reca
 	if err := message.UnmarshalVTUnsafe(body); err != nil {
 		panic(err)
 	}
+	countReceived(tx, message.Count)
 	switch kind := message.Kind.(type) {
+	case *viewpb.LimitMessage_Afresh:
+		countAfresh(tx, kind.Afresh)
 	case *viewpb.LimitMessage_Change:
 		applyChange(tx, kind.Change)
 	case *viewpb.LimitMessage_Ask_:
@@ -87,6 +93,7 @@ func Drop(tx *state.Tx, body []byte) {
 	if message.UnmarshalVTUnsafe(body) != nil {
 		return
 	}
+	countReceived(tx, message.Count)
 	switch kind := message.Kind.(type) {
 	case *viewpb.LimitMessage_Ask_:
 		retryLater(tx, kind.Ask, gateSlot(tx, kind.Ask.Scope))
@@ -104,6 +111,7 @@ func Drop(tx *state.Tx, body []byte) {
 }
 
 func send(tx *state.Tx, slot uint32, message *viewpb.LimitMessage) {
+	message.Count = countSent(tx, slot)
 	relay.Send(tx, viewpb.RelayMessage_VIEW_LIMIT, slot, tx.Encode(message))
 }
 

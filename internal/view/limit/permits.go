@@ -20,7 +20,7 @@ type Work struct {
 	// Key and Priority give its place in a gate's line.
 	Key      string
 	Priority uint32
-	// Recalled is true of a job that has had to give its permits back unused.
+	// Recalled is true of a job that has had to give its permits back unused, and only once.
 	Recalled bool
 }
 

@@ -14,23 +14,27 @@ func askKey(tx *state.Tx, asker *viewpb.Asker) state.Key {
 }
 
 func sendAsk(tx *state.Tx, ask *viewpb.LimitMessage_Ask) {
-	ask.Recovered = tx.Config().Recovered
+	ask.Recovered = lossMark(tx)
 	send(tx, gateSlot(tx, ask.Scope), &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Ask_{Ask: ask}})
 }
 
 // AskAgain follows a recovery anywhere in the cluster.
-func AskAgain(tx *state.Tx) { scheduleReminders(tx, tx.Config().Recovered, state.Key{byte(asks)}) }
+func AskAgain(tx *state.Tx) { scheduleReminders(tx, lossMark(tx), state.Key{byte(asks)}) }
 
 func scheduleReminders(tx *state.Tx, recovered uint64, from state.Key) {
 	row := tx.BareKey(Reminders).Name("").Uint(recovered).Bytes(from...).In(state.WholePartition)
 	tx.Reschedule(state.Deadlines, row, 0, tx.Now)
 }
 
-// remind repeats the next asks, whatever their namespaces.
+// remind repeats the next asks, whatever their namespaces, or tells the next slots how many messages they were sent.
 func remind(tx *state.Tx, row state.Key) (rows int) {
 	parts := row.Parts()
 	recovered := parts.Uint()
-	rows, next := tx.Batch(state.Key(parts), tx.BareKey(asks).End(), func(key state.Key) {
+	rows, next := tx.Batch(state.Key(parts), state.Key(parts[:1]).End(), func(key state.Key) {
+		if key.Table() == sent {
+			probe(tx, key)
+			return
+		}
 		ask := new(viewpb.LimitMessage_Ask)
 		tx.Load(key, ask)
 		if ask.Recovered < recovered {

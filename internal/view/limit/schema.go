@@ -10,6 +10,9 @@ import (
 var Schemas = ready.WithLines(lines, "gate", state.Schemas{
 	rules:     {Name: "limits", Parts: "nnn", Value: new(viewpb.Rule)},
 	versions:  {Name: "limit-versions", Parts: "n"},
+	sent:      {Name: "limit-messages-sent", Parts: "uu", Value: new(count)},
+	received:  {Name: "limit-messages-received", Parts: "uu", Value: new(count)},
+	lastGap:   {Name: "limit-gap"},
 	Gates:     {Name: "gates", Parts: "nnn", Value: new(viewpb.Gate)},
 	asks:      {Name: "asks", Parts: "nu", Value: new(viewpb.LimitMessage_Ask)},
 	Reviews:   {Name: "reviews", Parts: "nu"},

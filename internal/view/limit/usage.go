@@ -35,8 +35,7 @@ func ListUsage(tx *state.Tx, slots state.Slots, q *api.ListUsage) *api.ListUsage
 }
 
 func (g *gate) usage() *api.Usage {
-	held, _ := g.held()
-	usage := &api.Usage{Limit: shownLimit(g.tx, g.Scope), Active: uint64(g.Out), Held: uint64(held)}
+	usage := &api.Usage{Limit: shownLimit(g.tx, g.Scope), Active: uint64(g.Out), Held: uint64(g.line().Len(g.tx))}
 	switch {
 	case usage.Held == 0:
 	case g.concurrency > 0 && g.Out >= g.concurrency:

@@ -77,9 +77,9 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		// With the size in the line, a pop knows what fits in its answer before it takes anything.
 		subject := state.Key(tx.Scratch(16)).Uint(j.number).Uint(uint64(j.size()))
 		item := ready.Item{Subject: subject, Slot: j.slot}
-		j.Ticket = line(j.Queue, "").Add(tx, uint8(j.Priority), j.FairnessKey, item)
+		j.Ticket = j.line("").Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		if j.ByRoute {
-			j.RouteTicket = line(j.Queue, j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
+			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
 		if len(j.Permits) > 0 && j.ByRoute {
 			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
@@ -100,15 +100,15 @@ func (j *job) leave(tx *state.Tx) {
 	switch j.State {
 	case stateReady:
 		if len(j.Ticket) > 0 {
-			line(j.Queue, "").Remove(tx, j.Ticket)
+			j.line("").Remove(tx, j.Ticket)
 		}
 		if len(j.RouteTicket) > 0 {
-			line(j.Queue, j.Route).Remove(tx, j.RouteTicket)
+			j.line(j.Route).Remove(tx, j.RouteTicket)
 		}
 		if j.IdleAtMs != 0 {
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)
 		}
-		j.State, j.Ticket, j.RouteTicket, j.IdleAtMs = stateNone, nil, nil, 0
+		j.State, j.Ticket, j.RouteTicket, j.IdleAtMs, j.Recalled = stateNone, nil, nil, 0, false
 		return
 	case stateDelayed, stateLeased:
 		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.DueMs, 0)
@@ -118,6 +118,13 @@ func (j *job) leave(tx *state.Tx) {
 	}
 	j.count(tx, -1)
 	j.State = stateNone
+}
+
+func (j *job) line(route string) ready.Line {
+	if j.Recalled {
+		return recalledLine(j.Queue, route)
+	}
+	return line(j.Queue, route)
 }
 
 // flow keeps the delays and leases of one queue from waiting behind those of another.
@@ -192,7 +199,7 @@ func (j *job) advance(tx *state.Tx) {
 // permitted tells whether the job has all the permits that it needs, and otherwise asks for the next.
 func (j *job) permitted(tx *state.Tx) bool {
 	j.Permits = limit.Ask(tx, j.Permits, limit.Work{
-		Queue: j.Queue, Job: j.number, Key: j.FairnessKey, Priority: j.Priority, Slot: j.slot, Recalled: j.Recalls > 0,
+		Queue: j.Queue, Job: j.number, Key: j.FairnessKey, Priority: j.Priority, Slot: j.slot, Recalled: j.Recalls == 1,
 	})
 	return !limit.Asking(j.Permits)
 }

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
@@ -22,13 +23,16 @@ func List(tx *state.Tx, slots state.Slots, q *api.ListQueues) *api.ListQueuesRes
 }
 
 // OldestPush is the time of the push of the oldest ready job, or 0 if none is ready.
-func OldestPush(tx *state.Tx, queue string) int64 {
-	item, ok := line(queue, "").Oldest(tx)
-	if !ok {
-		return 0
+func OldestPush(tx *state.Tx, queue string) (ms int64) {
+	for _, l := range [...]ready.Line{line(queue, ""), recalledLine(queue, "")} {
+		if item, ok := l.Oldest(tx); ok {
+			number := state.Parts(item.Subject)
+			if at := mustLoad(tx, number.Uint(), item.Slot).PushedAtMs; ms == 0 || at < ms {
+				ms = at
+			}
+		}
 	}
-	number := state.Parts(item.Subject)
-	return mustLoad(tx, number.Uint(), item.Slot).PushedAtMs
+	return ms
 }
 
 // Describe counts the partition's jobs of a queue. While none is ready, it gives the topic to wait on.

@@ -28,8 +28,15 @@ const (
 	lines // and the rest of its ready.Tables
 )
 
+// recalledLines have the ready jobs that have given their permits back, so that no pop has to pass them.
+const recalledLines = lines + ready.Tables
+
 // line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
 func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
+
+func recalledLine(queue, route string) ready.Line {
+	return ready.Line{Base: recalledLines, Name: queue, Lane: route}
+}
 
 // Topic is woken when a job of the queue becomes ready.
 func Topic(namespace, queue string) state.Topic { return state.TopicOf(Jobs, namespace, queue) }
@@ -146,7 +153,9 @@ func Vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 }
 
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
-func Ready(tx *state.Tx, queue, route string) int { return line(queue, route).Len(tx) }
+func Ready(tx *state.Tx, queue, route string) int {
+	return line(queue, route).Len(tx) + recalledLine(queue, route).Len(tx)
+}
 
 // takeReady takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
 // is held back when it comes to the front, so a backlog needs no work at the moment of the change.
@@ -160,6 +169,7 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 		return !met.noRoom
 	}
 	return func(yield func(*job) bool) {
+		askAgain(tx, queue, route)
 		// Each round after the first makes up for the jobs that the last one has held back.
 		for wanted, heldBack := n, 0; wanted > 0 && heldBack < state.StepRows; heldBack += wanted {
 			items := line(queue, route).TakeWhile(tx, wanted, fits)
@@ -202,12 +212,31 @@ func Offer(tx *state.Tx, grant *limit.Grant) bool {
 	return true
 }
 
-// Recall has a job whose permits are still idle give them back. It stays ready, like one that was so before its limit was set.
+// Recall has a job whose permits are still idle give them back. It counts as ready, so that consumers go on popping.
 func Recall(tx *state.Tx, job *viewpb.Asker) {
 	if j, _ := load(tx, job.Job, job.Slot); j.State == stateReady && j.IdleAtMs == 0 && len(j.Permits) > 0 {
+		j.leave(tx)
 		j.Permits = limit.Return(tx, j.Permits)
 		j.Recalls++
+		j.Recalled = true
+		j.enter(tx, stateReady)
 		j.save(tx)
+	}
+}
+
+// askAgain has the next few recalled jobs ask for permits, now that somebody wants them.
+func askAgain(tx *state.Tx, queue, route string) {
+	if tx.ShouldYield() {
+		return
+	}
+	items := recalledLine(queue, route).TakeWhile(tx, state.StepRows, func(ready.Item) bool { return true })
+	for _, item := range items {
+		j := loadTaken(tx, item, route)
+		j.advance(tx)
+		j.save(tx)
+	}
+	if len(items) > 0 {
+		wake(tx, queue) // The poll may be parked again with more of them left.
 	}
 }
 
@@ -227,6 +256,7 @@ func loadTaken(tx *state.Tx, item ready.Item, route string) *job {
 // Uncount takes a row that a split has given away out of the queue's counts, if it is in them.
 func Uncount(tx *state.Tx, row state.Key) {
 	ready.Uncount(tx, lines, row)
+	ready.Uncount(tx, recalledLines, row)
 	if row.Table() != Jobs {
 		return
 	}

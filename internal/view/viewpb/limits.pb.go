@@ -91,7 +91,7 @@ type Gate struct {
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// Its time on the agenda.
 	DueMs int64 `protobuf:"varint,7,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
-	// The Config.recovered since which it has been counting.
+	// The Ask.recovered since which it has been counting.
 	Recovered uint64 `protobuf:"varint,8,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	// How many rows it has of jobs whose permits are idle.
 	Idle int64 `protobuf:"varint,9,opt,name=idle,proto3" json:"idle,omitempty"`
@@ -382,7 +382,10 @@ type LimitMessage struct {
 	//	*LimitMessage_Returned
 	//	*LimitMessage_Idle
 	//	*LimitMessage_Recall
-	Kind          isLimitMessage_Kind `protobuf_oneof:"kind"`
+	//	*LimitMessage_Afresh
+	Kind isLimitMessage_Kind `protobuf_oneof:"kind"`
+	// Set if the message leaves its partition.
+	Count         *LimitMessage_Count `protobuf:"bytes,9,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +490,22 @@ func (x *LimitMessage) GetRecall() *Asker {
 	return nil
 }
 
+func (x *LimitMessage) GetAfresh() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*LimitMessage_Afresh); ok {
+			return x.Afresh
+		}
+	}
+	return 0
+}
+
+func (x *LimitMessage) GetCount() *LimitMessage_Count {
+	if x != nil {
+		return x.Count
+	}
+	return nil
+}
+
 type isLimitMessage_Kind interface {
 	isLimitMessage_Kind()
 }
@@ -519,6 +538,11 @@ type LimitMessage_Recall struct {
 	Recall *Asker `protobuf:"bytes,7,opt,name=recall,proto3,oneof"`
 }
 
+type LimitMessage_Afresh struct {
+	// A message was lost, and this is the next Ask.recovered. It goes from partition to partition.
+	Afresh uint64 `protobuf:"varint,8,opt,name=afresh,proto3,oneof"`
+}
+
 func (*LimitMessage_Change) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Ask_) isLimitMessage_Kind() {}
@@ -533,6 +557,8 @@ func (*LimitMessage_Idle) isLimitMessage_Kind() {}
 
 func (*LimitMessage_Recall) isLimitMessage_Kind() {}
 
+func (*LimitMessage_Afresh) isLimitMessage_Kind() {}
+
 type LimitMessage_Ask struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Scope       *api.LimitScope        `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
@@ -541,9 +567,9 @@ type LimitMessage_Ask struct {
 	Priority    uint32                 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	// That of the asker's rule.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	// That of the asker's Config.
+	// How often the asker knows that gates have had to count afresh, as a number that only rises.
 	Recovered uint64 `protobuf:"varint,6,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// The asker has had its turn, and its permit was recalled.
+	// The asker has had one turn, and its permit was recalled.
 	Recalled bool `protobuf:"varint,7,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// How often the ask or its grant could not be handled.
 	Failures      uint32 `protobuf:"varint,8,opt,name=failures,proto3" json:"failures,omitempty"`
@@ -689,6 +715,76 @@ func (x *LimitMessage_Grant) GetAsker() *Asker {
 	return nil
 }
 
+// Count numbers the messages from one partition to one slot.
+type LimitMessage_Count struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Slot      uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Number    uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	// As in Ask. The numbers begin again when it rises.
+	Recovered     uint64 `protobuf:"varint,4,opt,name=recovered,proto3" json:"recovered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitMessage_Count) Reset() {
+	*x = LimitMessage_Count{}
+	mi := &file_internal_view_viewpb_limits_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitMessage_Count) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitMessage_Count) ProtoMessage() {}
+
+func (x *LimitMessage_Count) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_limits_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitMessage_Count.ProtoReflect.Descriptor instead.
+func (*LimitMessage_Count) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_limits_proto_rawDescGZIP(), []int{4, 2}
+}
+
+func (x *LimitMessage_Count) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *LimitMessage_Count) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *LimitMessage_Count) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LimitMessage_Count) GetRecovered() uint64 {
+	if x != nil {
+		return x.Recovered
+	}
+	return 0
+}
+
 var File_internal_view_viewpb_limits_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_limits_proto_rawDesc = "" +
@@ -721,7 +817,7 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +
 	"\x06run_id\x18\x03 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xdf\x05\n" +
+	"\x03ask\x18\x04 \x01(\x04R\x03ask\"\xa2\a\n" +
 	"\fLimitMessage\x12,\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.keelson.view.RuleH\x00R\x06change\x122\n" +
 	"\x03ask\x18\x02 \x01(\v2\x1e.keelson.view.LimitMessage.AskH\x00R\x03ask\x128\n" +
@@ -729,7 +825,9 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\x04used\x18\x04 \x01(\v2\x14.keelson.view.PermitH\x00R\x04used\x122\n" +
 	"\breturned\x18\x05 \x01(\v2\x14.keelson.view.PermitH\x00R\breturned\x12*\n" +
 	"\x04idle\x18\x06 \x01(\v2\x14.keelson.view.PermitH\x00R\x04idle\x12-\n" +
-	"\x06recall\x18\a \x01(\v2\x13.keelson.view.AskerH\x00R\x06recall\x1a\x8d\x02\n" +
+	"\x06recall\x18\a \x01(\v2\x13.keelson.view.AskerH\x00R\x06recall\x12\x18\n" +
+	"\x06afresh\x18\b \x01(\x04H\x00R\x06afresh\x126\n" +
+	"\x05count\x18\t \x01(\v2 .keelson.view.LimitMessage.CountR\x05count\x1a\x8d\x02\n" +
 	"\x03Ask\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12)\n" +
 	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05asker\x12!\n" +
@@ -741,7 +839,12 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\bfailures\x18\b \x01(\rR\bfailures\x1a`\n" +
 	"\x05Grant\x12,\n" +
 	"\x06permit\x18\x01 \x01(\v2\x14.keelson.view.PermitR\x06permit\x12)\n" +
-	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05askerB\x06\n" +
+	"\x05asker\x18\x02 \x01(\v2\x13.keelson.view.AskerR\x05asker\x1ao\n" +
+	"\x05Count\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x1c\n" +
+	"\trecovered\x18\x04 \x01(\x04R\trecoveredB\x06\n" +
 	"\x04kindB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
@@ -756,7 +859,7 @@ func file_internal_view_viewpb_limits_proto_rawDescGZIP() []byte {
 	return file_internal_view_viewpb_limits_proto_rawDescData
 }
 
-var file_internal_view_viewpb_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_view_viewpb_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_view_viewpb_limits_proto_goTypes = []any{
 	(*Rule)(nil),               // 0: keelson.view.Rule
 	(*Gate)(nil),               // 1: keelson.view.Gate
@@ -765,13 +868,14 @@ var file_internal_view_viewpb_limits_proto_goTypes = []any{
 	(*LimitMessage)(nil),       // 4: keelson.view.LimitMessage
 	(*LimitMessage_Ask)(nil),   // 5: keelson.view.LimitMessage.Ask
 	(*LimitMessage_Grant)(nil), // 6: keelson.view.LimitMessage.Grant
-	(*api.Limit)(nil),          // 7: keelson.v1.Limit
-	(*api.LimitScope)(nil),     // 8: keelson.v1.LimitScope
+	(*LimitMessage_Count)(nil), // 7: keelson.view.LimitMessage.Count
+	(*api.Limit)(nil),          // 8: keelson.v1.Limit
+	(*api.LimitScope)(nil),     // 9: keelson.v1.LimitScope
 }
 var file_internal_view_viewpb_limits_proto_depIdxs = []int32{
-	7,  // 0: keelson.view.Rule.limit:type_name -> keelson.v1.Limit
-	8,  // 1: keelson.view.Gate.scope:type_name -> keelson.v1.LimitScope
-	8,  // 2: keelson.view.Permit.scope:type_name -> keelson.v1.LimitScope
+	8,  // 0: keelson.view.Rule.limit:type_name -> keelson.v1.Limit
+	9,  // 1: keelson.view.Gate.scope:type_name -> keelson.v1.LimitScope
+	9,  // 2: keelson.view.Permit.scope:type_name -> keelson.v1.LimitScope
 	3,  // 3: keelson.view.Permit.idle:type_name -> keelson.view.Asker
 	0,  // 4: keelson.view.LimitMessage.change:type_name -> keelson.view.Rule
 	5,  // 5: keelson.view.LimitMessage.ask:type_name -> keelson.view.LimitMessage.Ask
@@ -780,15 +884,16 @@ var file_internal_view_viewpb_limits_proto_depIdxs = []int32{
 	2,  // 8: keelson.view.LimitMessage.returned:type_name -> keelson.view.Permit
 	2,  // 9: keelson.view.LimitMessage.idle:type_name -> keelson.view.Permit
 	3,  // 10: keelson.view.LimitMessage.recall:type_name -> keelson.view.Asker
-	8,  // 11: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
-	3,  // 12: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
-	2,  // 13: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
-	3,  // 14: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 11: keelson.view.LimitMessage.count:type_name -> keelson.view.LimitMessage.Count
+	9,  // 12: keelson.view.LimitMessage.Ask.scope:type_name -> keelson.v1.LimitScope
+	3,  // 13: keelson.view.LimitMessage.Ask.asker:type_name -> keelson.view.Asker
+	2,  // 14: keelson.view.LimitMessage.Grant.permit:type_name -> keelson.view.Permit
+	3,  // 15: keelson.view.LimitMessage.Grant.asker:type_name -> keelson.view.Asker
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_limits_proto_init() }
@@ -804,6 +909,7 @@ func file_internal_view_viewpb_limits_proto_init() {
 		(*LimitMessage_Returned)(nil),
 		(*LimitMessage_Idle)(nil),
 		(*LimitMessage_Recall)(nil),
+		(*LimitMessage_Afresh)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -811,7 +917,7 @@ func file_internal_view_viewpb_limits_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_limits_proto_rawDesc), len(file_internal_view_viewpb_limits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -131,6 +131,8 @@ type JobRow struct {
 	IdleAtMs int64 `protobuf:"varint,172,opt,name=idle_at_ms,json=idleAtMs,proto3" json:"idle_at_ms,omitempty"`
 	// How often its permits have been recalled since it was last handed out.
 	Recalls uint32 `protobuf:"varint,173,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	// While ready: it has given its permits back, and stands in the lines for such jobs.
+	Recalled bool `protobuf:"varint,174,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// While leased: the lease has been extended, so it is known to have reached its holder.
 	Extended bool `protobuf:"varint,25,opt,name=extended,proto3" json:"extended,omitempty"`
 	// While dead: the partition's counter when it died.
@@ -363,6 +365,13 @@ func (x *JobRow) GetRecalls() uint32 {
 	return 0
 }
 
+func (x *JobRow) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
 func (x *JobRow) GetExtended() bool {
 	if x != nil {
 		return x.Extended
@@ -590,7 +599,7 @@ var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\n" +
-	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xa5\t\n" +
+	"!internal/view/viewpb/queues.proto\x12\fkeelson.view\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\"\xc2\t\n" +
 	"\x06JobRow\x120\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1a.keelson.view.JobRow.StateR\x05state\x12\x14\n" +
 	"\x05queue\x18\x02 \x01(\tR\x05queue\x12\x14\n" +
@@ -625,7 +634,8 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\apermits\x18\x18 \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x1d\n" +
 	"\n" +
 	"idle_at_ms\x18\xac\x01 \x01(\x03R\bidleAtMs\x12\x19\n" +
-	"\arecalls\x18\xad\x01 \x01(\rR\arecalls\x12\x1a\n" +
+	"\arecalls\x18\xad\x01 \x01(\rR\arecalls\x12\x1b\n" +
+	"\brecalled\x18\xae\x01 \x01(\bR\brecalled\x12\x1a\n" +
 	"\bextended\x18\x19 \x01(\bR\bextended\x12\x1d\n" +
 	"\n" +
 	"died_after\x18\x1a \x01(\x04R\tdiedAfter\x12'\n" +

@@ -48,6 +48,7 @@ func Deliver(tx *state.Tx, body []byte, execute Executor) {
 		queue.Vacate(tx, kind.Vacated)
 	case *pb.Message_Recheck:
 		restartRecheck(tx)
+		limit.Probe(tx)
 		askToRecheck(tx, tx.Config().SlotEnd)
 	}
 }
