@@ -12,5 +12,4 @@ Found by the review of the whole system at `83aab9c`, as a lead.
 
 **Cost.** None is known.
 
-**Still open (L27).** The same lead said that an idle store never frees dead blob files, and `TestAnIdleStoreFreesTheRoomOfValuesThatWereDeleted` shows it. Room comes back by compactions, which only further flushes bring about.
-No fix was built. The store does not read what it deletes, so it cannot tell beforehand whether a compaction would pay, and one of the whole store would hold up writes that resume meanwhile.
+The same lead said that [an idle store never frees dead blob files](bug-L27-an-idle-table-is-compacted.md).

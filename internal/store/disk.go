@@ -33,6 +33,7 @@ type disk struct {
 	dir       string
 	guard     *guard
 	scheduler *scheduler
+	tidier    *tidier // nil until the disk is open
 	lock      *pebble.Lock
 	db        *pebble.DB
 	flushes   uint64
@@ -74,11 +75,15 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	}
 	d.scheduler.Done() // compactions may start
 	d.awaitCleaning()
+	d.tidier = newTidier(d, cmp.Or(opts.tidyAfter, defaultTidyAfter))
 	return d, digest, nil
 }
 
 func (d *disk) close() error {
 	d.paces.hurry() // Pebble waits for its compaction
+	if d.tidier != nil {
+		d.tidier.close()
+	}
 	err := d.db.Close()
 	_ = d.late.Sync() // This only closes files, which a failure has kept out of the manifest.
 	return errors.Join(err, d.lock.Close())
@@ -173,6 +178,7 @@ func (d *disk) write(f *Flush) error {
 	if err := d.compactIfDue(); err != nil {
 		return err
 	}
+	d.tidier.noteFlush(f.parts)
 	if err := d.warm(f.parts); err != nil {
 		return err
 	}

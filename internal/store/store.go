@@ -38,6 +38,8 @@ type Options struct {
 	// store that is opened only to be read. See journal/simulator.md.
 	Repeatable bool
 	Logger     *slog.Logger
+
+	tidyAfter time.Duration // only tests set it
 }
 
 // Store is used from one goroutine, the replica's loop. Only a Flush leaves it.

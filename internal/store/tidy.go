@@ -1,0 +1,112 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// defaultTidyAfter is for how long no flush must have written a table before it is tidied.
+	defaultTidyAfter = time.Minute
+	// A table is worth it from tidyBytes on, if it has a tombstone for every rowsPerTombstone entries. So the work is in proportion to the deletes.
+	tidyBytes        = 1 << 20
+	rowsPerTombstone = 8
+)
+
+// tidier compacts tables that have gone quiet with many of their rows deleted. Otherwise only later flushes would bring their room back.
+type tidier struct {
+	disk  *disk
+	after time.Duration
+	ctx   context.Context
+	stop  context.CancelFunc
+	busy  sync.WaitGroup // from when the timer is set until its work is done
+
+	mu    sync.Mutex
+	timer *time.Timer // nil unless it is set or at work
+	// untidy tables may have tombstones that have not been looked at. written ones have been flushed since the timer was set.
+	untidy, written [ownTable]bool
+}
+
+func newTidier(d *disk, after time.Duration) *tidier {
+	t := &tidier{disk: d, after: after}
+	t.ctx, t.stop = context.WithCancel(d.guard.working)
+	if d.bytes.Load() >= tidyBytes { // The last process may not have come to it.
+		for table := range t.untidy {
+			t.untidy[table] = true
+		}
+	}
+	t.noteFlush(nil)
+	return t
+}
+
+func (t *tidier) noteFlush(parts []*part) {
+	for _, p := range parts {
+		deletes := slices.ContainsFunc(p.rows, func(r *row) bool { return !r.exists() })
+		t.mu.Lock()
+		t.untidy[p.table], t.written[p.table] = t.untidy[p.table] || deletes, true
+		t.mu.Unlock()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.setTimer()
+}
+
+// setTimer needs mu.
+func (t *tidier) setTimer() {
+	if t.timer == nil && !t.disk.repeatable && t.ctx.Err() == nil && slices.Contains(t.untidy[:], true) {
+		t.written = [ownTable]bool{}
+		t.busy.Add(1)
+		t.timer = time.AfterFunc(t.after, t.run)
+	}
+}
+
+func (t *tidier) run() {
+	defer t.busy.Done()
+	for table := range ownTable {
+		if t.take(table) {
+			_ = t.tidy(tableStart(table), tableStart(table+1)) // The guard has heard of any error that matters.
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timer = nil
+	t.setTimer()
+}
+
+// take tells whether a table's turn has come.
+func (t *tidier) take(table int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	due := t.untidy[table] && !t.written[table] && t.ctx.Err() == nil
+	t.untidy[table] = t.untidy[table] && !due
+	return due
+}
+
+func (t *tidier) tidy(from, to []byte) error {
+	levels, err := t.disk.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(from, to))
+	var entries, tombstones, bytes uint64
+	for _, file := range slices.Concat(levels...) {
+		p := file.Properties
+		entries, tombstones, bytes = entries+p.NumEntries, tombstones+p.NumDeletions, bytes+p.RawKeySize+p.RawValueSize
+	}
+	if err != nil || bytes < tidyBytes || tombstones*rowsPerTombstone < entries {
+		return err
+	}
+	defer t.disk.measure()
+	// The end is inclusive, so it must stay clear of the next table. In parts, other compactions get their turns in between.
+	return t.disk.db.Compact(t.ctx, from, []byte{from[0], 0xFF, 0xFF, 0xFF, 0xFF}, true)
+}
+
+// close waits for the compaction that is running, if any.
+func (t *tidier) close() {
+	t.mu.Lock()
+	if t.stop(); t.timer != nil && t.timer.Stop() {
+		t.busy.Done()
+	}
+	t.mu.Unlock()
+	t.busy.Wait()
+}
