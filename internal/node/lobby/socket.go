@@ -3,6 +3,7 @@ package lobby
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -26,13 +27,20 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &socket{Conn: conn, guest: l.lobby.Enter(func() { go conn.Close() })}, nil
+	s := &socket{Conn: conn}
+	s.guest = l.lobby.Enter(func() {
+		s.evicted.Store(true)
+		go conn.Close()
+	})
+	return s, nil
 }
 
 // socket counts what the HTTP server has read for as long as no handler has taken it.
 type socket struct {
 	net.Conn
 	guest *Guest
+	// evicted ends its reads. Nothing counts those any more, and under a flood it may be long until it is closed.
+	evicted atomic.Bool
 
 	mu sync.Mutex
 	// unseen is what was read since a handler last did anything, and held is the memory that was reserved for it.
@@ -65,6 +73,9 @@ func (s *socket) CloseWrite() error {
 
 // Read gives the server nothing more to keep while the lobby is over its budget.
 func (s *socket) Read(p []byte) (int, error) {
+	if s.evicted.Load() {
+		return 0, &net.OpError{Op: "read", Net: "tcp", Err: net.ErrClosed}
+	}
 	n, err := s.Conn.Read(p)
 	s.mu.Lock()
 	s.unseen += n
