@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -259,14 +260,19 @@ func (w *Watch) spans() []span {
 
 // Cursor is the position as text: each span's length and number, and a checksum that also covers
 // what is being watched.
-func (w *Watch) Cursor() string {
+func (w *Watch) Cursor() string { return w.cursorIn(w.d.Layout().ClusterId) }
+
+func (w *Watch) cursorIn(cluster string) string {
 	var data []byte
 	for _, s := range w.spans() {
 		data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(s.end-s.slot)), w.positions[s])
 	}
-	subject := fmt.Appendf(nil, "%q %q %q %t %x", w.d.Layout().ClusterId, w.namespace, w.key, w.prefix, data)
+	subject := fmt.Appendf(nil, `"%s" "%s" "%s" %t %x`, escape(cluster), escape(w.namespace), escape(w.key), w.prefix, data)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(subject)))
 }
+
+// escape leaves all but two characters alone. What %q does depends on Unicode's tables, which differ between runtimes.
+var escape = strings.NewReplacer(`"`, `\"`, `\`, `\\`).Replace
 
 func (w *Watch) resume(cursor string) bool {
 	data, _ := base64.RawURLEncoding.DecodeString(cursor) // any damage shows in the comparison below

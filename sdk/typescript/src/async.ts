@@ -57,6 +57,28 @@ export function drained(): Promise<void> {
   return (draining ??= new Promise((resolve) => process.nextTick(() => ((draining = undefined), resolve()))));
 }
 
+/** For so long, one piece of the user's code may follow another without a turn of the event loop. */
+const SLICE_MS = 10;
+let sliceBeganMs: number | undefined;
+let turning: Promise<void> | undefined;
+
+/**
+ * Is asked before the user's code is given the next of many things that are at hand. That code would otherwise go through all of them
+ * in microtasks, during which no lease is renewed. It gives a promise if the event loop must turn first. Others may be waiting for
+ * the same turn, so the caller then asks again.
+ */
+export function turnDue(): Promise<void> | undefined {
+  if (turning) return turning;
+  if (sliceBeganMs === undefined) {
+    sliceBeganMs = performance.now();
+    setImmediate(() => (sliceBeganMs = undefined));
+  } else if (performance.now() - sliceBeganMs > SLICE_MS) {
+    // It takes two turns, since a link sends what the timers of the first have asked for in an immediate of its own.
+    turning = new Promise((resolve) => setImmediate(() => setImmediate(() => ((turning = undefined), resolve()))));
+  }
+  return turning;
+}
+
 /** The reason for aborting what has ended anyway. Without one, each abort would make an error with a stack. */
 export const OVER = new Error("it is over");
 

@@ -1,4 +1,4 @@
-import { Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, withGrace, within } from "./async.js";
+import { Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, turnDue, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
@@ -74,14 +74,27 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   const leaseMs = Number(consumer.leaseMs);
   // A handler that winds down slowly after the consumer has stopped still needs its lease.
   const [handling, holding] = [childOf(stop), new AbortController()];
+  const extended = new Bell();
+  let confirmed = since;
   const hold = async () => {
-    for (let sent = leaseClock(); !holding.signal.aborted; since = sent, sent = leaseClock()) {
+    for (let sent = leaseClock(); !holding.signal.aborted; sent = leaseClock()) {
       await within(since + leaseMs - sent, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
+      [since, confirmed] = [sent, leaseClock()];
+      extended.ring();
       await sleep(sent + leaseMs / 3 - leaseClock(), holding.signal);
     }
   };
   const firstExtension = Math.min(Math.max(since + leaseMs / 3 - leaseClock(), 0), MAX_TIMER_MS);
   const timer = setTimeout(() => hold().catch((error: unknown) => handling.abort(error)), firstExtension);
+  const letGo = () => (clearTimeout(timer), holding.abort(OVER), handling.abort(OVER));
+
+  // The handlers of the jobs in front may have blocked the event loop for much of the lease, or for all of it.
+  const isDoubtful = () => leaseClock() >= Math.min(confirmed + leaseMs / 3, since + leaseMs);
+  for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : turnDue());) await wait;
+  if (handling.signal.aborted) {
+    letGo();
+    return client.driver.giveBack([job]);
+  }
 
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
   try {
@@ -90,9 +103,7 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
     if (!stop.aborted) warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
     report = (signal) => source.release(client, job, { error, delayMs: stop.aborted ? 0 : undefined, signal });
   }
-  clearTimeout(timer);
-  holding.abort(OVER);
-  handling.abort(OVER);
+  letGo();
   try {
     await withGrace(leaseMs, stop, report);
   } catch (error) {

@@ -1,3 +1,4 @@
+import { turnDue } from "./async.js";
 import type { Client } from "./client.js";
 import { decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
@@ -197,6 +198,7 @@ export class Streams<T> {
       const { records, nextOffset, end, epoch } = partOf(reply, "read");
       seen.epoch = epoch;
       for (const { offset, timeMs, data } of records) {
+        for (let turn; (turn = turnDue());) await turn;
         yield {
           stream,
           offset: Number(offset),

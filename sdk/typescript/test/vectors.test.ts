@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { create, fromBinary, fromJson } from "@bufbuild/protobuf";
 import { frameCalls, FrameReader, SLOW_PING, type Call } from "../src/driver/frames.js";
 import { addressCommand, nameSlot, routeOf } from "../src/driver/route.js";
+import { formatCursor } from "../src/driver/watch.js";
 import { idempotencyKey } from "../src/engine/attempt.js";
 import { Failure } from "../src/failure.js";
 import { CallSchema, CommandSchema } from "../src/gen/api/command_pb.js";
@@ -26,6 +27,16 @@ test("commands", () => {
 
 test("idempotency keys", () => {
   for (const v of vectors.keys) assert.equal(idempotencyKey(v.namespace, v.run, v.path, Buffer.from(v.incarnation, "base64")), v.key);
+});
+
+test("cursors", () => {
+  for (const { cluster: clusterId, namespace, key, position, cursor } of vectors.cursors) {
+    const slot = nameSlot(namespace, key);
+    assert.equal(
+      formatCursor({ clusterId, namespace, key, prefix: false }, [{ slot, slotEnd: slot + 1, position: BigInt(position) }]),
+      cursor,
+    );
+  }
 });
 
 test("failures", () => {

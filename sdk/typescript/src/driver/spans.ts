@@ -1,5 +1,6 @@
 // Work across partitions is kept by span and not by partition, because a span stays meaningful when its partition splits.
 
+import { turnDue } from "../async.js";
 import { codeOf } from "../errors.js";
 import { Code } from "../gen/api/errors_pb.js";
 import type { Driver } from "./driver.js";
@@ -70,6 +71,7 @@ export async function* merge<T, Place>(driver: Driver, span: Span, list: List<T,
       if (!head.done && (least < 0 || list.compare(head.value, heads[least]!.value!) < 0)) least = i;
     });
     if (least < 0) return;
+    for (let turn; (turn = turnDue());) await turn;
     yield heads[least]!.value!;
     heads[least] = await sources[least]!.next();
   }

@@ -1,5 +1,5 @@
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
-import { Bell, childOf } from "../async.js";
+import { Bell, childOf, turnDue } from "../async.js";
 import { invalid } from "../errors.js";
 import type { Change, ChangesResult } from "../gen/api/keys_pb.js";
 import { partOf, type Driver } from "./driver.js";
@@ -74,6 +74,7 @@ export class Watcher {
           continue;
         }
         for (const change of page.changes) {
+          for (let turn; (turn = turnDue());) await turn;
           const before = mark.position;
           this.unread = () => void (mark.position = before);
           mark.position = change.key!.version;
@@ -128,9 +129,5 @@ export function parseCursor(subject: Subject, cursor: string): Mark[] {
 }
 
 function quote(name: string): string {
-  const escaped = name.replace(/["\\]/g, "\\$&").replace(/[^\p{L}\p{M}\p{N}\p{P}\p{S} ]/gu, (unprintable) => {
-    const digits = unprintable.codePointAt(0)!.toString(16);
-    return digits.length > 4 ? `\\U${digits.padStart(8, "0")}` : `\\u${digits.padStart(4, "0")}`;
-  });
-  return `"${escaped}"`;
+  return `"${name.replace(/["\\]/g, "\\$&")}"`;
 }

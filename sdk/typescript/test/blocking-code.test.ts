@@ -1,0 +1,92 @@
+// Code that blocks the event loop briefly must not add up, over a backlog, to the loss of a lease.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { keys, queue, runWorker, streams, workflow } from "keelson";
+import { eventually, open } from "./fixture.js";
+
+const BACKLOG = [0, 1, 2, 3, 4, 5];
+
+const block = (ms: number) => void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+
+/** Its work outlasts a slice, and it notes each piece that began before the event loop had run the timers since the last. */
+class Blocker {
+  done = 0;
+  #backToBack = 0;
+  #turned = true;
+
+  work = (): void => {
+    if (!this.#turned) this.#backToBack++;
+    this.#turned = false;
+    setTimeout(() => (this.#turned = true));
+    block(15);
+    this.done++;
+  };
+
+  async check(): Promise<void> {
+    await eventually(() => this.done >= BACKLOG.length);
+    assert.equal(this.#backToBack, 0);
+  }
+}
+
+const [events, values, jobs] = [streams<number>("events/"), keys<number>("{values}/"), queue<number>("jobs")];
+
+test("the event loop turns between a group's records, of one stream and of several", async (t) => {
+  const [client, blocker, names] = [await open(t), new Blocker(), ["{s}a", "{s}b"]];
+  for (const name of names) await events.appendAll(client, name, BACKLOG.slice(3));
+  void events.consume(client, "g", blocker.work, { streams: names });
+  await blocker.check();
+});
+
+test("the event loop turns between the jobs of one pop", async (t) => {
+  const [client, blocker] = [await open(t), new Blocker()];
+  for (const n of BACKLOG) await jobs.push(client, n, { route: "r" });
+  void jobs.consume(client, blocker.work, { route: "r" });
+  await blocker.check();
+});
+
+test("the event loop turns between the steps of runs that were taken together", async (t) => {
+  const [client, blocker] = [await open(t), new Blocker()];
+  const busy = workflow("busy", (run) => run.commit("work", blocker.work));
+  for (const n of BACKLOG) await busy.start(client, `{r}${n}`);
+  void runWorker(client, [busy]);
+  await blocker.check();
+});
+
+test("the event loop turns in a loop over a read, a scan or a watch", async (t) => {
+  const client = await open(t);
+  const watch = await values.watch(client);
+  await events.appendAll(client, "a", BACKLOG);
+  for (const n of BACKLOG) await values.put(client, `${n}`, n);
+  for (const items of [events.read(client, "a"), values.scan(client), watch]) {
+    const blocker = new Blocker();
+    for await (const _ of items) {
+      blocker.work();
+      if (blocker.done === BACKLOG.length) break;
+    }
+    await blocker.check();
+  }
+});
+
+test("a job whose lease ran out behind another's handler is not handled under that lease", async (t) => {
+  const [client, leaseMs] = [await open(t), 300];
+  // On a slow machine a pop may give only one of the jobs. Such a round shows nothing, but passes.
+  for (const n of [0, 1]) await jobs.push(client, n, { route: "r", maxAttempts: 100 });
+  let [blocked, checked] = [false, false];
+  const pops = t.mock.method(client.popper, "pop");
+  const [stale, stop] = [[] as string[], new AbortController()];
+  const consuming = jobs.consume(
+    client,
+    async (job) => {
+      if (!blocked) return ((blocked = true), block(2 * leaseMs));
+      const first = await pops.mock.calls[0]!.result!;
+      if (first.jobs.some(({ lease }) => lease === job.lease)) stale.push(job.id);
+      checked = true;
+    },
+    { route: "r", leaseMs, signal: stop.signal, logger: { warn() {}, error() {} } },
+  );
+  await eventually(() => checked);
+  stop.abort();
+  await consuming;
+  assert.deepEqual(stale, []);
+});
