@@ -153,7 +153,9 @@ type Error struct {
 	// TOO_OLD: the partition's time, by which a client can correct its own.
 	TimeMs int64 `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// For a stream's TRUNCATED: the epoch that goes with offset.
-	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Only over gRPC, whose errors travel in headers: the value of current is over 1 KiB, and has been left out. Get the key for it.
+	ValueOmitted  bool `protobuf:"varint,41,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -237,12 +239,19 @@ func (x *Error) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Error) GetValueOmitted() bool {
+	if x != nil {
+		return x.ValueOmitted
+	}
+	return false
+}
+
 var File_api_errors_proto protoreflect.FileDescriptor
 
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xe7\x01\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\x8c\x02\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -250,7 +259,8 @@ const file_api_errors_proto_rawDesc = "" +
 	"\acurrent\x18\x04 \x01(\v2\x14.keelson.v1.KeyValueR\acurrent\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x14\n" +
-	"\x05epoch\x18( \x01(\x04R\x05epoch*\xae\x03\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\x12#\n" +
+	"\rvalue_omitted\x18) \x01(\bR\fvalueOmitted*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +

@@ -1179,7 +1179,7 @@ type WorkflowsClient interface {
 	// Await is Describe, once the run has ended or the wait is over.
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
 	History(context.Context, *api.History) (*api.HistoryResult, error)
-	// List merges all partitions. Runs created in one millisecond stay on one page, even past the limit.
+	// List merges all partitions. Runs created in one millisecond are in the order of their ids.
 	// A search that finds little answers after half a second, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
 	// Count adds up all partitions.
@@ -1443,7 +1443,7 @@ type WorkflowsHandler interface {
 	// Await is Describe, once the run has ended or the wait is over.
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
 	History(context.Context, *api.History) (*api.HistoryResult, error)
-	// List merges all partitions. Runs created in one millisecond stay on one page, even past the limit.
+	// List merges all partitions. Runs created in one millisecond are in the order of their ids.
 	// A search that finds little answers after half a second, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
 	// Count adds up all partitions.

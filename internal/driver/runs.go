@@ -1,12 +1,10 @@
 package driver
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"iter"
-	"math"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,20 +25,20 @@ func (d *Driver) AwaitRun(ctx context.Context, namespace, runID, uid string) (*a
 	}
 }
 
-// ListRuns is one page of runs, newest first. Its page token is the time that it has come back to.
+// ListRuns is one page of runs, newest first, and then by id. Its page token names the run that it has come back to.
 func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
 	var after *api.RunInfo
 	if len(list.Page) > 0 {
-		ms, n := binary.Varint(list.Page)
-		if n != len(list.Page) {
+		ms, id, ok := api.ParseRunsPage(list.Page)
+		if !ok || !bytes.Equal(list.Page, api.RunsPage(ms, id)) {
 			return nil, api.Errorf(api.Code_CODE_INVALID, "the page token is not from a list of runs")
 		}
-		after = &api.RunInfo{CreatedAtMs: ms}
+		after = &api.RunInfo{CreatedAtMs: ms, RunId: id}
 	}
 	p, err := d.runs(namespace, list).page(ctx, d, after)
 	result := &api.ListRunsResult{Runs: p.items}
 	if p.more {
-		result.NextPage = binary.AppendVarint(nil, p.next.CreatedAtMs)
+		result.NextPage = api.RunsPage(p.next.CreatedAtMs, p.next.RunId)
 		result.ReachedMs = p.next.CreatedAtMs
 	}
 	return result, err
@@ -54,33 +52,23 @@ func (d *Driver) Runs(ctx context.Context, namespace string, list *api.ListRuns)
 func (d *Driver) runs(namespace string, list *api.ListRuns) lister[*api.RunInfo] {
 	return lister[*api.RunInfo]{
 		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit), mayEndShort: true,
-		compare: func(a, b *api.RunInfo) int { return cmp.Compare(b.CreatedAtMs, a.CreatedAtMs) },
+		compare: func(a, b *api.RunInfo) int {
+			return cmp.Or(cmp.Compare(b.CreatedAtMs, a.CreatedAtMs), cmp.Compare(a.RunId, b.RunId))
+		},
 		fetch: func(ctx context.Context, s span, after *api.RunInfo, limit uint32) (page[*api.RunInfo], error) {
 			part := proto.CloneOf(list)
-			part.Page = nil
-			part.Limit = limit + 1
-			part.CreatedBeforeMs = cmp.Or(after.GetCreatedAtMs(), list.CreatedBeforeMs)
-			return d.runsOf(ctx, namespace, s, part)
+			part.Page, part.Limit = nil, limit
+			if after != nil {
+				part.Page = api.RunsPage(after.CreatedAtMs, after.RunId)
+			}
+			reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListRuns{ListRuns: part}})
+			got := reply.GetListRuns()
+			if len(got.GetNextPage()) == 0 {
+				return pageOf(got.GetRuns(), false), err
+			}
+			ms, id, _ := api.ParseRunsPage(got.NextPage)
+			return page[*api.RunInfo]{got.Runs, true, &api.RunInfo{CreatedAtMs: ms, RunId: id}}, nil
 		},
-	}
-}
-
-// runsOf follows one partition's page tokens until it has passed at least one whole millisecond,
-// and leaves out the runs of the last, which may be incomplete.
-func (d *Driver) runsOf(ctx context.Context, namespace string, s span, list *api.ListRuns) (page[*api.RunInfo], error) {
-	var runs []*api.RunInfo
-	for newest := cmp.Or(list.CreatedBeforeMs, math.MaxInt64) - 1; ; {
-		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListRuns{ListRuns: list}})
-		got := reply.GetListRuns()
-		runs = append(runs, got.GetRuns()...)
-		list.Page = got.GetNextPage()
-		if len(list.Page) == 0 {
-			return pageOf(runs, false), err
-		}
-		if got.ReachedMs < newest {
-			runs = slices.DeleteFunc(runs, func(r *api.RunInfo) bool { return r.CreatedAtMs == got.ReachedMs })
-			return page[*api.RunInfo]{runs, true, &api.RunInfo{CreatedAtMs: got.ReachedMs + 1}}, nil
-		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -57,6 +58,29 @@ func wireError(err error) error {
 	wire.Meta().Set(CodeHeader, refusal.Code.Name())
 	wire.Meta().Set(OutcomeHeader, outcome)
 	return wire
+}
+
+// gRPC sends an error in headers, of which many libraries take only 8 KiB. The message is there three times, and all of it is
+// escaped or in base64.
+const (
+	maxGRPCMessageBytes = 768
+	maxGRPCValueBytes   = 1 << 10
+)
+
+// fitFor cuts a refusal down to what a protocol can carry.
+func fitFor(protocol string, err error) error {
+	refusal := driver.Refusal(err)
+	if refusal == nil || protocol != connect.ProtocolGRPC && protocol != connect.ProtocolGRPCWeb {
+		return err
+	}
+	refusal = proto.CloneOf(refusal)
+	if len(refusal.Current.GetValue()) > maxGRPCValueBytes {
+		refusal.Current.Value, refusal.ValueOmitted = nil, true
+	}
+	if text, half := refusal.Message, maxGRPCMessageBytes/2; len(text) > maxGRPCMessageBytes {
+		refusal.Message = strings.ToValidUTF8(text[:half]+"..."+text[len(text)-half:], "") // The way out is at the end.
+	}
+	return refusal
 }
 
 var refuser = connect.NewErrorWriter()
@@ -120,7 +144,11 @@ func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		response, err := next(ctx, request)
 		if err != nil {
-			return nil, wireError(withCode(cutShort(ctx, err), true))
+			err = withCode(cutShort(ctx, err), true)
+			if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+				err = fitFor(call.Peer().Protocol, err)
+			}
+			return nil, wireError(err)
 		}
 		return response, nil
 	}
@@ -128,7 +156,7 @@ func (errorCodes) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (errorCodes) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return wireError(withCode(cutShort(ctx, next(ctx, conn)), false)) // streams only read
+		return wireError(fitFor(conn.Peer().Protocol, withCode(cutShort(ctx, next(ctx, conn)), false))) // streams only read
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 const fewRuns = 64
 
 // ListRuns lists the runs of some slots, newest first. A page token is the part of a key
-// in the index that follows the namespace.
+// in the index that follows the namespace. api.RunsPage makes one too.
 func ListRuns(tx *state.Tx, slots state.Slots, q *api.ListRuns) *api.ListRunsResult {
 	table := Listed
 	if q.Failing || q.Stuck || q.Status == api.RunStatus_RUN_STATUS_PAUSED || q.Status > api.RunStatus_RUN_STATUS_COMPLETED {
