@@ -71,6 +71,10 @@ func encodeByType[T any](value T) ([]byte, error) {
 		if lost := lostField(reflect.ValueOf(&value).Elem(), false); lost != "" {
 			return nil, invalidf("a %T would be stored without %s", value, lost)
 		}
+		// JSON writes whatever an interface holds, but cannot always read that.
+		if err := decodeJSON(data, new(T)); err != nil {
+			return nil, invalidf("a %T could be stored, but never read back: %v", value, err)
+		}
 	}
 	return data, nil
 }

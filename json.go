@@ -5,9 +5,12 @@ import (
 	"encoding"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
+	"math/big"
 	"reflect"
 	"slices"
+	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -68,14 +71,50 @@ type textInTwoWays interface {
 func writeText(to *jsontext.Encoder, value textInTwoWays) error {
 	within, written := to.StackIndex(to.StackDepth())
 	isName := within == '{' && written%2 == 0
-	if _, ownJSON := value.(json.Marshaler); ownJSON && !isName {
+	_, ownJSON := value.(json.Marshaler)
+	if at, odd := timeWithOddOffset(value, isName); odd {
+		value = at.UTC()
+	} else if ownJSON && !isName {
 		return errors.ErrUnsupported // That leaves it to the package, which calls MarshalJSON.
+	}
+	if f, ok := value.(*big.Float); ok {
+		if f.MinPrec() > bigFloatBits {
+			return fmt.Errorf("a big.Float of %d bits would be read with %d: store a big.Rat", f.MinPrec(), bigFloatBits)
+		}
+		value = new(big.Float).SetPrec(bigFloatBits).Set(f) // Its own text has only the digits that its own precision needs.
 	}
 	text, err := value.MarshalText()
 	if err != nil {
 		return err
 	}
 	return to.WriteToken(jsontext.String(string(text)))
+}
+
+// bigFloatBits is the precision with which a big.Float is read.
+const bigFloatBits = 64
+
+// timeWithOddOffset finds a time, or a struct that is written as the one that it embeds, whose zone's offset has seconds. RFC 3339
+// drops those, which gives another instant. Most zones have such an offset before about 1900, and so at the zero time.
+func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool) {
+	if plain, ok := value.(*time.Time); ok {
+		at = *plain
+	} else if v := reflect.Indirect(reflect.ValueOf(value)); v.Kind() == reflect.Struct {
+		if field, ok := v.Type().FieldByName("Time"); ok {
+			if held, err := v.FieldByIndexErr(field.Index); err == nil && reflect.Indirect(held).IsValid() {
+				at, _ = reflect.Indirect(held).Interface().(time.Time)
+			}
+		}
+	}
+	if _, offset := at.Zone(); offset%60 == 0 {
+		return at, false
+	}
+	write, writeTime := value.MarshalText, at.MarshalText
+	if own, ok := value.(json.Marshaler); ok && !isName {
+		write, writeTime = own.MarshalJSON, at.MarshalJSON
+	}
+	written, err := write()
+	asTime, _ := writeTime() // It fails only if the two differ, or both fail.
+	return at, err == nil && bytes.Equal(written, asTime)
 }
 
 // droppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.

@@ -1,0 +1,72 @@
+package keelson
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"testing"
+	"time"
+)
+
+type label string
+
+func (l label) String() string { return string(l) }
+
+// labeled knows which type its interface holds.
+type labeled struct{ Label fmt.Stringer }
+
+func (l *labeled) UnmarshalJSON(data []byte) error {
+	var plain struct{ Label label }
+	err := json.Unmarshal(data, &plain)
+	l.Label = plain.Label
+	return err
+}
+
+func isRefusedAtTheWrite[T any](t *testing.T, value T) {
+	t.Helper()
+	if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+		t.Errorf("a %T was stored as %s, with the error %v", value, data, err)
+	}
+}
+
+func storedAndRead[T any](t *testing.T, value T) T {
+	t.Helper()
+	data, err := encode(value)
+	if err == nil {
+		value, err = decodePlain[T](data)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return value
+}
+
+func TestAValueThatCouldNotBeReadBackIsRefused(t *testing.T) {
+	isRefusedAtTheWrite(t, struct{ Label fmt.Stringer }{label("a")})
+	isRefusedAtTheWrite(t, map[string]any{"id": int64(1<<53 + 1)})
+	isRefusedAtTheWrite(t, map[string]any{"bytes": []byte("hi")})
+	isRefusedAtTheWrite(t, new(big.Float).SetPrec(200).Quo(big.NewFloat(1), big.NewFloat(3)))
+
+	storedAndRead(t, struct{ Label fmt.Stringer }{})
+	storedAndRead(t, map[string]any{"id": int64(1 << 53), "raw": json.RawMessage("1")})
+	if got := storedAndRead(t, labeled{label("a")}); got.Label != label("a") {
+		t.Errorf("got %v", got)
+	}
+	if tenth := big.NewFloat(0.1); storedAndRead(t, tenth).Cmp(tenth) != 0 {
+		t.Error("a big.Float has changed")
+	}
+}
+
+func TestATimeWhoseOffsetHasSecondsComesBackAsTheSameInstant(t *testing.T) {
+	type times struct {
+		At       time.Time
+		Embedded struct{ time.Time }
+		Keys     map[time.Time]bool
+	}
+	zero := time.Time{}.In(time.FixedZone("LMT", -17762)) // as in New York
+	got := storedAndRead(t, times{zero, struct{ time.Time }{zero}, map[time.Time]bool{zero: true}})
+	if !got.At.IsZero() || !got.Embedded.IsZero() || !got.Keys[time.Time{}] {
+		t.Errorf("got %v", got)
+	}
+}
