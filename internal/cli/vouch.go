@@ -14,8 +14,8 @@ const vouchRisk = `
 Every acknowledged write was synced by a majority of its group, and so by at least one replica that is up.
   - If the nodes that are up have the very disks that they had before, and those kept what they synced, nothing is lost.
   - If one of those disks is an old copy (a restored snapshot or image), or has dropped or damaged its last writes, then what
-    only it and the silent nodes had acknowledged is lost for good, in the groups above. The cluster cannot tell: only the
-    silent nodes could.
+    only it and the silent nodes had acknowledged is lost for good, in the groups above and in any that were split from
+    them since the copy and have stayed on their nodes. The cluster cannot tell: only the silent nodes could.
 The silent nodes stay in the cluster. If they come back, their replicas of those groups are rebuilt. Otherwise they are replaced as usual.
 `
 

@@ -13,7 +13,8 @@ import (
 type batch struct {
 	entry                    *viewpb.Entry // until it has an index
 	index                    uint64
-	child                    uint32   // the new half, if the entry is a split
+	splits                   bool
+	child                    uint32   // the new half, if the entry founds one
 	cut                      *Request // the order, if it is a backup's cut
 	relayed, commands, polls []*Request
 	riders                   []*Request

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
@@ -61,10 +62,26 @@ func foundingSlots(layout *api.Layout, first *api.Partition) (from, end uint32) 
 // splitEntry makes the entry of an owed split, unless one is on its way.
 func (l *leader) splitEntry() *batch {
 	split := l.owedSplit()
-	if split == nil || slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.child != 0 }) {
+	if split == nil || slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.splits }) {
 		return nil
 	}
-	return &batch{entry: &viewpb.Entry{Split: split}, child: split.Partition, proposedAt: l.host.Mono()}
+	b := &batch{entry: &viewpb.Entry{Split: split}, splits: true, proposedAt: l.host.Mono()}
+	if !l.livesElsewhere(l.layout.Partition(split.Partition)) {
+		b.child = split.Partition
+	}
+	return b
+}
+
+// livesElsewhere is true of a child that this group has founded in entries that it has lost, and that has since moved to a node
+// outside the group. To found it again would make a rival of it. But one that a recovery has made anew may need the fork as its heir.
+func (l *leader) livesElsewhere(child *api.Partition) bool {
+	if child.OtherHalf == l.id || child.Recoveries > l.layout.Partition(l.id).Recoveries {
+		return false
+	}
+	members := l.Status().Members
+	return slices.ContainsFunc(child.Hosts(), func(node uint32) bool {
+		return !slices.ContainsFunc(members, func(m replica.Member) bool { return m.Node == node && !m.Learner })
+	})
 }
 
 // afterSplit ends every wait, since what it is for may now happen in the other half.

@@ -9,6 +9,8 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/partition"
@@ -203,4 +205,55 @@ func TestAVouchThatLosesNothingBreaksNoPromise(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// The disks are from before a split, whose new half has since moved to another node. Only one of its replicas has lost anything.
+func TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone(t *testing.T) {
+	playOverride(t, func(n *nemesis) func() {
+		order := n.candidates()
+		silent, old := order[0], order[1:]
+		backups := []*vfs.MemFS{n.Node(old[0]).CopyDisk(), n.Node(old[1]).CopyDisk()}
+		_, child := n.splitInUse()
+		n.runController()
+		n.runWhile(func() string {
+			if p := n.layout.Partition(child); p == nil || p.OtherHalf != 0 {
+				return "the split"
+			}
+			return ""
+		})
+		n.join()
+		n.place(n.layout.Partition(child), append(without(n.serverIDs(), order...), old[0], silent))
+		n.awaitWishes()
+		for _, p := range n.layout.DataPartitions() {
+			if p.Id != child {
+				n.groups[p.Id] = newGroup()
+				n.groups[p.Id].overridden = n.replica(silent, p.Id).partition.Status().Member
+			}
+		}
+		n.keepDown(silent)
+		for i, id := range old {
+			n.Node(id).SwapDisk(backups[i])
+			n.Node(id).PowerCut()
+		}
+		// A real node starts no empty replica of the new half while the old half still has its slots.
+		n.Net.Drop = func(from, to uint32, message any) bool {
+			e, ok := message.(virtual.Envelope)
+			return ok && e.Group == child && (from == old[0] || to == old[0])
+		}
+		n.start(old...)
+		n.Run(3 * time.Second)
+		for _, id := range old {
+			n.onReplicas(id, (*partition.Partition).Vouch)
+		}
+		return func() {
+			n.clients[firstUserID].spawn((*task).keepReleasing)
+			n.awaitCommits(1, 2)
+			n.Run(time.Second)
+			n.require(n.replica(old[0], child).partition.Holding() == nil, protocol, "node %d has founded partition %d again", old[0], child)
+			n.Net.Drop = nil
+			n.Run(n.upTo(3 * time.Second))
+			n.revive(silent)
+			n.awaitCommits(child)
+		}
+	})
 }

@@ -192,6 +192,9 @@ var bugs = []bug{
 	{"fork-copies-a-later-state", []edit{
 		{"internal/replica/flush.go", " || r.forks.due != nil", ""},
 	}},
+	{"child-is-founded-twice", []edit{
+		{"internal/partition/split.go", "if !l.livesElsewhere(", "if true || !l.livesElsewhere("},
+	}},
 	{"fork-comes-before-its-layout", []edit{
 		{"internal/directory/placement/splits.go", "readyingMs) && g.unaware() == nil {", "readyingMs) {"},
 	}},
@@ -226,6 +229,7 @@ type pointedTest struct{ pkg, name string }
 
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
+	"child-is-founded-twice":          {simulator, "TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone"},
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
