@@ -107,7 +107,9 @@ type Layout struct {
 	// The last layout of each earlier timeline that this one descends from, oldest first, and at most 1,024. Only between nodes.
 	Ancestors []*Ancestor `protobuf:"bytes,81,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// When the cluster was restored from a backup, by the median of its nodes' clocks, or 0.
-	RestoredMs    int64 `protobuf:"varint,82,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	RestoredMs int64 `protobuf:"varint,82,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// The keys of nodes that were removed, oldest first, and at most 1,024. A certificate with one of them gives no rights.
+	RevokedKeys   []string `protobuf:"bytes,83,rep,name=revoked_keys,json=revokedKeys,proto3" json:"revoked_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Layout) GetRestoredMs() int64 {
 	return 0
 }
 
+func (x *Layout) GetRevokedKeys() []string {
+	if x != nil {
+		return x.RevokedKeys
+	}
+	return nil
+}
+
 // Ancestor names an earlier layout.
 type Ancestor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -323,7 +332,9 @@ type Node struct {
 	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Duty Duty   `protobuf:"varint,4,opt,name=duty,proto3,enum=keelson.v1.Duty" json:"duty,omitempty"`
 	// It has been silent, or its disk has failed, for Settings.replace_after_ms, and it has not recovered since.
-	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The last four values of NodeStatus.key that it has reported, oldest first.
+	Keys          []string `protobuf:"bytes,6,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +402,13 @@ func (x *Node) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *Node) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 type Partition struct {
@@ -1282,7 +1300,9 @@ type NodeStatus struct {
 	// If the cluster has two histories, what this node knows of that.
 	Divergence string `protobuf:"bytes,81,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// The nodes that it has found it cannot reach directly, though they are up.
-	Detours       []*Detour `protobuf:"bytes,100,rep,name=detours,proto3" json:"detours,omitempty"`
+	Detours []*Detour `protobuf:"bytes,100,rep,name=detours,proto3" json:"detours,omitempty"`
+	// A hash of the public key in its certificate, if it has one.
+	Key           string `protobuf:"bytes,101,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1399,6 +1419,13 @@ func (x *NodeStatus) GetDetours() []*Detour {
 		return x.Detours
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // Detour says that calls to one node go through another.
@@ -2512,7 +2539,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\xde\x04\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x14api/quarantine.proto\x1a\x12api/recovery.proto\"\x81\x05\n" +
 	"\x06Layout\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2537,16 +2564,18 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btimeline\x18P \x01(\x06R\btimeline\x122\n" +
 	"\tancestors\x18Q \x03(\v2\x14.keelson.v1.AncestorR\tancestors\x12\x1f\n" +
 	"\vrestored_ms\x18R \x01(\x03R\n" +
-	"restoredMs\"@\n" +
+	"restoredMs\x12!\n" +
+	"\frevoked_keys\x18S \x03(\tR\vrevokedKeys\"@\n" +
 	"\bAncestor\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"x\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x8c\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
-	"\x04lost\x18\x05 \x01(\bR\x04lost\"\x8a\x04\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x12\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\"\x8a\x04\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2641,7 +2670,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\btotal_us\x18\x03 \x01(\x04R\atotalUs\">\n" +
 	"\aLatency\x12\x1b\n" +
 	"\tbounds_us\x18\x01 \x03(\x04R\bboundsUs\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xd6\x03\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\xe8\x03\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.keelson.v1.NodeR\x04node\x12\x1d\n" +
@@ -2658,7 +2687,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"divergence\x18Q \x01(\tR\n" +
 	"divergence\x12,\n" +
-	"\adetours\x18d \x03(\v2\x12.keelson.v1.DetourR\adetours\"*\n" +
+	"\adetours\x18d \x03(\v2\x12.keelson.v1.DetourR\adetours\x12\x10\n" +
+	"\x03key\x18e \x01(\tR\x03key\"*\n" +
 	"\x06Detour\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\rR\x02to\x12\x10\n" +
 	"\x03via\x18\x02 \x01(\rR\x03via\"^\n" +

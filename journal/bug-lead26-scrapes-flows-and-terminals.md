@@ -30,5 +30,4 @@ Flows are part of the keys of deadlines, so this changes the format. Setting a d
 ## Relatives
 
 - Topics still use XXH64. A collision there only has a request look again, and polls are judged by their namespace.
-- **The certificate is the known issue L26**, which `TestTheCertificateOfARemovedNodeGivesNoRights` shows. No fix was tried in code. Any node's certificate may join as a new node, which is how a machine
-  comes back after its removal, and several nodes may share one. So to refuse it takes a list of revoked certificates in the layout, and a command to add to that. Until then the remedy is to replace the CA.
+- The certificate has [a file of its own](bug-L26-a-removed-nodes-key-is-revoked.md).

@@ -29,7 +29,7 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 23 | A node that restarts often is never fully scrubbed. | Real, and fixed. |
 | 24 | TypeScript's watch can throw a `TypeError`. | Real, and fixed. |
 | 25 | Leaders' queues are not bounded for the node. | Real. The queues are [bounded now](bug-lead25-queues-of-many-partitions.md). The replicas' write buffers are not, which is the known issue L25. |
-| 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | All four are real. [The last three are fixed](bug-lead26-scrapes-flows-and-terminals.md), and the certificate is the known issue L26. |
+| 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | All four are real. [The last three are fixed](bug-lead26-scrapes-flows-and-terminals.md), and so is [the certificate](bug-L26-a-removed-nodes-key-is-revoked.md). |
 | 27 | A quota counts as a failed disk, and an idle store keeps dead blob files. | Both are real. The first is fixed, and so is [the second](bug-L27-an-idle-table-is-compacted.md). |
 | 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real, and [fixed with W3](bug-W3-slow-client-clock.md). |
 | 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Real, and the price of bounded memory. [The guide now says so](bug-lead29-a-calls-key-outlives-its-record.md). |

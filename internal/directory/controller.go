@@ -144,7 +144,7 @@ func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool 
 			newer = current
 			return errOvertaken
 		}
-		current.Nodes, current.Partitions = next.Nodes, next.Partitions
+		current.Nodes, current.Partitions, current.RevokedKeys = next.Nodes, next.Partitions, next.RevokedKeys
 		return nil
 	})
 	switch {

@@ -16,6 +16,7 @@ import (
 	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/metrics"
+	"keelson.dev/keelson/internal/trust"
 )
 
 const (
@@ -32,7 +33,11 @@ var build = sync.OnceValue(func() *api.Build {
 
 // describe is the part of its status that even an empty node has.
 func (n *Node) describe() *api.NodeStatus {
-	return &api.NodeStatus{Node: &api.Node{Addr: n.Addr(), Zone: n.cfg.Zone}, Stopping: n.stopping.Load(), Build: build()}
+	status := &api.NodeStatus{Node: &api.Node{Addr: n.Addr(), Zone: n.cfg.Zone}, Stopping: n.stopping.Load(), Build: build()}
+	if n.cfg.Certs != nil {
+		status.Key = trust.KeyOf(n.cfg.Certs.Own())
+	}
+	return status
 }
 
 func (n *Node) status(ctx context.Context) *api.NodeStatus {

@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/replicas"
@@ -63,12 +64,14 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 	if err := n.folder.RestoreStaged(identity); err != nil {
 		return err
 	}
+	n.revokeKeys(identity.Layout)
 	m, err := member.New(n.ctx, member.Config{
 		Machine: replicas.Machine{
 			Folder: n.folder, WitnessDir: n.cfg.WitnessDir, Now: n.cfg.Now, Tune: n.cfg.Tune, ScrubEvery: n.cfg.ScrubEvery, Logger: n.logger,
 		},
 		Addr: n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
 		Learned: func(layout *api.Layout) {
+			n.revokeKeys(layout)
 			if err := n.checkPlace(identity.Node, layout); err != nil {
 				n.cancel(err)
 			}
@@ -81,6 +84,13 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 	m.Start()
 	n.logger.Info("the node is part of a cluster", "cluster", identity.Layout.ClusterId, "node", m.ID, "replicas", len(m.Replicas.All()))
 	return nil
+}
+
+func (n *Node) revokeKeys(layout *api.Layout) {
+	if certs := n.cfg.Certs; certs != nil {
+		certs.SetRevoked(layout.RevokedKeys)
+		n.peerKeys.EndRevoked(certs.IsRevoked)
+	}
 }
 
 func (n *Node) asMember() (*member.Member, error) {
@@ -108,11 +118,14 @@ func (s peerServices) Admit(ctx context.Context, application *nodepb.Application
 	return m.Admit(ctx, application)
 }
 
-func (s peerServices) Compare(_ context.Context, theirs *nodepb.Version) (*nodepb.Comparison, error) {
+func (s peerServices) Compare(ctx context.Context, theirs *nodepb.Version) (*nodepb.Comparison, error) {
 	m, err := s.asMember()
 	if err != nil {
 		s.calledBy(theirs.Addr)
 		return nil, err
+	}
+	if access.CallerOf(ctx).Removed {
+		return m.Gossip.AnswerRemoved(theirs), nil
 	}
 	return m.Gossip.Answer(theirs), nil
 }

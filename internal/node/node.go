@@ -96,6 +96,7 @@ type Node struct {
 	// peers is how it reaches other nodes.
 	peers     peers.Client
 	operators access.Operators
+	peerKeys  access.Peers
 
 	ctx     context.Context
 	cancel  context.CancelCauseFunc

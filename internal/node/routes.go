@@ -61,8 +61,14 @@ func (n *Node) admin() *admin.Node {
 func (n *Node) identify(r *http.Request) (access.Caller, *api.Error) {
 	role, m := trust.RoleOf(r), n.member.Load()
 	switch secret := access.SecretOf(r); {
-	case n.cfg.Certs == nil, secret == "" && role == trust.Node:
+	case n.cfg.Certs == nil:
 		return access.Caller{Peer: true, Standing: context.Background()}, nil
+	case secret == "" && role == trust.Node:
+		caller, refusal := n.peerKeys.Holder(trust.KeyOf(r.TLS.VerifiedChains[0][0]), n.cfg.Certs.IsRevoked)
+		if refusal != nil && r.URL.Path == nodepbconnect.GossipCompareProcedure {
+			return access.Caller{Peer: true, Removed: true, Standing: context.Background()}, nil
+		}
+		return caller, refusal
 	case secret == "" && role == trust.Operator:
 		return n.operators.Until(trust.ExpiryOf(r))
 	case secret == "":

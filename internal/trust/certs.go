@@ -46,6 +46,7 @@ type Certs struct {
 	current   *contents
 	host      string // that a node's certificate must name
 	complaint string // the last that was logged
+	revoked   []string
 }
 
 // The places of the files in Certs.paths. A client with a token has only the first.
@@ -177,6 +178,21 @@ func (c *Certs) Own() *x509.Certificate { return c.fresh().own.Leaf }
 // Expiry is when others will cease to accept that certificate, for its own age or for that of its CA.
 func (c *Certs) Expiry() time.Time { return c.fresh().expiry }
 
+// SetRevoked lists the keys of nodes that have been removed, as KeyOf names them. It keeps the list.
+func (c *Certs) SetRevoked(keys []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revoked = keys
+}
+
+// IsRevoked is never true of this process's own key, so nodes that share one cannot be locked out of each other.
+func (c *Certs) IsRevoked(key string) bool {
+	c.mu.Lock()
+	listed := slices.Contains(c.revoked, key)
+	c.mu.Unlock()
+	return listed && key != KeyOf(c.Own())
+}
+
 // CheckNode says why these cannot be the certificates of the node at addr, if they cannot. Later ones are held to that too.
 func (c *Certs) CheckNode(addr string) error {
 	leaf := c.Own()
@@ -212,16 +228,18 @@ func (c *Certs) dialing(host string) *tls.Config {
 	// Otherwise a certificate from a CA that the node does not trust would be left out without a word.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &now.own, nil }
 	if now.own.Leaf != nil && roleIn(now.own.Leaf) == Node {
-		config.VerifyConnection = mustBeNode
+		config.VerifyConnection = c.mustBeNode
 	}
 	return config
 }
 
 // mustBeNode is for a node that dials. It believes the layouts and entries that it is answered with, so
 // it is not enough that the CA has given the other end some certificate for that host.
-func mustBeNode(state tls.ConnectionState) error {
+func (c *Certs) mustBeNode(state tls.ConnectionState) error {
 	if leaf := state.PeerCertificates[0]; roleIn(leaf) != Node {
 		return mismatch("the certificate of %q is not a node's: it must have OU=%s", leaf.Subject, Node)
+	} else if c.IsRevoked(KeyOf(leaf)) {
+		return mismatch("the certificate of %q was revoked with the removal of its node: make another with `keelson certs add`", leaf.Subject)
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package trust
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
+	"encoding/hex"
 	"net/http"
 	"slices"
 	"time"
@@ -25,6 +27,12 @@ func RoleOf(r *http.Request) Role {
 		return Stranger
 	}
 	return roleIn(r.TLS.VerifiedChains[0][0])
+}
+
+// KeyOf names a certificate's public key.
+func KeyOf(cert *x509.Certificate) string {
+	sum := sha256.Sum256(cert.RawSubjectPublicKeyInfo)
+	return hex.EncodeToString(sum[:16])
 }
 
 // ExpiryOf is when the certificate of a sender who is no Stranger ceases to be good.

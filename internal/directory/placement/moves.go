@@ -191,13 +191,16 @@ func (r *round) move(g *group, why string, from, to []*node) {
 // retire takes the nodes that are being removed out of the layout, once no partition names them.
 func (r *round) retire() {
 	held := r.holdings()
+	var keys []string
 	r.layout.Nodes = slices.DeleteFunc(r.layout.Nodes, func(n *api.Node) bool {
 		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0
 		if gone {
 			r.change("node %d is removed", n.Id)
+			keys = append(keys, n.Keys...)
 		}
 		return gone
 	})
+	r.revoke(keys)
 }
 
 // holdings are the groups that still name each node which is not wanted.

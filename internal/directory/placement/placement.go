@@ -12,6 +12,7 @@
 //	splits.go      the stages of a split
 //	wishes.go      an operator's edits; recovery.go, the one after a lost majority
 //	rebuild.go     when a damaged replica may be given up; standstill.go, the groups that wait for silent nodes
+//	keys.go        the keys of the nodes' certificates, which are revoked with their removal
 //	operations.go  what is under way, in words
 //	spread.go      the places in a new cluster
 package placement
@@ -78,6 +79,7 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.finishMoves()
 	r.advanceSplits()
 	r.repair()
+	r.noteKeys()
 	r.retire()
 	r.proposeSplits()
 	r.balanceReplicas()

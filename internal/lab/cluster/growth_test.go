@@ -94,3 +94,19 @@ func TestPartitionsServeAndLayoutsSpreadWhileTheDirectoryIsDown(t *testing.T) {
 		addThrough(n)
 	}
 }
+
+func TestAMachineThatWasRemovedFromASecureClusterJoinsAgain(t *testing.T) {
+	l := newLabOf(t, cluster.Options{Secure: true})
+	added, err := l.AddNode(l.ctx, "")
+	l.check(err)
+	first := added.ID()
+	_, err = l.Nodes[0].Admin.SetDuty(l.ctx, &api.SetDuty{Node: first, Duty: api.Duty_DUTY_REMOVE})
+	l.check(err)
+	for added.Up() {
+		l.add()
+	}
+	l.check(added.Join(l.ctx), l.AwaitHealthy(l.ctx))
+	if added.ID() <= first {
+		t.Fatalf("it was node %d, and is node %d", first, added.ID())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/lab/cluster/process"
+	"keelson.dev/keelson/internal/trust"
 )
 
 // Node is one node through all of its restarts. Usage is that of its process.
@@ -47,6 +49,14 @@ func (n *Node) Outside() bool { return n.spare.Load() || n.Ended() }
 func (n *Node) Join(ctx context.Context) error {
 	if err := n.Wipe(); err != nil {
 		return err
+	}
+	if n.certs != "" { // Its removal has revoked the one that it had.
+		if err := os.RemoveAll(n.certs); err != nil {
+			return err
+		}
+		if _, err := n.cluster.authority.Issue(trust.Holder{Role: trust.Node, Names: []string{n.Name}}, trust.DefaultLifetime); err != nil {
+			return err
+		}
 	}
 	n.spare.Store(false)
 	return n.start(ctx)

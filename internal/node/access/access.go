@@ -57,7 +57,9 @@ type Caller struct {
 	Token *api.Token
 	// Peer is a node of the cluster. On a node that asks for no credentials, everyone is.
 	Peer bool
-	// Standing ends when the token is revoked, or it or an operator's certificate expires, with an *api.Error as its cause.
+	// Removed is set for a Peer whose key is revoked, on the one route by which it learns of its removal.
+	Removed bool
+	// Standing ends when the token or the node's key is revoked, or the token or an operator's certificate expires, with an *api.Error as its cause.
 	Standing context.Context
 }
 

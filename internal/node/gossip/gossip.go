@@ -118,6 +118,16 @@ func (g *Gossip) Answer(theirs *nodepb.Version) *nodepb.Comparison {
 	return answer
 }
 
+// AnswerRemoved shows a node whose key is revoked that it is out, and does not call it back.
+// The layout must be whole, since that node may pass it on to one that is behind.
+func (g *Gossip) AnswerRemoved(theirs *nodepb.Version) *nodepb.Comparison {
+	own := g.cfg.Layout()
+	if theirs.ClusterId != own.ClusterId {
+		return new(nodepb.Comparison)
+	}
+	return &nodepb.Comparison{Version: VersionOf(g.cfg.Addr, own), Layout: own}
+}
+
 func offer[T any](to chan<- T, item T) {
 	select {
 	case to <- item:

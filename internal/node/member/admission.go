@@ -22,6 +22,7 @@ const (
 // applicant is an application that waits for its answer.
 type applicant struct {
 	*nodepb.Application
+	key     string // that of its certificate, if it has one
 	refusal *api.Error
 	layout  chan *api.Layout
 }
@@ -31,10 +32,11 @@ func (m *Member) Admit(ctx context.Context, application *nodepb.Application) (*a
 	if refusal := directory.CheckNode(application.Addr, application.Zone); refusal != nil {
 		return nil, refusal
 	}
-	if refusal := m.callBack(ctx, application.Addr); refusal != nil {
+	key, refusal := m.callBack(ctx, application.Addr)
+	if refusal != nil {
 		return nil, refusal
 	}
-	waiting := &applicant{Application: application, layout: make(chan *api.Layout, 1)}
+	waiting := &applicant{Application: application, key: key, layout: make(chan *api.Layout, 1)}
 	select {
 	case m.applicants <- waiting:
 	default:
@@ -55,19 +57,20 @@ func (m *Member) Admit(ctx context.Context, application *nodepb.Application) (*a
 }
 
 // callBack makes sure that an applicant's address leads to an empty node. A wrong one would add a
-// node that never answers, or give a second process the id of a running one.
-func (m *Member) callBack(ctx context.Context, addr string) *api.Error {
+// node that never answers, or give a second process the id of a running one. It gives the applicant's key.
+func (m *Member) callBack(ctx context.Context, addr string) (key string, _ *api.Error) {
 	ctx, cancel := context.WithTimeout(ctx, admitTime)
 	defer cancel()
-	switch status, err := m.cfg.Peers.Cluster(addr).LocalStatus(ctx, &api.Empty{}); {
+	status, err := m.cfg.Peers.Cluster(addr).LocalStatus(ctx, &api.Empty{})
+	switch {
 	case err != nil:
-		return api.Errorf(api.Code_CODE_INVALID, "%s cannot reach this node at %s: check --listen, --advertise and the firewall: %v",
+		return "", api.Errorf(api.Code_CODE_INVALID, "%s cannot reach this node at %s: check --listen, --advertise and the firewall: %v",
 			m.cfg.Addr, addr, peers.WithoutCode(err))
 	case status.ClusterId != "":
-		return api.Errorf(api.Code_CODE_CONFLICT, "node %d of cluster %s is running at %s: give this node an --advertise of its own",
+		return "", api.Errorf(api.Code_CODE_CONFLICT, "node %d of cluster %s is running at %s: give this node an --advertise of its own",
 			status.Node.GetId(), status.ClusterId, addr)
 	}
-	return nil
+	return status.Key, nil
 }
 
 // checkFirstNewcomer lets a cluster that has only ever had one node grow only by a node that its --join names.
@@ -102,6 +105,10 @@ func (m *Member) admitAll(ctx context.Context) {
 				}
 				if a.refusal = m.checkFirstNewcomer(layout, a.Addr); a.refusal == nil {
 					a.refusal = directory.Admit(layout, a.Addr, a.Zone)
+				}
+				// It may be removed before the controller has heard from it.
+				if node := layout.NodeAt(a.Addr); node != nil && len(node.Keys) == 0 && a.key != "" {
+					node.Keys = []string{a.key}
 				}
 			}
 			return nil
