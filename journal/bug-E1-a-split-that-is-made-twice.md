@@ -24,6 +24,7 @@ A new half that has stayed on the parent's nodes is still founded again. The sam
 ## Test
 
 `TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone` in the simulator, with the mutant `child-is-founded-twice`.
+In the case that first showed it, the two halves with a sound majority now have every write. The third, which has lost two disks of three, waits for a recovery. That script counts the wait as a failure.
 
 ## Cost
 

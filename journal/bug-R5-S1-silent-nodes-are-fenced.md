@@ -64,7 +64,7 @@ One that knows has checked its own state by 3, before it sent anything with the 
   and no leader that knows of the refusal does. `TestARestartedReplicaServesOnlyOnceALeaderHasAcceptedIt`.
 - Two silent nodes of three could go on without the refusal, or be set aside by the third. That refusal is no longer allowed.
 - A silent node that was only cut off, and never restarted, serves stale reads of what was given up until it reaches a peer. It has had no message, so no rule can tell it, short of a bound on the age of stale reads.
-- A wrong vouch is reported as two histories only if both sides have changed the layout. The runbook now says so.
+- A wrong vouch was reported as two histories only if both sides had changed the layout. That is [E2](bug-E2-a-vouch-that-gives-up-a-move.md).
 
 ## What is assumed
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +24,12 @@ func eraOf(term uint64) uint64 { return term >> format.EraBits }
 // So that the two seldom meet in one era, it is also no lower than the time in seconds. Their order does not matter (lineage.go).
 func (r *Replica) nextEra(term uint64) uint64 {
 	return max(eraOf(term)+1, uint64(max(r.host.Wall().Unix(), 0))) << format.EraBits
+}
+
+// VouchedSince tells whether the closed replica in a folder knows of a vouch that came after a term.
+func VouchedSince(fs vfs.FS, dir string, term uint64) bool {
+	roster, _ := folder{fs, dir}.readRoster() // A folder that cannot be read shows no vouch.
+	return slices.ContainsFunc(roster.GetList(), func(s *replicapb.Standing) bool { return eraOf(s.FencedBelow) > eraOf(term) })
 }
 
 var errGivenUp = fmt.Errorf("%w: it has committed entries that its group gave up at a vouch", errDamaged)

@@ -34,10 +34,15 @@ func (s *survey) waitingGroup(g *group) *api.WaitingGroup {
 		if r.GetHolding() == nil {
 			continue
 		}
-		// A node that answers will soon have reported, unless its replica is closed. One with another history has a runbook of its own.
+		// A node that answers will soon have reported, unless its replica is closed, or has moved away in a change that these disks lack.
+		// One with another history has a runbook of its own.
 		alive := func(id uint32) bool {
 			n := s.nodes[id]
-			return n != nil && (!n.silent() && n.replica(g.Id).GetRole() != "stopped" || n.status.Divergence != "")
+			if n == nil {
+				return false
+			}
+			gone := !g.IsOn(id) && n.replica(g.Id) == nil
+			return !n.silent() && n.replica(g.Id).GetRole() != "stopped" && !gone || n.status.Divergence != ""
 		}
 		if slices.ContainsFunc(r.Awaited, alive) {
 			return nil
@@ -48,6 +53,11 @@ func (s *survey) waitingGroup(g *group) *api.WaitingGroup {
 	}
 	if len(w.Waiting) == 0 {
 		return nil
+	}
+	for _, id := range g.Hosts() { // The replicas do not wait for a node that has joined since their disks' time, but it may have the most.
+		if s.nodes[id].silent() {
+			w.Silent = append(w.Silent, id)
+		}
 	}
 	slices.Sort(w.Silent)
 	w.Silent = slices.Compact(w.Silent)

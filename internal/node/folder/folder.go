@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -32,6 +33,7 @@ const (
 	clusterPrefix = "cluster-"
 	replicaPrefix = "partition-"
 	trashPrefix   = "deleted-"
+	keptPrefix    = "diverged-partition-"
 	stagingPrefix = "restoring-"
 )
 
@@ -84,6 +86,24 @@ func (f Folder) Trash(partition uint32) error {
 		return err
 	}
 	return syncUpward(f.FS, f.Dir)
+}
+
+// SetAside takes a replica's folder away, and leaves it to an operator. The mark tells it from others of that partition.
+func (f Folder) SetAside(partition uint32, mark uint64) error {
+	if err := f.FS.Rename(f.ReplicaDir(partition), f.path(fmt.Sprint(keptPrefix, partition, "-", mark))); err != nil {
+		return err
+	}
+	return syncUpward(f.FS, f.Dir)
+}
+
+// FirstSetAside names one of the folders that SetAside has left, or is empty.
+func (f Folder) FirstSetAside() (string, error) {
+	names, err := f.FS.List(f.Dir)
+	slices.Sort(names)
+	if i := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, keptPrefix) }); i >= 0 {
+		return names[i], err
+	}
+	return "", err
 }
 
 // EmptyTrash deletes what Trash has taken away.

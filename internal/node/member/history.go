@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -170,7 +171,24 @@ func (m *Member) Divergence() string {
 	if addrs := m.diverged.addrs(); len(addrs) > 0 {
 		others = fmt.Sprintf("the cluster has two histories, and %s has the other; %s", nameSome(addrs), runbook)
 	}
-	return cmp.Or(m.Halted(), others)
+	var kept string
+	if name := m.Replicas.SetAside(); name != "" {
+		kept = fmt.Sprintf("the cluster has had two histories, and this node's folder %s has what the other wrote after a vouch; %s", name, runbook)
+	}
+	return cmp.Or(m.Halted(), others, kept)
+}
+
+// leadersTerm is replicas.Config.LeadersTerm.
+func (m *Member) leadersTerm(ctx context.Context, partition uint32) (term uint64) {
+	layout := m.Layout()
+	for _, status := range m.AskSome(ctx, layout, layout.Partition(partition).Hosts()) {
+		for _, r := range status.Replicas {
+			if r.Partition == partition && r.Leads() {
+				term = max(term, r.Term)
+			}
+		}
+	}
+	return term
 }
 
 // nameSome keeps a message short, however many addresses there are.

@@ -129,6 +129,25 @@ func (m *Member) tryToConfirm(ctx context.Context) error {
 	if layout, err := m.FetchLayout(ctx); err != nil || len(layout.Nodes) > 1 && !m.lone.vouched.Load() {
 		return err
 	}
+	return m.branch(ctx)
+}
+
+// branchAfterVouch begins a timeline once a directory that was vouched for has a leader. If the vouch has given up changes of
+// the layout, those are then another history. Otherwise the silent nodes would bring them back, and undo what was written since.
+func (m *Member) branchAfterVouch(ctx context.Context) {
+	for receive(ctx, m.vouches) {
+		for pause := (driver.Backoff{}); ; {
+			asking, cancel := context.WithTimeout(ctx, peers.AskTime)
+			err := m.branch(asking)
+			cancel()
+			if err == nil || pause.Wait(ctx) != nil {
+				break
+			}
+		}
+	}
+}
+
+func (m *Member) branch(ctx context.Context) error {
 	layout, err := m.writer.Branch(ctx)
 	if err != nil {
 		return err
@@ -162,13 +181,16 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
 	}
 	var failed error
 	for _, hosted := range all { // The directory comes first.
-		alone := hosted == m.Replicas.Get(directory.ID) && mayHaveOneVoter(m.Layout().Partition(directory.ID))
+		isDirectory := hosted == m.Replicas.Get(directory.ID)
+		alone := isDirectory && mayHaveOneVoter(m.Layout().Partition(directory.ID))
 		if alone {
 			m.lone.vouched.Store(true)
 		}
 		err := hosted.Vouch(ctx)
 		if err == nil && alone {
 			err = m.confirm(ctx) // No partition may take a write before the new timeline has begun.
+		} else if err == nil && isDirectory {
+			signal(m.vouches)
 		}
 		failed = errors.Join(failed, err)
 	}

@@ -73,7 +73,9 @@ type Member struct {
 
 	diverged divergedNodes
 	lone     loneVoters
-	disk     diskProbe
+	// vouches is signalled when an operator has vouched for a replica of the directory that has peers.
+	vouches chan struct{}
+	disk    diskProbe
 
 	detours *detour.Table
 	// tunnels counts those of other nodes that lead through this one.
@@ -99,6 +101,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		ID: identity.Node, cfg: cfg, life: life, kept: identity.Layout,
 		applicants: make(chan *applicant, maxApplicants), introduced: make(chan struct{}), outdated: make(chan struct{}),
 		diverged: divergedNodes{nodes: map[string]divergedNode{}},
+		vouches:  make(chan struct{}, 1),
 		lone:     loneVoters{directoryWaits: make(chan struct{}, 1), anyWaits: make(chan struct{}, 1)},
 	}
 	m.disk.wanted = make(chan struct{}, 1)
@@ -114,7 +117,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Gateway.Now = cfg.Now
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
-		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, Network: measured{m},
+		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, LeadersTerm: m.leadersTerm, Network: measured{m},
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
@@ -138,7 +141,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.confirmLayout, m.probeDisk,
+		m.callUnheard, m.confirmLayout, m.branchAfterVouch, m.probeDisk,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -26,12 +26,14 @@ func (s *Set) Keep(ctx context.Context) {
 		if len(strays) > 0 {
 			err = errors.Join(err, s.deleteStrays(ctx, strays))
 		}
-		err = errors.Join(err, s.cfg.Folder.EmptyTrash())
+		kept, unlisted := s.cfg.Folder.FirstSetAside()
+		s.setAside.Store(&kept)
+		err = errors.Join(err, unlisted, s.cfg.Folder.EmptyTrash())
 		if err != nil && ctx.Err() == nil {
 			s.cfg.Logger.Warn("cannot yet bring the data folder in line with the layout", "error", err)
 		}
 		var again <-chan time.Time
-		if err != nil || unborn {
+		if err != nil || unborn || kept != "" {
 			again = time.After(settleAgain)
 		}
 		select {
@@ -40,6 +42,14 @@ func (s *Set) Keep(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// SetAside names a folder in the data folder that has writes of another history, or is empty.
+func (s *Set) SetAside() string {
+	if name := s.setAside.Load(); name != nil {
+		return *name
+	}
+	return ""
 }
 
 // settle starts and stops replicas as the layout says. unborn says that some are yet to come from a fork.
@@ -125,6 +135,12 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 	if _, err := s.cfg.Layouts.FetchLayout(asking); err != nil {
 		return fmt.Errorf("ask the directory whether the replicas of partitions %v may go: %w", strays, err)
 	}
+	folder, terms := s.cfg.Folder, map[uint32]uint64{}
+	for _, id := range strays {
+		if replica.VouchedSince(folder.FS, folder.ReplicaDir(id), 0) {
+			terms[id] = s.cfg.LeadersTerm(ctx, id)
+		}
+	}
 	return s.inTurn(ctx, func() (err error) {
 		// With an older layout and no folder, a restarted node would hide that the group has moved on (journal/old-disks.md).
 		if err := s.cfg.Layouts.SaveLayoutToMakeRoom(); err != nil {
@@ -134,11 +150,24 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 			// A node that was removed keeps what it has, which may be the last copy of something.
 			if ctx.Err() == nil && s.cfg.Layouts.Halted() == "" && s.unwanted(s.cfg.Layouts.Layout(), id) {
 				s.stop(id)
-				err = errors.Join(err, s.removeWitness(id), s.cfg.Folder.Trash(id))
+				err = errors.Join(err, s.dismiss(id, terms[id]))
 			}
 		}
 		return err
 	})
+}
+
+// dismiss takes a stray's folder away. term is that of its group's leader, or 0 if that is not known.
+func (s *Set) dismiss(id uint32, term uint64) error {
+	folder := s.cfg.Folder
+	switch {
+	case !replica.VouchedSince(folder.FS, folder.ReplicaDir(id), term):
+		return errors.Join(s.removeWitness(id), folder.Trash(id))
+	case term == 0:
+		return fmt.Errorf("the replica of partition %d has been vouched for, and is kept until its group has a leader", id)
+	}
+	s.cfg.Logger.Error("the cluster has two histories: this replica was vouched for after its group had moved away, and is set aside", "partition", id)
+	return errors.Join(s.removeWitness(id), folder.SetAside(id, s.cfg.Layouts.Layout().Version))
 }
 
 // FoundAlone puts an empty replica, which is all of its group, in the place of whatever the node has of a partition.

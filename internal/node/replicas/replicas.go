@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -80,6 +81,8 @@ type Config struct {
 	MayRebuild func(ctx context.Context, partition uint32, damaged *hosting.Hosted, found time.Time) bool
 	// HoldLoneVoter is that of replica.Config, for any partition.
 	HoldLoneVoter func(partition uint32, known *replica.Placement) string
+	// LeadersTerm asks a partition's nodes for the term of its leader. It is 0 if none leads.
+	LeadersTerm func(ctx context.Context, partition uint32) uint64
 	// HoldsNothing is that of replica.Config.
 	HoldsNothing func(node uint32) bool
 }
@@ -90,6 +93,7 @@ type Config struct {
 //     and the layout does not know its partition.
 //   - A folder that the layout knows and does not want is a stray. It is deleted only once the
 //     directory itself has said so, since a node's own layout can be older than its folders.
+//     If it knows of a vouch that its group does not, it is set aside instead, since it has what was written after that.
 //
 // Replicas are started, stopped and deleted only in a turn, and turns never overlap.
 type Set struct {
@@ -102,6 +106,8 @@ type Set struct {
 	// turn is full during a turn.
 	turn      chan struct{}
 	witnesses map[uint32]*witness.File
+
+	setAside atomic.Pointer[string]
 
 	// running is changed in a turn and under mu, so either is enough to read it.
 	mu      sync.RWMutex
