@@ -128,7 +128,7 @@ func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 		c.link.pending = true
 		c.link.excused = c.link.excused || c.excusesLink
 		c.link.awaited = c.link.awaited || c.wait == 0 && !c.wire.Stale
-		if c.swept {
+		if c.swept && !c.link.arriving {
 			c.sweepsLeft -= sweeps
 		}
 		c.swept = true

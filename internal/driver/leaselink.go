@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -82,4 +83,44 @@ func (c *call) noteLost() {
 		c.patience = min(2*c.patience, maxPatience+time.Duration(len(c.body)/slowestBytesPerSecond)*time.Second)
 	}
 	c.excusesLink = bulky && retired
+}
+
+// A large answer can be as slow. While its bytes keep coming, the attempts on its link do not age, and the link is not left.
+
+// slowAnswer has a channel that is closed from when such bytes come until a sweep finds that no more have.
+type slowAnswer struct {
+	mu       sync.Mutex
+	arriving bool
+	signal   chan struct{}
+}
+
+// SlowAnswer is closed while an answer is slow to arrive. That may be a claim's, whose lease must then be renewed.
+func (d *Driver) SlowAnswer() <-chan struct{} { return d.slowAnswer.channel(false) }
+
+func (d *Driver) noteSlowAnswer(l *link) {
+	l.trickled.Store(true)
+	d.slowAnswer.channel(true)
+	nudge(d.attempted) // which ends the supervisor's nap
+}
+
+// channel gives the signal, and closes it first if an answer is arriving.
+func (s *slowAnswer) channel(arriving bool) chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.signal == nil {
+		s.signal = make(chan struct{})
+	}
+	if arriving && !s.arriving {
+		s.arriving = true
+		close(s.signal)
+	}
+	return s.signal
+}
+
+func (s *slowAnswer) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.arriving {
+		s.arriving, s.signal = false, nil
+	}
 }

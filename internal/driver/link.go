@@ -30,12 +30,16 @@ type link struct {
 	refused atomic.Bool
 	// warned is set once its node has said that it may be cut off, or a renewal has failed on the lease link.
 	warned atomic.Bool
+	// trickled is set when more of a slow answer has come, and cleared by a sweep.
+	trickled atomic.Bool
 
 	// These belong to the supervisor. The first two say what the last sweep found on the link: any attempt,
 	// and one that a leader should answer at once.
 	pending, awaited bool
 	// excused says that it found a call whose size may be why nothing works.
 	excused bool
+	// arriving says that it found a slow answer on its way in.
+	arriving bool
 	// workedAt is the last sweep that found a success, or else openedAt. neededAt is the last at which it was
 	// the main link, or its node was in use as a leader.
 	openedAt, workedAt, neededAt int64
@@ -47,6 +51,7 @@ type link struct {
 func (d *Driver) receive(l *link) {
 	defer nudge(d.linkFailed)
 	defer close(l.broken)
+	l.conn.OnSlowMessage(func() { d.noteSlowAnswer(l) })
 	var a api.Answer
 	var err error
 	for messages := l.early; err == nil; messages, err = l.conn.Borrow() {

@@ -71,7 +71,12 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 	s.now += sweeps
 	s.finders.sweep()
 	for _, l := range s.links {
-		l.pending, l.awaited, l.excused = false, false, false
+		l.arriving = l.trickled.Swap(false)
+		l.pending, l.awaited, l.excused = false, false, l.arriving
+		busy = busy || l.arriving
+	}
+	if !busy {
+		s.slowAnswer.clear()
 	}
 	routes, partitionStuck := s.routes.Load(), false
 	for _, lane := range routes.lanes {

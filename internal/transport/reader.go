@@ -19,6 +19,8 @@ const (
 	borrowedMessages = 1024
 	// keptMessages bounds the list of borrowed messages that is kept for the next batch.
 	keptMessages = 64
+	// slowMessageTime is how long a message has been arriving when it counts as slow.
+	slowMessageTime = 100 * time.Millisecond
 )
 
 var errBadLength = errors.New("peer sent a malformed message length")
@@ -45,6 +47,9 @@ type reader struct {
 	// progress is how much of an unfinished message had come at progressAt.
 	progress   int
 	progressAt time.Time
+	// onSlow is set by OnSlowMessage. begunAt is then when the unfinished message was first seen.
+	onSlow  func()
+	begunAt time.Time
 }
 
 func newReader(early []byte) reader { return reader{buf: bytes.Clone(early)} }
@@ -82,7 +87,7 @@ func (r *reader) split(borrow bool) (msgs [][]byte, err error) {
 		return nil, err
 	}
 	batch := r.buf[:end]
-	r.progressAt = time.Time{}
+	r.progressAt, r.begunAt = time.Time{}, time.Time{}
 	switch {
 	case count == 0:
 		r.drop(end, true)
@@ -146,6 +151,15 @@ func (r *reader) measure(limit int) (count, end int, err error) {
 		}
 	}
 	return count, end, nil
+}
+
+// noteUnfinished is called before each read that is to go on with a message.
+func (r *reader) noteUnfinished() {
+	if r.begunAt.IsZero() {
+		r.begunAt = time.Now()
+	} else if time.Since(r.begunAt) >= slowMessageTime {
+		r.onSlow()
+	}
 }
 
 // noteSignal takes a length that was written in n bytes, which is how the kinds of ping differ.

@@ -19,6 +19,9 @@ func (c *Conn) Receive() ([][]byte, error) { return c.receive(false) }
 // for a message of more than LargeBytes, which has its memory to itself. It returns at most borrowedMessages.
 func (c *Conn) Borrow() ([][]byte, error) { return c.receive(true) }
 
+// OnSlowMessage has f called whenever more has come of a message that is slow to arrive. It is for the goroutine that receives.
+func (c *Conn) OnSlowMessage(f func()) { c.in.onSlow = f }
+
 func (c *Conn) receive(borrow bool) ([][]byte, error) {
 	for {
 		resting, slow := c.in.resting, c.in.slow
@@ -40,6 +43,9 @@ func (c *Conn) receive(borrow bool) ([][]byte, error) {
 		}
 		if err != nil {
 			return nil, c.abort(err)
+		}
+		if c.in.onSlow != nil && len(c.in.buf) > 0 {
+			c.in.noteUnfinished()
 		}
 		c.in.err = c.read()
 	}

@@ -186,7 +186,7 @@ func (l *lease) keepRenewing(canSpare func() bool) error {
 		claimed := l.claimed.Swap(0)
 		empty := isClosed(l.runs.none())
 		idle++
-		if claimed > 0 || !empty || l.aheadOfSplit {
+		if claimed > 0 || !empty || l.aheadOfSplit || isClosed(l.Driver.SlowAnswer()) {
 			idle = 0
 		}
 		spare := claimed < busyRuns && empty && !isClosed(l.split) && canSpare()
@@ -223,6 +223,7 @@ func (l *lease) awaitRenewal(dozing bool) {
 		select {
 		case <-time.After(l.untilOwnMoment(dozeTime, 0)):
 		case <-l.gotRuns:
+		case <-l.Driver.SlowAnswer(): // It may be a claim that has ended the doze.
 		case <-l.ctx.Done():
 		}
 		return

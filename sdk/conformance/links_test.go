@@ -45,6 +45,8 @@ type frontRules struct {
 	balanced bool
 	// narrow has each connection carry only narrowBytesPerSecond toward its node.
 	narrow bool
+	// narrowBack has each carry only narrowBackBytesPerSecond toward its client.
+	narrowBack bool
 	// onAnswer, if set, may change an answer before the client gets it.
 	onAnswer func(*api.Call, *api.Answer) verdict
 }
@@ -67,6 +69,9 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 		f.addrs[node.Addr] = server.Listener.Addr().String()
 		if rules.narrow {
 			server.Listener = narrowListener{server.Listener}
+		}
+		if rules.narrowBack {
+			server.Listener = narrowBackListener{server.Listener}
 		}
 		servers = append(servers, server)
 	}

@@ -3,6 +3,8 @@ package conformance
 import (
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +48,57 @@ func TestAWorkerDoesNotLoseItsLeaseToALargeStepOnANarrowLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// narrowBackBytesPerSecond makes the largest input take longer to arrive than an idle lease needs to begin to doze, and then to run out.
+const narrowBackBytesPerSecond = 100_000
+
+type narrowBackListener struct{ net.Listener }
+
+func (l narrowBackListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return narrowBackConn{conn}, err
+}
+
+type narrowBackConn struct{ net.Conn }
+
+func (c narrowBackConn) Write(p []byte) (written int, err error) {
+	for part := range slices.Chunk(p, 4<<10) {
+		n, err := c.Conn.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+		time.Sleep(time.Duration(n) * time.Second / narrowBackBytesPerSecond)
+	}
+	return written, nil
+}
+
+func TestAWorkerDoesNotLoseItsLeaseToALargeClaimOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 3, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		f := startFronts(t, c, frontRules{narrowBack: true})
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := client{user.subject, t, with(user.options, "addr", f.first)}.begin("work")
+		user.begin(`execute {"run": "r", "steps": [{"op": "now", "value": %q}]}`, strings.Repeat("x", 1_000_000)).value()
+		worker.stop()
+	})
+}
+
+// The page takes longer to arrive than a client ever waits for a link that gives no answer.
+func TestALargePageArrivesOverANarrowLink(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 3, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const records = 12
+		f := startFronts(t, c, frontRules{narrowBack: true})
+		writer := client{startSubject(t, sdk), t, newPlace(c)}
+		for range records {
+			writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", narrowBackBytesPerSecond)).value()
+		}
+		read := client{writer.subject, t, with(writer.options, "addr", f.first)}.begin(`read {"name": "s"}`).value()
+		if got := strings.Count(fmt.Sprint(read), "x"); got != records*narrowBackBytesPerSecond {
+			t.Errorf("read %d bytes", got)
+		}
+	})
 }

@@ -54,6 +54,10 @@ export class Connection implements Owner {
   readonly sessionPrefix: Uint8Array;
   readonly clock: ClusterClock;
   readonly layoutChanged = new Bell();
+  /** Rings whenever more has come of an answer that is slow to arrive. That may be a claim's, whose lease must then be renewed. */
+  readonly slowAnswer = new Bell();
+  /** The links on which that has happened since the last sweep. Their attempts do not age, and they are not left. */
+  readonly #arriving = new Set<Link>();
   /** Where this process runs, or "". */
   readonly zone: string;
   readonly #links: Links;
@@ -195,6 +199,11 @@ export class Connection implements Owner {
     }
   }
 
+  trickled(link: Link): void {
+    this.#arriving.add(link);
+    this.slowAnswer.ring();
+  }
+
   lost(link: Link): void {
     for (const leader of this.#leaders.values()) leader.failed ||= leader.node === link.node && !link.isForLeases;
     for (const [tag, attempt] of this.#attempts) {
@@ -215,11 +224,12 @@ export class Connection implements Owner {
   }
 
   #sweep(): void {
-    const [busy, excused] = [new Set<Link>(), new Set<Link>()];
+    const [busy, excused] = [new Set<Link>(), new Set(this.#arriving)];
     for (const [tag, attempt] of this.#attempts) {
       const { call, link } = attempt;
       if (!link) continue;
       busy.add(link);
+      if (this.#arriving.has(link)) continue;
       if (call.excusesLink && !link.unsent.has(tag)) excused.add(link);
       // A node that is cut off takes seconds to refuse, so waiting counts.
       if (call.waitMs === 0 && call.kind !== "stale query") link.troubleMs ??= 0;
@@ -227,6 +237,7 @@ export class Connection implements Owner {
       this.#end(tag, attempt, "timed out");
       this.#noteFailure(call, link);
     }
+    this.#arriving.clear();
     let stuck = false;
     for (const [partition, ms] of this.#troubleMs) {
       this.#troubleMs.set(partition, ms + SWEEP_MS);

@@ -64,6 +64,12 @@ export class FrameReader {
   #chunks: Uint8Array[] = [];
   /** How many more bytes the first message in `#chunks` needs. Until they are here, nothing is copied. */
   #missing = 0;
+  #begunMs = 0;
+
+  /** For how long an unfinished message has been arriving. */
+  get unfinishedMs(): number {
+    return this.#chunks.length > 0 ? performance.now() - this.#begunMs : 0;
+  }
 
   /** Returns the messages that are now whole, and throws at a malformed length. */
   read(chunk: Uint8Array): Uint8Array[] {
@@ -90,6 +96,7 @@ export class FrameReader {
       else this.slow = at - start === SLOW_PING.length;
       start = at + length;
     }
+    if (start < data.length) this.#begunMs = performance.now();
     this.#chunks = start < data.length ? [data.subarray(start)] : [];
     return messages;
   }

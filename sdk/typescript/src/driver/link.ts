@@ -21,6 +21,8 @@ const BEATS_IN_SLOW_BEAT = 6;
 const PATIENCE_BEATS = 3;
 /** Once the socket has so much still to write, further calls wait, where they can be withdrawn. */
 const MAX_UNWRITTEN_BYTES = 1 << 20;
+/** How long a message has been arriving when it counts as slow. */
+const SLOW_MESSAGE_MS = 100;
 /** Without the second, $NODE_TLS_REJECT_UNAUTHORIZED could have the token sent to anybody. */
 const STRICT_TLS = { minVersion: "TLSv1.3", rejectUnauthorized: true } as const;
 const GIVE_CA = "give the cluster's ca.crt (the option ca, or $KEELSON_CA)";
@@ -72,6 +74,8 @@ export class Link {
   openedMs = 0;
   workedMs = 0;
   neededMs = 0;
+  /** Hears whenever more has come of a message that is slow to arrive. */
+  onSlowMessage: () => void = ignore;
   #onAnswer: (answer: Answer) => void = ignore;
   #onBroken: () => void = ignore;
   readonly #socket: Socket;
@@ -177,6 +181,7 @@ export class Link {
     this.#silentBeats = 0;
     try {
       for (const message of this.#reader.read(chunk)) this.#onAnswer(fromBinary(AnswerSchema, message));
+      if (this.#reader.unfinishedMs >= SLOW_MESSAGE_MS) this.onSlowMessage();
     } catch {
       this.#socket.destroy(); // whatever was asked is asked again on the next link
     }

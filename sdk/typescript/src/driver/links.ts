@@ -47,6 +47,8 @@ export interface Owner {
   readonly layout: Layout;
   readonly life: AbortSignal;
   receive(link: Link, answer: Answer): void;
+  /** Hears that more has come of an answer that is slow to arrive. */
+  trickled(link: Link): void;
   /** Hears of a link that has failed, and is closed. */
   lost(link: Link): void;
   /** Hears that the main link has been replaced. */
@@ -180,6 +182,7 @@ export class Links {
     if (link.isForLeases) this.forLeases = link;
     else this.byNode.set(link.node, link); // An older link to that node is thereby drained.
     this.owner.receive(link, link.greeting);
+    link.onSlowMessage = () => this.owner.trickled(link);
     link.serve(
       (answer) => this.owner.receive(link, answer),
       () => this.#drop(link),

@@ -54,7 +54,7 @@ export class Lease {
   readonly #runs = new YoungMap<Execution, true>();
   /** Rings when a run has left, or has lent its credit. */
   readonly #freed = new Bell();
-  /** Rings when a claim has brought runs, which ends a doze. */
+  /** Rings when a claim has brought runs, or may be bringing some, which ends a doze. */
   readonly #gotRuns = new Bell();
   /** Counts the loops of #keepClaiming. */
   #claimLoops = 0;
@@ -118,6 +118,7 @@ export class Lease {
     const forget = onAbort(this.config.stopping, () => void within(STOP_GRACE_MS, signal, (limit) => this.#emptied(limit)).then(end));
     onAbort(this.claiming, () => void this.#keepHalfAlive(this.#slot, this.#slotEnd));
     for (let i = 0; i < PARKED_CLAIMS; i++) void this.#addClaimLoop(false);
+    void this.#stayAwakeForSlowAnswers();
     await this.#keepRenewing().catch(end);
     forget();
     // If this fails, the runs are freed when the lease expires.
@@ -148,6 +149,15 @@ export class Lease {
 
   async #emptied(signal: AbortSignal): Promise<void> {
     while (this.#runs.size > 0 && !signal.aborted) await this.#freed.next(signal);
+  }
+
+  /** Such an answer may be a claim that has ended the doze, or keeps one from being granted. */
+  async #stayAwakeForSlowAnswers(): Promise<void> {
+    const [{ slowAnswer }, { signal }] = [this.config.driver.connection, this.#life];
+    for (await slowAnswer.next(signal); !signal.aborted; await slowAnswer.next(signal)) {
+      this.#idle = 0;
+      this.#gotRuns.ring();
+    }
   }
 
   async #keepRenewing(): Promise<never> {
