@@ -154,6 +154,14 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
 | [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
 | [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
+| [E1](bug-E1-a-split-that-is-made-twice.md) | A vouch that gave up a split destroyed partitions that nobody had vouched for. |
+| [E2](bug-E2-a-vouch-that-gives-up-a-move.md) | A vouch for disks from before a move. |
+| [F1, F2](bug-F1-F2-a-backlog-starves-the-event-loop.md) | In TypeScript, a backlog and a synchronous handler starved every lease. |
+| [F3](bug-F3-an-error-too-large-for-headers.md) | Over gRPC, a failed swap of a large value had no code. |
+| [F4](bug-F4-runs-of-one-millisecond.md) | A page of runs had no bound. |
+| [F5](bug-F5-cursors-and-unicode.md) | A watch's cursor depended on the runtime's Unicode tables. |
+| [F6](bug-F6-values-that-never-came-back.md) | The Go SDK accepted values that came back changed, or never. |
+| [F7, F8](bug-F7-F8-a-large-answer-on-a-narrow-link.md) | On a narrow link, a large answer never arrived, or cost a worker its lease. |
 | [G1, N3](bug-G1-N3-a-deploy-charges-twice-in-a-parallel.md) | A deploy made a call in a parallel step twice. |
 | [G2](bug-G2-awaiting-callers-starved-their-worker.md) | Callers who awaited runs kept their client's worker from claiming them. |
 | [G3](bug-G3-no-bytes-differed-at-a-replay.md) | A call's empty result differed at a replay. |
@@ -166,6 +174,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [G12, N4](bug-G12-N4-an-outbox-undid-anothers-write.md) | A step's outbox undid another's write. |
 | [G13, T7](bug-G13-T7-a-missing-key-decided-a-run.md) | A codec that failed decided a run's path. |
 | [G14, N5](bug-G14-N5-a-call-that-was-made-is-refused.md) | A call that had been made was reported as refused. |
+| [G14b](bug-G14b-results-that-are-kept-apart.md) | The calls of a wide parallel step blocked their run. |
 | [G15](bug-G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
 | [H1](bug-H1-the-true-side-waits-for-a-stray.md) | After a power cut, the true nodes waited for one with another history. |
 | [H2](bug-H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
@@ -194,6 +203,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [K17](bug-K17-long-away.md) | A node that had missed 1,024 changes of tokens never caught up. |
 | [K18](bug-K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
 | [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
+| [L26](bug-L26-a-removed-nodes-key-is-revoked.md) | The certificate of a removed node kept all its rights. |
+| [L27](bug-L27-an-idle-table-is-compacted.md) | An idle store kept the room of deleted values. |
+| [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
 | [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
@@ -225,6 +237,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [R4](bug-R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
 | [R5, S1](bug-R5-S1-silent-nodes-are-fenced.md) | A node that was silent at a vouch or a refusal came back as if nothing had happened. |
 | [R5b](bug-R5b-a-vouch-counts-as-a-loss.md) | After a vouch for an old disk, a call got the idempotency key of a lost one. |
+| [R5c](bug-R5c-two-vouches-make-rival-histories.md) | A second vouch with clocks set back lost what was written after it. |
 | [S2](bug-S2-a-repeated-restore-trusts-the-cache.md) | A repeated restore trusted files whose sync had failed. |
 | [S3](bug-S3-a-stall-passes-for-damage.md) | A stall made the scrub condemn a sound replica. |
 | [S4](bug-S4-second-refusal.md) | A second refusal in one entry dropped another item. |
@@ -234,6 +247,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [T4](bug-T4-a-typo-in-a-step-failed-the-run.md) | In TypeScript, a bug in a step failed the run for good. |
 | [T5](bug-T5-new-group-skips-lost-records.md) | A group at position 0 skipped lost records without an error. |
 | [T8](bug-T8-snapshot-floods-a-slow-link.md) | A snapshot flooded a slow link, and never arrived. |
+| [U1, U3](bug-U1-U3-recalled-jobs-stand-in-the-way.md) | After a pause of its consumers, a limited queue ignored priorities, and refused pops in transactions. |
 | [V1](bug-V1-a-step-that-replaces-a-child.md) | A run waited for ever for a child that its own step had replaced. |
 | [V2](bug-V2-one-origin-for-each-start.md) | Two runs had the same uid and the same idempotency keys. |
 | [V3](bug-V3-followers-that-are-gone.md) | Parents that had ended filled the list of a shared child. |
@@ -242,6 +256,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [V7](bug-V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
 | [W1](bug-W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
 | [W2](bug-W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
+| [W3](bug-W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |
 | [W4](bug-W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |
 | [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
 | [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
@@ -252,6 +267,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [X8](bug-X8-shares-for-tenants.md) | X8, continued: one token or namespace kept large values from all others. |
 | [X10, H11](bug-X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
 | [X11](bug-X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
+| [](bug-an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
 | [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
 | [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
 | [lead 9](bug-lead9-abandoned-pop-across-a-split.md) | A pop that was abandoned across a split cost its job an attempt. |
@@ -264,6 +280,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [lead 18](bug-lead18-a-replica-is-never-started.md) | A replica that was never started. |
 | [lead 19](bug-lead19-a-late-failure-of-a-restore.md) | A restore that failed late could not be repeated. |
 | [lead 20](bug-lead20-a-removed-nodes-place.md) | An empty node took up the place of a removed one. |
+| [lead 22](bug-lead22-large-group-slow-link.md) | A large group on a slow link never saved its positions. |
 | [lead 23](bug-lead23-scrubs-and-restarts.md) | Restarts hid that no scrub ended. |
 | [lead 25](bug-lead25-queues-of-many-partitions.md) | A flood that was spread over many partitions had no bound for the node. |
 | [lead 26](bug-lead26-scrapes-flows-and-terminals.md) | Stalled scrapes, forged flows, raw control characters, and a removed node's certificate. |

@@ -1,5 +1,7 @@
 # W3 and lead 28: a slow clock left a client without the outcome of a write
 
+Found by the check of the promises from outside.
+
 ## How it showed
 
 A client's clock was an hour slow, and the answer to its first write was lost. It got `too_old`, with an unknown outcome. So did HTTP callers of a node with such a clock.
