@@ -751,6 +751,10 @@ type ReplicaStatus struct {
 	Awaited []uint32 `protobuf:"varint,73,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
 	// Of the snapshot that it is fetching, if any.
 	SnapshotFilesLeft uint32 `protobuf:"varint,74,opt,name=snapshot_files_left,json=snapshotFilesLeft,proto3" json:"snapshot_files_left,omitempty"`
+	// It has accepted a snapshot, and has yet to finish fetching and installing it.
+	ReceivingSnapshot bool `protobuf:"varint,75,opt,name=receiving_snapshot,json=receivingSnapshot,proto3" json:"receiving_snapshot,omitempty"`
+	// On a leader: the nodes for which it is taking or checking a snapshot, which it has yet to offer.
+	PreparingSnapshotsFor []uint32 `protobuf:"varint,76,rep,packed,name=preparing_snapshots_for,json=preparingSnapshotsFor,proto3" json:"preparing_snapshots_for,omitempty"`
 	// A hash of every write to its state up to applied_index. Replicas of a partition have the same digest at the same index.
 	Digest uint64 `protobuf:"fixed64,90,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Why it takes no part in its group, if it does not.
@@ -903,6 +907,20 @@ func (x *ReplicaStatus) GetSnapshotFilesLeft() uint32 {
 		return x.SnapshotFilesLeft
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetReceivingSnapshot() bool {
+	if x != nil {
+		return x.ReceivingSnapshot
+	}
+	return false
+}
+
+func (x *ReplicaStatus) GetPreparingSnapshotsFor() []uint32 {
+	if x != nil {
+		return x.PreparingSnapshotsFor
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetDigest() uint64 {
@@ -2614,7 +2632,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
 	"splitBytes\x12!\n" +
 	"\fleader_zones\x18\n" +
-	" \x03(\tR\vleaderZones\"\x95\b\n" +
+	" \x03(\tR\vleaderZones\"\xfc\b\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2631,7 +2649,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"rebuilding\x18H \x01(\bR\n" +
 	"rebuilding\x12\x18\n" +
 	"\aawaited\x18I \x03(\rR\aawaited\x12.\n" +
-	"\x13snapshot_files_left\x18J \x01(\rR\x11snapshotFilesLeft\x12\x16\n" +
+	"\x13snapshot_files_left\x18J \x01(\rR\x11snapshotFilesLeft\x12-\n" +
+	"\x12receiving_snapshot\x18K \x01(\bR\x11receivingSnapshot\x126\n" +
+	"\x17preparing_snapshots_for\x18L \x03(\rR\x15preparingSnapshotsFor\x12\x16\n" +
 	"\x06digest\x18Z \x01(\x06R\x06digest\x12\x18\n" +
 	"\aproblem\x18\b \x01(\tR\aproblem\x12\x1a\n" +
 	"\bcommands\x18\t \x01(\x04R\bcommands\x12\x16\n" +

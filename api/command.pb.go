@@ -2401,6 +2401,7 @@ type Answer struct {
 	// An encoded Reply.
 	Reply []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
 	// The log index that the reply reflects: the least min_index for later stale reads of the partition.
+	// It leaps ahead of the log's own at a recovery or a vouch, and so does not go back with that. A cut gives the log's own.
 	Index uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// Whose log that is. Around a split, it may not be the one that the caller's layout names.
 	Partition uint32 `protobuf:"varint,7,opt,name=partition,proto3" json:"partition,omitempty"`

@@ -323,6 +323,7 @@ type Read struct {
 	// With an offset: the epoch of the answer that the offset comes from. If a recovery has since lost records below it,
 	// the read is refused as TRUNCATED, with the lower offset at which the new records begin.
 	// Without an epoch, so is a read from beyond any offset at which records may have been lost.
+	// One that the stream never had is sent back to the first record kept. Only 2^64-1 is never refused.
 	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -67,8 +67,9 @@ func leaderOf(replicas map[uint32]*api.ReplicaStatus) (leader *api.ReplicaStatus
 }
 
 // CheckGrown fails while a group has too few replicas to spare one, as after a recovery. Three are the fewest that can.
+// A cluster of one node is let off, since nobody expects that to serve while it is stopped.
 func CheckGrown(layout *api.Layout, p *api.Partition) error {
-	if len(p.Nodes) < min(3, int(layout.Replicas), len(layout.Nodes)) {
+	if len(p.Nodes) < min(3, int(layout.Replicas)) && len(layout.Nodes) > 1 {
 		return fmt.Errorf("partition %d has only %d of its %d replicas", p.Id, len(p.Nodes), layout.Replicas)
 	}
 	return nil

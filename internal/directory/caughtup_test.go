@@ -11,7 +11,7 @@ func TestAGroupThatHasYetToGrowHasNotCaughtUp(t *testing.T) {
 	for _, c := range []struct {
 		nodes, wanted, has uint32
 		caughtUp           bool
-	}{{3, 3, 3, true}, {3, 3, 1, false}, {3, 3, 2, false}, {3, 1, 1, true}, {1, 3, 1, true}, {5, 5, 4, true}, {2, 3, 1, false}} {
+	}{{3, 3, 3, true}, {3, 3, 1, false}, {3, 3, 2, false}, {3, 1, 1, true}, {1, 3, 1, true}, {5, 5, 4, true}, {2, 3, 1, false}, {2, 3, 2, false}, {2, 5, 2, false}, {2, 1, 1, true}} {
 		group := &api.Partition{Id: 1}
 		status := &api.ClusterStatus{Layout: &api.Layout{Replicas: c.wanted, Partitions: []*api.Partition{group}}}
 		for id := uint32(1); id <= c.nodes; id++ {

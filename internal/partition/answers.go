@@ -38,6 +38,11 @@ func (a *answers) flush() {
 	a.callers = a.callers[:0]
 }
 
+// ShownIndex is the applied index as clients are told it, and as they ask for it. A vouch can take the log's own index
+// back, but never this. So a client that has seen lost entries is still answered, and once it has heard from the
+// new history, no replica of the lost one is new enough for it.
+func (p *Partition) ShownIndex() uint64 { return p.Applied() + p.views.IndexLeap() }
+
 func (p *Partition) refuse(r *Request, err *api.Error) {
 	p.out.add(r, &api.Answer{Reply: err.Encoded()})
 }

@@ -222,11 +222,11 @@ func (l *leader) applied(index uint64, applied *view.Applied) {
 		case view.IsClaim(r.command) && l.views.Work()-workBefore > claimRepliesWork:
 			l.refuse(r, errNoRoomForReply)
 		default:
-			l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, applied.Commands[i]), Index: index})
+			l.out.add(r, &api.Answer{Reply: l.views.CompleteReply(r.command, applied.Commands[i]), Index: l.ShownIndex()})
 		}
 	}
 	for i, r := range b.polls {
-		l.answerPoll(r, applied.Polls[i], index)
+		l.answerPoll(r, applied.Polls[i], l.ShownIndex())
 	}
 	for _, topic := range applied.Woken {
 		l.markPromising(topic)

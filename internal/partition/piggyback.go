@@ -25,7 +25,7 @@ func (l *leader) isOutdated() bool { return !l.termBegun || l.untilAgendaDue() <
 // success, the receipt, only lets the sender tidy its outbox, and can wait for others.
 func (l *leader) holdReceipt(r *Request, reply []byte) {
 	if len(reply) > 0 {
-		l.out.add(r, &api.Answer{Reply: reply, Index: l.Applied()})
+		l.out.add(r, &api.Answer{Reply: reply, Index: l.ShownIndex()})
 		return
 	}
 	r.body, r.arrivals = nil, nil
@@ -40,7 +40,7 @@ func (l *leader) sendReceipts() {
 		return
 	}
 	for _, r := range l.receipts {
-		l.out.add(r, &api.Answer{Index: l.Applied()})
+		l.out.add(r, &api.Answer{Index: l.ShownIndex()})
 	}
 	l.receipts = emptied(l.receipts)
 }

@@ -72,7 +72,7 @@ func (p *Partition) admitReads() {
 			p.refuse(r, errNotLeader)
 		case r.query.Turn != api.Turn_TURN_UNSPECIFIED && p.leader.turns.join(r):
 			// It is answered in its turn.
-		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.Applied():
+		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.ShownIndex():
 			// A leader that is behind its caller may have been deposed, and must find out.
 			rs.admit(r)
 		case p.leader.takeRider(r, outdated):
@@ -115,7 +115,7 @@ func (p *Partition) admitEarly(now time.Duration) {
 	rs := &p.reads
 	rs.early = slices.DeleteFunc(rs.early, func(r *Request) bool {
 		switch {
-		case p.Serving() && r.query.MinIndex <= p.Applied():
+		case p.Serving() && r.query.MinIndex <= p.ShownIndex():
 			rs.admit(r)
 		case now-r.since >= followerPatience:
 			p.out.add(r, &api.Answer{Behind: true})
@@ -192,7 +192,7 @@ func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic
 	}
 	reply.Busy = r.keyIsBusy
 	encoded := api.Encode(reply)
-	p.out.add(r, &api.Answer{Reply: encoded, Index: p.Applied()})
+	p.out.add(r, &api.Answer{Reply: encoded, Index: p.ShownIndex()})
 	p.reads.countAnswer(r.query.Namespace, len(encoded))
 }
 

@@ -54,5 +54,5 @@ func (l *leader) release(r *Request, event *api.Event) {
 		reply.GetStep().Event = event
 		r.reply = api.Encode(&reply)
 	}
-	l.out.add(r, &api.Answer{Reply: r.reply, Index: l.Applied()})
+	l.out.add(r, &api.Answer{Reply: r.reply, Index: l.ShownIndex()})
 }

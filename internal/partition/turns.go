@@ -182,7 +182,7 @@ func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	}
 	encoded := api.Encode(reply)
 	t.answered += len(encoded)
-	t.out.add(r, &api.Answer{Reply: encoded, Index: t.Applied()})
+	t.out.add(r, &api.Answer{Reply: encoded, Index: t.ShownIndex()})
 }
 
 // guess gives a key as the writes on their way will leave it. Thousands of readers may be answered at once, each

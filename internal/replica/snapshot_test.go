@@ -42,6 +42,25 @@ func TestShortAbsenceNeedsNoSnapshot(t *testing.T) {
 	}
 }
 
+// The controller takes a replica for stalled unless a status says that it is being made.
+func TestTheStatusShowsEachStageOfASnapshot(t *testing.T) {
+	g := newGroup(t, 1, 3, smallLog)
+	g.leaveBehind(2000)
+	g.procs[1].holdFlushes = true
+	g.start(3)
+	g.await("the preparation", func() bool { return slices.Equal(g.status(1).PreparingSnapshotsFor, []uint32{3}) })
+	g.procs[1].holdFlushes = false
+	g.await("the fetch", func() bool { return g.status(3).SnapshotFilesLeft > 0 })
+	if nodes := g.status(1).PreparingSnapshotsFor; len(nodes) > 0 {
+		t.Errorf("after the offer, the leader still prepares for %v", nodes)
+	}
+	g.await("the install", func() bool { s := g.status(3); return s.ReceivingSnapshot && s.SnapshotFilesLeft == 0 })
+	g.settle()
+	if g.status(3).ReceivingSnapshot {
+		t.Error("it still receives the snapshot that it has installed")
+	}
+}
+
 func TestLogAndScratchStayBounded(t *testing.T) {
 	g := newGroup(t, 1, 3, smallLog)
 	g.leaveBehind(2000)

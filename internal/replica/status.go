@@ -44,6 +44,10 @@ type Status struct {
 
 	LogBytes          int64
 	SnapshotFilesLeft int // of the one that it is fetching
+	// ReceivingSnapshot lasts from when it accepts an offer until it has installed the snapshot.
+	ReceivingSnapshot bool
+	// PreparingSnapshotsFor are the nodes whose snapshots it is taking or checking, and has yet to offer.
+	PreparingSnapshotsFor []NodeID
 	Counts
 }
 
@@ -114,7 +118,12 @@ func (r *Replica) Status() Status {
 		s.Awaited = r.floorHolders()
 	}
 	if r.incoming != nil {
-		s.SnapshotFilesLeft = r.incoming.left()
+		s.ReceivingSnapshot, s.SnapshotFilesLeft = true, r.incoming.left()
+	}
+	for _, p := range r.peers {
+		if p.snapshot != nil && p.snapshot.state == nil {
+			s.PreparingSnapshotsFor = append(s.PreparingSnapshotsFor, nodeOf(p.id))
+		}
 	}
 	match := map[uint64]uint64{r.home.member: r.writer.synced.Index}
 	for _, p := range r.progress() {

@@ -116,6 +116,9 @@ func (m *Machine) nextDeadline() int64 {
 	return min(m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.LeaseEnds))
 }
 
+// IndexLeap is what to add to a log index before a client is told it.
+func (m *Machine) IndexLeap() uint64 { return m.tx.IndexLeap() }
+
 // Sweeping tells whether rows of the other half of a split are left.
 func (m *Machine) Sweeping() bool { return m.tx.Sweeping() }
 

@@ -49,7 +49,7 @@ func (s *survey) betterPlace(g *group, from *node) (to *node, why string) {
 	case there < here && there == zoneWanted:
 		return to, forPreference
 	case there < here:
-		return to, "its zone has too many"
+		return to, forZones
 	case there == here && pays(g.weight, from.load, from.replicas, to.load):
 		return to, fmt.Sprintf("it weighs %.1f, and the nodes carry %.1f and %.1f", g.weight, from.load, to.load)
 	}

@@ -11,6 +11,9 @@ import (
 // forPreference is the reason for a move or a hand-over that serves Settings.LeaderZones.
 const forPreference = "leaders are preferred in that zone"
 
+// forZones is the reason for a move that spreads a group over more zones.
+const forZones = "its zone has too many"
+
 // forLinks is the reason for a hand-over that goes around a cut link. It is followed after cutLinkMs.
 const (
 	forLinks  = "that node has links to more of its replicas"
@@ -89,13 +92,13 @@ func (n *node) detoursTo(other *node) bool {
 	return slices.ContainsFunc(n.status.GetDetours(), func(d *api.Detour) bool { return d.To == other.Id })
 }
 
-// waitFor is how long a reason must have held before it is followed. The operator's preference is a wish and
-// not a matter of balance, so it is followed even while the balancer is switched off.
+// waitFor is how long a reason must have held before it is followed. The operator's preference is a wish, and the spread over
+// zones is for safety. Neither is a matter of balance, so they are followed even while the balancer is switched off.
 func (r *round) waitFor(why string) (ms int64) {
 	if why == forLinks {
 		return cutLinkMs
 	}
-	if ms = r.layout.Settings.BalanceAfterMs; ms == 0 && why == forPreference {
+	if ms = r.layout.Settings.BalanceAfterMs; ms == 0 && (why == forPreference || why == forZones) {
 		return api.DefaultSettings().BalanceAfterMs
 	}
 	return ms

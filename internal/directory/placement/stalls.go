@@ -46,10 +46,14 @@ func (r *round) findStalls() {
 	}
 }
 
-// isCatchingUp is true of a replica that is being made, which may take any time.
+// isCatchingUp is true of a replica that is being made, which may take any time: its leader reads
+// the whole store to check a snapshot, and it fetches and installs that, and then takes the log.
 func (g *group) isCatchingUp(n *node) bool {
 	r := n.replica(g.Id)
-	return r.GetSnapshotFilesLeft() > 0 || r.GetRole() == "learner" && r.Leader != 0
+	if r != nil && r.Role != "stopped" && slices.Contains(g.report.GetPreparingSnapshotsFor(), n.Id) {
+		return true
+	}
+	return r.GetReceivingSnapshot() || r.GetRole() == "learner" && r.Leader != 0
 }
 
 // recallShunned marks the nodes that are still shunned.

@@ -96,13 +96,18 @@ func (w *world) decideFor(rounds int) placement.Decision {
 func TestACopyMayTakeAnyTime(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		replica *api.ReplicaStatus
-		stalls  bool
+		replica   *api.ReplicaStatus
+		preparing []uint32 // by the leader
+		stalls    bool
 	}{
-		{&api.ReplicaStatus{Role: "joining", SnapshotFilesLeft: 88}, false},
-		{&api.ReplicaStatus{Role: "learner", Leader: 1}, false},
-		{&api.ReplicaStatus{Role: "learner"}, true},
-		{&api.ReplicaStatus{Role: "joining"}, true},
+		{&api.ReplicaStatus{Role: "joining"}, []uint32{4, 5}, false},
+		{&api.ReplicaStatus{Role: "joining", ReceivingSnapshot: true, SnapshotFilesLeft: 88}, nil, false},
+		{&api.ReplicaStatus{Role: "joining", ReceivingSnapshot: true}, nil, false},
+		{&api.ReplicaStatus{Role: "learner", Leader: 1}, nil, false},
+		{&api.ReplicaStatus{Role: "learner"}, nil, true},
+		{&api.ReplicaStatus{Role: "joining"}, nil, true},
+		{&api.ReplicaStatus{Role: "joining"}, []uint32{2}, true},
+		{&api.ReplicaStatus{Role: "stopped"}, []uint32{4, 5}, true},
 	} {
 		w := newWorld(t, 1, 3, "", "", "")
 		w.join("", "")
@@ -112,6 +117,12 @@ func TestACopyMayTakeAnyTime(t *testing.T) {
 		w.report()
 		for _, r := range slices.Concat(w.statuses[4].Replicas, w.statuses[5].Replicas) {
 			r.Role, r.Leader, r.SnapshotFilesLeft = c.replica.Role, c.replica.Leader, c.replica.SnapshotFilesLeft
+			r.ReceivingSnapshot = c.replica.ReceivingSnapshot
+		}
+		for _, r := range slices.Concat(w.statuses[1].Replicas, w.statuses[2].Replicas, w.statuses[3].Replicas) {
+			if r.Leads() {
+				r.PreparingSnapshotsFor = c.preparing
+			}
 		}
 		if d := w.decideFor(290); len(d.Notes) > 0 {
 			t.Errorf("%v: too soon: %q", c.replica, d.Notes)
@@ -139,5 +150,27 @@ func TestTheLeadLeavesACutLinkAndStaysAway(t *testing.T) {
 	lead(3)
 	if d := w.decideFor(patient); len(d.Notes) > 0 {
 		t.Errorf("%q", d.Notes)
+	}
+}
+
+func TestReplicasGoBackToAZoneThatReturnsWhileTheBalancerIsOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, 3, "a", "b", "c", "a", "b", "c")
+	w.layout.Settings.BalanceAfterMs = 0
+	inZoneC := func() (groups int) {
+		for _, p := range w.layout.Partitions {
+			if p.IsOn(3) || p.IsOn(6) {
+				groups++
+			}
+		}
+		return groups
+	}
+	w.down[3], w.down[6] = true, true
+	if w.settle(patient); inZoneC() != 0 {
+		t.Fatalf("the zone's replicas were not replaced: %q", w.notes)
+	}
+	clear(w.down)
+	if w.settle(patient); inZoneC() != len(w.layout.Partitions) {
+		t.Errorf("%d groups are back in the zone, after %q", inZoneC(), w.notes)
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,7 +28,8 @@ type answered struct {
 
 func (c *cluster) noteAnswer(call *api.Call, sent time.Duration, answer *api.Answer) {
 	if answer.GetIndex() != 0 && len(call.Cut) == 0 {
-		c.backups.calls = append(c.backups.calls, answered{answer.Partition, answer.Index, len(call.Query) == 0, sent, c.Now()})
+		index := cmp.Or(c.groups[answer.Partition].logIndexes[answer.Index], answer.Index)
+		c.backups.calls = append(c.backups.calls, answered{answer.Partition, index, len(call.Query) == 0, sent, c.Now()})
 	}
 }
 

@@ -11,6 +11,8 @@ type group struct {
 	digests map[uint64]uint64 // by index
 	// By node: the highest index that it has answered from, and that it has shared a digest of.
 	shown, compared map[uint32]uint64
+	// logIndexes has the index in the log for each index in an answer that differs from it.
+	logIndexes map[uint64]uint64
 	// committed is the highest index that any has answered from.
 	committed uint64
 	// overridden is a member that an operator has gone on without. Its state may rightly differ.
@@ -18,7 +20,10 @@ type group struct {
 }
 
 func newGroup() *group {
-	return &group{leaders: map[uint64]uint32{}, digests: map[uint64]uint64{}, shown: map[uint32]uint64{}, compared: map[uint32]uint64{}}
+	return &group{
+		leaders: map[uint64]uint32{}, digests: map[uint64]uint64{}, shown: map[uint32]uint64{}, compared: map[uint32]uint64{},
+		logIndexes: map[uint64]uint64{},
+	}
 }
 
 func (h *hosted) checkNewLeader() {
@@ -41,17 +46,22 @@ func (h *hosted) checkAnswer(answer *api.Answer) {
 	if answer.Index == 0 || answer.Term != 0 || h.Dead() { // A pause names an entry that need not be committed.
 		return
 	}
+	index := answer.Index
+	if leap := h.partition.ShownIndex() - h.partition.Applied(); leap > 0 && index > leap { // A cut has the log's own index.
+		index -= leap
+		g.logIndexes[answer.Index] = index
+	}
 	if !h.answered {
 		h.answered = true
 		last := h.partition.Status().LastIndex
 		c.require(last >= g.shown[h.s.id], oldDisks, "node %d answers with partition %d's log ending at %d, and once had %d",
 			h.s.id, h.Group, last, g.shown[h.s.id])
 	}
-	if strike := c.onWrite; strike != nil && answer.Index > g.committed {
+	if strike := c.onWrite; strike != nil && index > g.committed {
 		c.onWrite = nil
 		c.After(0, func() { strike(h.s.id) })
 	}
-	g.shown[h.s.id], g.committed = max(g.shown[h.s.id], answer.Index), max(g.committed, answer.Index)
+	g.shown[h.s.id], g.committed = max(g.shown[h.s.id], index), max(g.committed, index)
 }
 
 func (h *hosted) checkDigest(digest *replicapb.Digest) {

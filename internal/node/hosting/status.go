@@ -73,6 +73,7 @@ func (l *loop) status() *api.ReplicaStatus {
 		status.Problem = s.Mismatch
 	}
 	status.Awaited, status.SnapshotFilesLeft = s.Awaited, uint32(s.SnapshotFilesLeft)
+	status.ReceivingSnapshot, status.PreparingSnapshotsFor = s.ReceivingSnapshot, s.PreparingSnapshotsFor
 	l.scrubs.report(status)
 	return status
 }

@@ -11,6 +11,7 @@ package state
 import (
 	"cmp"
 	"iter"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/format"
@@ -174,8 +175,21 @@ func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
 	}
 	tx.head.Counter += by
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
-	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, max(nowMs, tx.head.NowMs)
+	tx.noteLoss(max(nowMs, tx.head.NowMs))
+	tx.head.IndexLeap = max(tx.head.IndexLeap, uint64(tx.head.LastLossMs)*1000)
 }
+
+func (tx *Tx) noteLoss(atMs int64) {
+	tx.head.LastLoss, tx.head.LastLossMs = tx.head.Counter, atMs
+	tx.head.Losses = append(tx.head.Losses, tx.head.LastLoss)
+}
+
+// IndexLeap is added to each log index that a client is told. It rises by more than lost entries can have
+// raised that sum, since no log gains an entry in every microsecond.
+func (tx *Tx) IndexLeap() uint64 { return tx.head.IndexLeap }
+
+// HadLoss tells whether LastLoss has ever had a value in this history. Other values are from one that was given up.
+func (tx *Tx) HadLoss(loss uint64) bool { return loss == 0 || slices.Contains(tx.head.Losses, loss) }
 
 // LastLoss rises with each restore, and each recovery of this partition or vouch for it. It is 0 if there has been none.
 // Numbers that Next gave before the loss are not above it, and all later ones are.

@@ -4,6 +4,7 @@ package stream
 import (
 	"bytes"
 	"iter"
+	"math"
 	"sort"
 
 	"keelson.dev/keelson/api"
@@ -135,6 +136,9 @@ func (s *stream) recordsFrom(tx *state.Tx, from uint64) iter.Seq[[]byte] {
 	}
 }
 
+// everyEpoch is in no answer. With it, a reader says that it wants whatever has the offset now.
+const everyEpoch = math.MaxUint64
+
 // start is the offset at which a read begins.
 func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 	bound := s.retention(tx)
@@ -143,7 +147,15 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 		return s.search(tx, bound), nil
 	}
 	offset := q.GetOffset()
-	if end := s.endOfEpoch(q.GetEpoch()); q.Epoch != nil && *q.Epoch < tx.LastLoss() && offset > end {
+	if epoch := q.GetEpoch(); epoch != everyEpoch && !tx.HadLoss(epoch) {
+		// Nothing here tells where that history left this one.
+		if first := s.search(tx, bound); offset > first {
+			err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q never had the epoch %d, so offset %d is from a history that a recovery, a restore or "+
+				"a vouch has given up: go back to the first offset kept, which is %d, with the epoch %d", s.name, epoch, offset, first, tx.LastLoss())
+			err.Offset, err.Epoch = first, tx.LastLoss()
+			return 0, err
+		}
+	} else if end := s.endOfEpoch(q.GetEpoch()); q.Epoch != nil && *q.Epoch < tx.LastLoss() && offset > end {
 		err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q has lost its records from offset %d on in a recovery, and gives "+
 			"their offsets out again: go back there from offset %d", s.name, end, offset)
 		err.Offset, err.Epoch = end, tx.LastLoss()

@@ -414,6 +414,10 @@ type Head struct {
 	LastLoss uint64 `protobuf:"varint,24,opt,name=last_loss,json=lastLoss,proto3" json:"last_loss,omitempty"`
 	// When that was.
 	LastLossMs int64 `protobuf:"varint,124,opt,name=last_loss_ms,json=lastLossMs,proto3" json:"last_loss_ms,omitempty"`
+	// Every value that last_loss has had in this history, apart from 0.
+	Losses []uint64 `protobuf:"varint,125,rep,packed,name=losses,proto3" json:"losses,omitempty"`
+	// What is added to log indexes before clients are told them: the time of the last recovery or vouch, in microseconds.
+	IndexLeap uint64 `protobuf:"varint,126,opt,name=index_leap,json=indexLeap,proto3" json:"index_leap,omitempty"`
 	// The outbox was not empty at some recovery, and may have had messages of a deposed leader.
 	InheritedMessages bool `protobuf:"varint,25,opt,name=inherited_messages,json=inheritedMessages,proto3" json:"inherited_messages,omitempty"`
 	// At each recovery, the counter leapt from the one to the other.
@@ -595,6 +599,20 @@ func (x *Head) GetLastLoss() uint64 {
 func (x *Head) GetLastLossMs() int64 {
 	if x != nil {
 		return x.LastLossMs
+	}
+	return 0
+}
+
+func (x *Head) GetLosses() []uint64 {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *Head) GetIndexLeap() uint64 {
+	if x != nil {
+		return x.IndexLeap
 	}
 	return 0
 }
@@ -1182,7 +1200,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xbe\a\n" +
+	"restoredMs\"\xf5\a\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1211,7 +1229,10 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x0flost_entries_in\x18\x17 \x01(\x04R\rlostEntriesIn\x12\x1b\n" +
 	"\tlast_loss\x18\x18 \x01(\x04R\blastLoss\x12 \n" +
 	"\flast_loss_ms\x18| \x01(\x03R\n" +
-	"lastLossMs\x12-\n" +
+	"lastLossMs\x12\x16\n" +
+	"\x06losses\x18} \x03(\x04R\x06losses\x12\x1d\n" +
+	"\n" +
+	"index_leap\x18~ \x01(\x04R\tindexLeap\x12-\n" +
 	"\x12inherited_messages\x18\x19 \x01(\bR\x11inheritedMessages\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +

@@ -123,7 +123,7 @@ var bugs = []bug{
 		{"internal/node/hosting/sectors.go", "if b.before[name] {", "if false {"},
 	}},
 	{"stale-read-goes-back", []edit{
-		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.Applied()", "p.Serving()"},
+		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
 	}},
 	{"relay-skips-a-batch", []edit{
 		{"internal/view/relay/relay.go", "if batch.After > mark(tx, batch.AfterFrom, batch.AfterTerm) {", "if false {"},

@@ -1098,6 +1098,7 @@ export type Answer = Message<"keelson.v1.Answer"> & {
 
   /**
    * The log index that the reply reflects: the least min_index for later stale reads of the partition.
+   * It leaps ahead of the log's own at a recovery or a vouch, and so does not go back with that. A cut gives the log's own.
    *
    * @generated from field: uint64 index = 3;
    */

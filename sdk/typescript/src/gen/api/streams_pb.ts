@@ -184,6 +184,7 @@ export type Read = Message<"keelson.v1.Read"> & {
    * With an offset: the epoch of the answer that the offset comes from. If a recovery has since lost records below it,
    * the read is refused as TRUNCATED, with the lower offset at which the new records begin.
    * Without an epoch, so is a read from beyond any offset at which records may have been lost.
+   * One that the stream never had is sent back to the first record kept. Only 2^64-1 is never refused.
    *
    * @generated from field: optional uint64 epoch = 10;
    */
