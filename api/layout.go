@@ -83,12 +83,15 @@ func (l *Layout) PartitionsOn(node uint32) []*Partition {
 
 // Public is the layout without what only nodes may see, or have a use for.
 func (l *Layout) Public() *Layout {
-	if len(l.GetTokens())+len(l.GetAncestors()) > 0 {
+	if len(l.GetTokens())+len(l.GetAncestors())+len(l.GetChanges()) > 0 {
 		l = proto.CloneOf(l)
-		l.Tokens, l.Ancestors = nil, nil
+		l.Tokens, l.Ancestors, l.Changes = nil, nil, nil
 	}
 	return l
 }
+
+// ChangeHeader has a random number that is the same in all copies of an operator's change of the layout, so that only one applies.
+const ChangeHeader = "Keelson-Change"
 
 // Hosts are the nodes that may have a replica of the partition.
 func (p *Partition) Hosts() []uint32 { return slices.Concat(p.GetNodes(), p.GetLeaving()) }

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -69,10 +71,16 @@ func callAny[Service, Request, Response any](
 	whole, stop := context.WithTimeout(s.ctx, s.timeout)
 	defer stop()
 	share := max(s.timeout/time.Duration(len(addrs)), min(s.timeout/2, leastShare))
+	change := strconv.FormatUint(rand.Uint64(), 10) // A node that does not answer may still get its copy, at any later time.
 	for addr, err := range probe(whole, client, addrs) {
 		called := err == nil
 		if called {
 			ctx, cancel := context.WithTimeout(whole, share)
+			if changes(request) {
+				var info connect.CallInfo
+				ctx, info = connect.NewClientContext(ctx)
+				info.RequestHeader().Set(api.ChangeHeader, change)
+			}
 			response, err = call(service(client.At(addr)), ctx, request)
 			cancel()
 		}

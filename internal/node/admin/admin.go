@@ -4,6 +4,7 @@
 // perhaps after a survey of the nodes, and the groups then bring themselves to where the layout says.
 //
 //	cluster.go    statuses, settings, moves, splits and upgrades
+//	once.go       keeping a second copy of a change from applying
 //	founding.go   making a cluster of empty nodes; restore.go begins one from a backup
 //	recovery.go   going on without a majority
 //	backup.go     reading the copies that a cut (cut.go) has left on the replicas

@@ -50,7 +50,7 @@ func (s clusterService) ListOperations(ctx context.Context, _ *api.Empty) (*api.
 }
 
 func (s clusterService) Configure(ctx context.Context, change *api.Configure) (*api.Settings, error) {
-	layout, err := s.change(ctx, func(layout *api.Layout) *api.Error {
+	layout, err := s.changeOnce(ctx, func(layout *api.Layout) *api.Error {
 		settings := layout.Settings
 		setIfGiven(&settings.WatchWindowMs, change.WatchWindowMs)
 		setIfGiven(&settings.IdempotencyRetentionMs, change.IdempotencyRetentionMs)
@@ -76,11 +76,11 @@ func setIfGiven(setting, given *int64) {
 }
 
 func (s clusterService) SetDuty(ctx context.Context, wish *api.SetDuty) (*api.Layout, error) {
-	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.SetDuty(layout, wish) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.SetDuty(layout, wish) })
 }
 
 func (s clusterService) SetReplicas(ctx context.Context, wish *api.SetReplicas) (*api.Layout, error) {
-	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.SetReplicas(layout, wish.Replicas) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.SetReplicas(layout, wish.Replicas) })
 }
 
 func (s clusterService) Split(ctx context.Context, wish *api.Split) (*api.Layout, error) {
@@ -90,7 +90,7 @@ func (s clusterService) Split(ctx context.Context, wish *api.Split) (*api.Layout
 	}
 	known := m.Layout()
 	statuses := m.AskSome(ctx, known, known.Partition(wish.Partition).GetNodes())
-	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Split(layout, statuses, wish) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.Split(layout, statuses, wish) })
 }
 
 func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.Layout, error) {
@@ -99,7 +99,7 @@ func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.La
 		return nil, err
 	}
 	statuses := m.AskAll(ctx, m.Layout())
-	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Upgrade(layout, statuses, wish.Format) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.Upgrade(layout, statuses, wish.Format) })
 }
 
 func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {

@@ -20,7 +20,7 @@ func (s clusterService) Refuse(ctx context.Context, wish *api.Refuse) (*api.Quar
 	known := m.Layout()
 	statuses := m.AskSome(ctx, known, known.Partition(wish.Partition).Hosts())
 	var quarantine *api.Quarantine
-	layout, err := s.change(ctx, func(layout *api.Layout) (refusal *api.Error) {
+	layout, err := s.changeOnce(ctx, func(layout *api.Layout) (refusal *api.Error) {
 		if layout.Version != known.Version {
 			return errLayoutChanged
 		}
@@ -41,7 +41,7 @@ func (s clusterService) Refuse(ctx context.Context, wish *api.Refuse) (*api.Quar
 }
 
 func (s clusterService) Reopen(ctx context.Context, wish *api.Reopen) (*api.Layout, error) {
-	return s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Reopen(layout, wish.Partition) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.Reopen(layout, wish.Partition) })
 }
 
 // awaitLayoutAt reports whether a node had this layout, or a later one, in time.

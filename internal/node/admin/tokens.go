@@ -54,10 +54,10 @@ func (s tokenService) Create(ctx context.Context, wish *api.CreateToken) (create
 		if own := time.Now(); own.Before(now) {
 			now = own
 		}
-		return m.ChangeLayout(ctx, func(layout *api.Layout) (refusal *api.Error) {
+		return m.ChangeLayout(ctx, once(ctx, func(layout *api.Layout) (refusal *api.Error) {
 			created, refusal = access.Create(layout, wish, now)
 			return refusal
-		})
+		}))
 	})
 	return created, err
 }
@@ -81,7 +81,7 @@ func (s tokenService) Revoke(ctx context.Context, wish *api.RevokeToken) (*api.R
 		defer cancel()
 	}
 	var revoked *api.Token
-	layout, err := s.change(ctx, func(layout *api.Layout) (refusal *api.Error) {
+	layout, err := s.changeOnce(ctx, func(layout *api.Layout) (refusal *api.Error) {
 		revoked, refusal = access.Revoke(layout, wish.Name, time.Now())
 		return refusal
 	})

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// The first address takes the request and never answers. Its copy reaches the cluster after a contrary command.
+func TestALateCopyOfACommandThatFailedOverChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	addr := c.Addrs[0]
+	held := make(chan *http.Request, 1)
+	stalled := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) != "Configure" {
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		late, _ := http.NewRequestWithContext(t.Context(), r.Method, "http://"+addr+r.URL.Path, bytes.NewReader(body))
+		late.Header = r.Header.Clone()
+		held <- late
+		panic(http.ErrAbortHandler)
+	}))
+	defer stalled.Close()
+	configure := func(retention, addrs string) {
+		t.Helper()
+		if err := runCluster(t.Context(), "configure", "--stream-retention", retention, "--addr", addrs); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// In the second round, the copy that is answered finds nothing to change.
+	for _, before := range []string{"2h", "1h"} {
+		configure(before, addr)
+		for len(held) == 0 { // The other address can win the probe.
+			configure("1h", stalled.Listener.Addr().String()+","+addr)
+		}
+		configure("0", addr)
+		response, err := http.DefaultClient.Do(<-held)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = response.Body.Close()
+		settings, err := apiconnect.NewClusterClient(c.Client.At(addr)).Configure(t.Context(), &api.Configure{})
+		if err != nil || settings.StreamRetentionMs != 0 || response.Header.Get("Keelson-Code") != "conflict" {
+			t.Errorf("the late copy gets %s, and leaves the settings %v, %v", response.Status, settings, err)
+		}
+	}
+}
