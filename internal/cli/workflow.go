@@ -153,12 +153,16 @@ func (g *globals) workflowRelease() *cobra.Command {
 		"  keelson workflow release --workflow booking",
 		func(s *session, _ []string) error {
 			// This comes first, so that no run is paused behind the list.
-			if err := s.ReleaseRuns(s.ctx, s.namespace, workflow); err != nil {
+			ctx, cancel := s.bounded(0)
+			defer cancel()
+			s.wrote = true // The partitions are told in turn, so a failure may leave some released.
+			if err := s.ReleaseRuns(ctx, s.namespace, workflow); err != nil {
 				return err
 			}
+			defer s.paced()()
 			released := 0
 			list := &api.ListRuns{Workflow: workflow, Status: api.RunStatus_RUN_STATUS_PAUSED, Limit: api.MaxPage}
-			for run, err := range s.Runs(s.ctx, s.namespace, list) {
+			for run, err := range pace(s, s.Runs(s.ctx, s.namespace, list)) {
 				if err == nil && run.HasKeyInDoubt() {
 					resume := &api.Control{RunId: run.RunId, Uid: run.Uid, Action: api.Control_ACTION_RESUME}
 					if _, err = s.apply(&api.Effect{Kind: &api.Effect_Control{Control: resume}}); err == nil {
