@@ -147,7 +147,10 @@ function refuseLosses(value: unknown, isOwnForm = false): void {
     refuseOverlookedFields(value, value.toJSON, form);
     return refuseLosses(form, true);
   }
-  if (Array.isArray(value)) return value.forEach((element) => refuseLosses(element));
+  if (Array.isArray(value)) {
+    refuseArrayFields(value);
+    return value.forEach((element) => refuseLosses(element));
+  }
   if (value instanceof Promise) throw new Error("it holds a promise: await that first");
   const parts = Object.values(value);
   // JSON keeps only enumerable fields. Built-in objects such as a Map, an Error or a Response have a tag, and keep their data elsewhere.
@@ -161,27 +164,64 @@ function refuseLosses(value: unknown, isOwnForm = false): void {
   for (const part of parts) if (typeof part !== "function") refuseLosses(part); // An object may lose its methods.
 }
 
+function isData(part: unknown): boolean {
+  return part !== undefined && typeof part !== "function";
+}
+
+function refuseArrayFields(array: unknown[]): void {
+  const keys = Object.keys(array); // The indexes come first.
+  for (let key = keys.pop(); key !== undefined && !/^\d+$/.test(key); key = keys.pop()) {
+    if (isData(Reflect.get(array, key))) throw new Error(`JSON would keep only the elements of an array, and not its field "${key}"`);
+  }
+}
+
 /**
  * A `toJSON` of the object or of its own class may leave out what it likes. One that comes from a base class was written without a
- * thought for the subclass, so each field must be in the form that it has given, or be one that it reads.
+ * thought for the subclass, so each field must be in the form that it has given, or be one that it asks for by name or makes use of.
  */
 function refuseOverlookedFields(value: object, toJSON: Function, form: unknown): void {
   if (Object.hasOwn(value, "toJSON") || Object.hasOwn(Object.getPrototypeOf(value), "toJSON")) return;
-  const overlooked = new Set<string | symbol>();
-  for (const [field, part] of Object.entries(value)) {
-    const isKept = typeof form === "object" && form !== null && Object.hasOwn(form, field);
-    if (!isKept && part !== undefined && typeof part !== "function") overlooked.add(field);
+  const isInForm = (field: string) => typeof form === "object" && form !== null && Object.hasOwn(form, field);
+  const absent = Object.keys(value).filter((field) => !isInForm(field) && isData(Reflect.get(value, field)));
+  if (absent.length === 0) return;
+  const whole = watch(toJSON, value);
+  for (const field of absent) {
+    if (whole.read.has(field) && (!whole.listsFields || missesField(toJSON, value, field, whole))) continue;
+    const name = value.constructor?.name;
+    const verb = whole.failed ? "might" : "would";
+    throw new Error(`a ${name} ${verb} be stored without its field "${field}" by a toJSON that it inherits: give ${name} its own`);
   }
-  if (overlooked.size === 0) return;
+}
+
+/** What a `toJSON` did with an object. */
+interface Watched {
+  read: Set<string | symbol>;
+  listsFields: boolean;
+  /** It has thrown, as it does at a private field, which a proxy lacks. What it would have read after that is not known. */
+  failed: boolean;
+  written?: string;
+}
+
+function watch(toJSON: Function, value: object): Watched {
+  const watched: Watched = { read: new Set(), listsFields: false, failed: false };
+  const proxy = new Proxy(value, {
+    get: (target, field, receiver) => (watched.read.add(field), Reflect.get(target, field, receiver)),
+    ownKeys: (target) => ((watched.listsFields = true), Reflect.ownKeys(target)),
+  });
   try {
-    toJSON.call(new Proxy(value, { get: (target, field, proxy) => (overlooked.delete(field), Reflect.get(target, field, proxy)) }), "");
+    watched.written = JSON.stringify(toJSON.call(proxy, ""));
   } catch {
-    // A proxy has no private fields. What the method has not read by then counts as overlooked.
+    watched.failed = true;
   }
-  const [field] = overlooked;
-  if (field === undefined) return;
-  const name = value.constructor?.name;
-  throw new Error(`a ${name} would be stored without its field "${String(field)}" by a toJSON that it inherits: give ${name} its own`);
+  return watched;
+}
+
+/** A `toJSON` that lists the fields reads also those that it then drops. So it is tried on a copy that lacks one. */
+function missesField(toJSON: Function, value: object, field: string, whole: Watched): boolean {
+  const others: PropertyDescriptorMap = Object.getOwnPropertyDescriptors(value);
+  delete others[field];
+  const { read, written } = watch(toJSON, Object.create(Object.getPrototypeOf(value), others));
+  return read.has(field) || written !== whole.written;
 }
 
 /** It does not compare with Object.prototype, since each vm context has its own, and some test runners use those. */

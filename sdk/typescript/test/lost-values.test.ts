@@ -63,6 +63,37 @@ test("an inherited toJSON may not overlook a field", () => {
   assert.throws(() => stored(new Admin()), /"rights"/);
 });
 
+test("an inherited toJSON that lists the fields may not drop one", () => {
+  class Row {
+    rowId = 1;
+    toJSON() {
+      const listed = Object.entries(this).filter(([name]) => name.endsWith("Id"));
+      return Object.fromEntries(listed.map(([name, part]) => [name.replace("Id", "_id"), part]));
+    }
+  }
+  class Load extends Row {
+    truckId = 2;
+  }
+  assert.equal(Buffer.from(json.encode(Object.freeze(new Load()))).toString(), '{"row_id":1,"truck_id":2}');
+  assert.throws(() => json.encode(Object.assign(new Load(), { weight: 3 })), /would be stored without its field "weight"/);
+});
+
+test("a refusal does not claim a loss that a private field hides", () => {
+  class Entity {
+    #id = 1;
+    _name = "a";
+    toJSON() {
+      return { id: this.#id, name: this._name };
+    }
+  }
+  assert.throws(() => json.encode(new (class Truck extends Entity {})()), /might be stored without its field "_name"/);
+});
+
+test("an array with fields of its own is refused", () => {
+  assert.throws(() => json.encode({ page: Object.assign([7], { total: 2, next: undefined }) }), /"total"/);
+  assert.equal(Buffer.from(json.encode(Object.assign([7], { next: undefined }))).toString(), "[7]");
+});
+
 test("a large counter is read and written with its exact digits", async (t) => {
   const client = await open(t);
   await keys("", text).put(client, "big", "1152921504606847000");
