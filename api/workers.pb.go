@@ -644,11 +644,14 @@ type Activation struct {
 	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
 	// The highest version among this worker, and the earlier holders that may have begun a call which is not recorded.
 	NewestVersion uint32 `protobuf:"varint,73,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
-	// After a continue-as-new: the version of the code that has made the input, or a higher one. Unless its own is higher still,
+	// After a continue-as-new: the version of the code that has made the input. Unless its own is higher,
 	// a worker must block the run if it would drop a part of the input in decoding it.
 	InputVersion *uint32 `protobuf:"varint,74,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	// The run keeps losing workers in a parallel step. So each commit in a branch must be opened before its code starts, as a call is.
 	OpenCommitsFirst bool `protobuf:"varint,75,opt,name=open_commits_first,json=openCommitsFirst,proto3" json:"open_commits_first,omitempty"`
+	// The history is full, and no earlier holder can have begun a call that is neither recorded nor open.
+	// So a worker must refuse even the first call of a branch, unless that is open or compensates.
+	RefuseNewCalls bool `protobuf:"varint,76,opt,name=refuse_new_calls,json=refuseNewCalls,proto3" json:"refuse_new_calls,omitempty"`
 	// Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
 	Prefetched    []*Prefetched `protobuf:"bytes,80,rep,name=prefetched,proto3" json:"prefetched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -821,6 +824,13 @@ func (x *Activation) GetInputVersion() uint32 {
 func (x *Activation) GetOpenCommitsFirst() bool {
 	if x != nil {
 		return x.OpenCommitsFirst
+	}
+	return false
+}
+
+func (x *Activation) GetRefuseNewCalls() bool {
+	if x != nil {
+		return x.RefuseNewCalls
 	}
 	return false
 }
@@ -1076,7 +1086,8 @@ type Event struct {
 	// Only for a wait that a signal ended: the signal's name, unless that is the step's name too.
 	Signal string `protobuf:"bytes,53,opt,name=signal,proto3" json:"signal,omitempty"`
 	// Only for a call in a branch whose result the history had no room for: this numbers the results that are kept apart, from 1.
-	// Such an event comes without its result in an activation and in a history. AwaitStep gives it whole.
+	// Such an event comes without its result, or with only the kind of its failure, in an activation and in a history.
+	// AwaitStep gives it whole.
 	ResultApart   uint32 `protobuf:"varint,54,opt,name=result_apart,json=resultApart,proto3" json:"result_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2191,7 +2202,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xac\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd6\x06\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2216,7 +2227,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\x12%\n" +
 	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x12(\n" +
 	"\rinput_version\x18J \x01(\rH\x00R\finputVersion\x88\x01\x01\x12,\n" +
-	"\x12open_commits_first\x18K \x01(\bR\x10openCommitsFirst\x126\n" +
+	"\x12open_commits_first\x18K \x01(\bR\x10openCommitsFirst\x12(\n" +
+	"\x10refuse_new_calls\x18L \x01(\bR\x0erefuseNewCalls\x126\n" +
 	"\n" +
 	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
 	"prefetchedB\x10\n" +

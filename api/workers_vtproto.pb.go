@@ -590,6 +590,18 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.RefuseNewCalls {
+		i--
+		if m.RefuseNewCalls {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.OpenCommitsFirst {
 		i--
 		if m.OpenCommitsFirst {
@@ -2206,6 +2218,9 @@ func (m *Activation) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InputVersion))
 	}
 	if m.OpenCommitsFirst {
+		n += 3
+	}
+	if m.RefuseNewCalls {
 		n += 3
 	}
 	if len(m.Prefetched) > 0 {
@@ -4447,6 +4462,26 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpenCommitsFirst = bool(v != 0)
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefuseNewCalls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefuseNewCalls = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)
@@ -8929,6 +8964,26 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpenCommitsFirst = bool(v != 0)
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefuseNewCalls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefuseNewCalls = bool(v != 0)
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)

@@ -1,6 +1,6 @@
 # On a narrow link, a large answer never arrived, or cost a worker its lease
 
-Found by a tester of the clients, on real processes. It is the other direction of [P4](bug-P4-renewals-behind-a-large-step.md).
+Found by a tester of the clients, on real processes, and F7 also by a second tester, as Y2. It is the other direction of [P4](bug-P4-renewals-behind-a-large-step.md).
 
 ## How it showed
 

@@ -25,4 +25,4 @@ Format and protocol: one more field in an event and in a run's row. Speed was no
 
 ## Relatives
 
-The details of permanent failures are not kept apart, so calls that overrun the reserve with those still block their run.
+Large failures, and a change of worker amid the step, are in [Y3](bug-Y3-a-second-round-of-calls-on-a-full-history.md).

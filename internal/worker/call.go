@@ -16,7 +16,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
 		s.checkWithHome()
-		if b.run.historyFull.Load() && b.advanced && !b.compensating {
+		if b.run.historyFull.Load() && !s.mayHaveCalled() && !b.compensating {
 			return s.eventOf(&api.StepOutcome{Refusal: api.Errorf(api.Code_CODE_TOO_LARGE,
 				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
 					"keep large values in keys, or continue as new",
@@ -43,7 +43,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 
 // mayHaveCalled tells whether the step is a call whose code has been run, or may have been by a former holder.
 func (s *step) mayHaveCalled() bool {
-	return s.kind == api.StepKind_STEP_KIND_CALL && (s.called || !s.advanced)
+	return s.kind == api.StepKind_STEP_KIND_CALL && (s.called || !s.advanced && (s.open != nil || !s.run.RefuseNewCalls))
 }
 
 // openFirst gives a command that only opens the call, if that must come before its code. It must if the activation asks

@@ -144,6 +144,6 @@ func (r *run) fetchResults() {
 		if err != nil || whole == nil {
 			r.leave(r.handBack())
 		}
-		event.Result, event.ResultApart = whole.GetResult(), 0
+		event.Result, event.Failure, event.ResultApart = whole.GetResult(), whole.GetFailure(), 0
 	}
 }

@@ -68,6 +68,7 @@ func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation
 	r.main = Branch{run: r, track: &r.history.main}
 	r.versions.recorded = activation.NeedsVersion
 	r.canceled.Store(activation.CancelRequested)
+	r.historyFull.Store(activation.RefuseNewCalls)
 	if w.Tracer != nil {
 		r.joinTrace()
 	}

@@ -335,6 +335,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
 		a.InputVersion = r.InputVersion
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts()
+		a.RefuseNewCalls = r.isFull() && !r.Unsettled && !a.OpenCallsFirst
 		a.OpenCommitsFirst = r.mustShowAttempts()
 		a.CreatedAtMs = r.CreatedAtMs
 		a.Trace = r.Trace

@@ -237,3 +237,14 @@ func TestAStepOnAPathAboveTheRunsVersionIsRefused(t *testing.T) {
 	h := c.deployed(2, 0).take()
 	c.refused(h.try("0", needing(2, announce("insure"))), api.Code_CODE_INVALID)
 }
+
+func TestAnInputHasTheVersionOfTheHolderThatMadeIt(t *testing.T) {
+	for _, versions := range [][2]uint32{{2, 1}, {1, 2}} {
+		c := newCluster(t)
+		lost, maker := c.deployed(versions[0], 0), c.deployed(versions[1], 0)
+		lost.begin("r")
+		lost.giveUp()
+		maker.take().continueAsNew("again")
+		want(t, "the input's version", maker.take().GetInputVersion(), versions[1])
+	}
+}

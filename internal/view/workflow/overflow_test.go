@@ -43,3 +43,40 @@ func TestResultsThatAreKeptApartGoWithTheirHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestTheFailuresOfAWideParallelAreKeptApartToo(t *testing.T) {
+	const branches = 48
+	c := newCluster(t)
+	h := c.worker(home, minute).begin("r")
+	details := []byte(largest[:len(largest)/4])
+	for branch := range branches {
+		cmd := call("charge", "")
+		cmd.Step.Failure = &api.Failure{Message: fmt.Sprint(branch), Causes: []*api.Cause{{Code: "declined", Details: details}}}
+		want(t, "a recorded failure", h.step(fmt.Sprintf("0.%d/0", branch), cmd).GetEvent().GetFailure().GetMessage(), fmt.Sprint(branch))
+	}
+	want(t, "a result after them is recorded", h.step(fmt.Sprintf("0.%d/0", branches), call("charge", largest)).Event != nil, true)
+	for branch := range branches {
+		failure := h.await(fmt.Sprintf("0.%d/0", branch)).GetStep().GetEvent().GetFailure()
+		want(t, "the message", failure.Message, fmt.Sprint(branch))
+		want(t, "the details' size", len(failure.Causes[0].Details), len(details))
+	}
+}
+
+func TestOnlyARunWithNoCallInDoubtRefusesItsFirstCalls(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, minute)
+	h := w.begin("r")
+	leave := func(settled bool) {
+		c.do(&api.Yield{Hold: h.Hold, Reason: &api.Yield_HandBack{HandBack: true}, Settled: settled})
+		h = w.take()
+	}
+	leave(true)
+	want(t, "with room in the history", h.RefuseNewCalls, false)
+	for branch := range 9 {
+		h.step(fmt.Sprintf("0.%d/0", branch), call("charge", largest))
+	}
+	leave(true)
+	want(t, "with all calls recorded", h.RefuseNewCalls, true)
+	leave(false)
+	want(t, "with a call in doubt", h.RefuseNewCalls, false)
+}

@@ -22,6 +22,7 @@ import (
 
 // adoptVersion sets the version for a holder that has this one.
 func (r *run) adoptVersion(version uint32) {
+	r.HolderVersion = version
 	if r.Unsettled {
 		r.Version, r.NewestVersion = min(r.Version, version), max(r.NewestVersion, version)
 	} else {

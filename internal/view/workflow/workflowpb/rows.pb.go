@@ -88,6 +88,8 @@ type Run struct {
 	Unsettled bool `protobuf:"varint,73,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// The highest version among its holders since it was last settled.
 	NewestVersion uint32 `protobuf:"varint,74,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// That of its present holder, or of the last.
+	HolderVersion uint32 `protobuf:"varint,143,opt,name=holder_version,json=holderVersion,proto3" json:"holder_version,omitempty"`
 	Paused        bool   `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Why it is paused or blocked.
 	Trouble *api.Failure `protobuf:"bytes,28,opt,name=trouble,proto3" json:"trouble,omitempty"`
@@ -441,6 +443,13 @@ func (x *Run) GetUnsettled() bool {
 func (x *Run) GetNewestVersion() uint32 {
 	if x != nil {
 		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Run) GetHolderVersion() uint32 {
+	if x != nil {
+		return x.HolderVersion
 	}
 	return 0
 }
@@ -2211,7 +2220,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xa3\x16\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xcb\x16\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2256,7 +2265,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\aversion\x18G \x01(\rR\aversion\x12#\n" +
 	"\rneeds_version\x18H \x01(\rR\fneedsVersion\x12\x1c\n" +
 	"\tunsettled\x18I \x01(\bR\tunsettled\x12%\n" +
-	"\x0enewest_version\x18J \x01(\rR\rnewestVersion\x12\x16\n" +
+	"\x0enewest_version\x18J \x01(\rR\rnewestVersion\x12&\n" +
+	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12\x16\n" +
 	"\x06paused\x18\x1b \x01(\bR\x06paused\x12-\n" +
 	"\atrouble\x18\x1c \x01(\v2\x13.keelson.v1.FailureR\atrouble\x12+\n" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +

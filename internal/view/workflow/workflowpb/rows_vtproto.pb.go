@@ -60,6 +60,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.HolderVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HolderVersion))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Overflow != nil {
 		size, err := m.Overflow.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2607,6 +2614,9 @@ func (m *Run) SizeVT() (n int) {
 	if m.Overflow != nil {
 		l = m.Overflow.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HolderVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HolderVersion))
 	}
 	if m.AwaitsTimeUnder != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitsTimeUnder))
@@ -5215,6 +5225,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderVersion", wireType)
+			}
+			m.HolderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 172:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsTimeUnder", wireType)
@@ -10760,6 +10789,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 143:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderVersion", wireType)
+			}
+			m.HolderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HolderVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 172:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsTimeUnder", wireType)

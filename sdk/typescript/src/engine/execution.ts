@@ -116,7 +116,7 @@ export class Execution {
     const kind = { case: "awaitStep", value: { hold: this.activation.hold, place: event.place } } as const;
     const reply = await this.lease.config.driver.ask({ kind }).catch(ignore);
     const whole = reply && partOf(reply, "step").event;
-    if (whole) [event.result, event.resultApart] = [whole.result, 0];
+    if (whole) [event.result, event.failure, event.resultApart] = [whole.result, whole.failure, 0];
     else this.stop(HAND_BACK);
   }
 

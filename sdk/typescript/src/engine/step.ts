@@ -152,7 +152,7 @@ export class Step {
     const lease = this.#lease;
     if (this.#mustCheckWithHome) await this.#checkWithHome();
     if (run.stopped) return never();
-    if (run.historyFull && this.branch.advanced && !this.branch.compensating) {
+    if ((run.historyFull || run.activation.refuseNewCalls) && !this.#mayHaveCalled && !this.branch.compensating) {
       const message = `the call "${this.name}" of run "${run.id}" was not made, since the history is full: keep large values in keys, or continue as new`;
       return this.#recordRefusal(create(ErrorSchema, { code: Code.TOO_LARGE, message }));
     }
@@ -364,10 +364,15 @@ export class Step {
     return event!;
   }
 
+  /** Whether a call's code has been run, or may have been by a former holder. */
+  get #mayHaveCalled(): boolean {
+    return this.#called || (!this.branch.advanced && (!!this.open || !this.#run.activation.refuseNewCalls));
+  }
+
   async #recordRefusal(first: Refusal): Promise<Event> {
     if (first.code === Code.CROSS_ROUTE) return this.#run.panic(first.message);
     // The code would take a refusal to mean that the call was not made, by this holder or by a former one.
-    if (this.kind === StepKind.CALL && (this.#called || !this.branch.advanced) && !isGone(first))
+    if (this.kind === StepKind.CALL && this.#mayHaveCalled && !isGone(first))
       return this.#run.panic(`the call "${this.name}" may have been made, but its outcome cannot be recorded: ${first.message}`);
     const outcome = await this.#send(this.#failed(refused(first)));
     const { refusal } = outcome;

@@ -1,0 +1,58 @@
+package conformance
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+)
+
+// withActivations gives a client whose activations are changed on their way, so that no history has to be filled.
+func withActivations(t *testing.T, c *cluster.Cluster, user client, change func(*api.Activation)) client {
+	f := startFronts(t, c, frontRules{onAnswer: func(_ *api.Call, answer *api.Answer) verdict {
+		if reply := new(api.Reply); reply.UnmarshalVT(answer.Reply) == nil && len(reply.Results) > 0 {
+			for _, activation := range reply.Results[0].GetClaim().GetRuns() {
+				change(activation)
+				answer.Reply = api.Encode(reply)
+			}
+		}
+		return passOn
+	}})
+	return client{user.subject, t, with(user.options, "addr", f.first)}
+}
+
+func TestAWorkerFollowsWhatAnActivationSaysOfAFullHistory(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		worker := withActivations(t, c, user, func(a *api.Activation) { a.RefuseNewCalls = true }).begin("work")
+		got := user.begin(`execute {"run": "refused", "steps": [{"op": "echo", "name": "charge", "value": "made", "catch": true}]}`).value()
+		if got != "caught:too_large" {
+			t.Errorf("the first call of a full history gives %v", got)
+		}
+		worker.stop()
+
+		// The bug has the run replayed by the next edition, which gets the failure only if it asks for it.
+		const steps = `[{"op": "decline", "name": "charge", "value": "funds", "catch": true}, {"op": "bug"}]`
+		worker = user.begin("work")
+		user.begin(`start {"run": "apart", "steps": %s}`, steps).value()
+		awaitBlocked(user, "apart", "panic")
+		worker.stop()
+		worker = withActivations(t, c, user, func(a *api.Activation) {
+			for _, event := range a.History {
+				if event.Failure != nil {
+					event.Failure, event.ResultApart = &api.Failure{Message: "(kept apart)"}, 1
+				}
+			}
+		}).begin(`work {"edition": 1}`)
+		got = user.begin(`result {"run": "apart"}`).value()
+		worker.stop()
+		worker = user.begin(`work {"edition": 1}`)
+		if whole := user.begin(`execute {"run": "whole", "steps": %s}`, steps).value(); got != whole {
+			t.Errorf("a failure that is kept apart is replayed as %v, and was %v", got, whole)
+		}
+		worker.stop()
+	})
+}
