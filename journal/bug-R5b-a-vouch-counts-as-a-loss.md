@@ -19,7 +19,7 @@ A group that goes through 4,096 terms without one entry is taken for vouched, at
 **Relatives.** A step whose request or outcome a vouch had given up stayed out for ever, since only a recovery began the recheck. A vouched partition now rechecks and voids its workers' leases as a recovered one does,
 and a message that goes from partition to partition has all others recheck. `TestAStepThatAVouchHasLostAtItsSiteIsTriedAgain` and `TestARunIsPausedIfAVouchHasLostTheOutcomeOfItsStep` failed without that.
 It costs one message and one recheck in every partition for each that is vouched for, and a run that was held waits until its lease has run out. The message waits at a partition that is down.
-Two other rules went by the layout's count of recoveries, and so did nothing at a vouch. Limits did not count their permits anew, which is [M1](bug-M1-a-vouch-shuts-a-limit.md). And a site skips no request that it may have answered in its lost entries, which was read from the code, and not reproduced.
+Two other rules went by the layout's count of recoveries, and so did nothing at a vouch. Limits did not count their permits anew, which is [M1](bug-M1-a-vouch-shuts-a-limit.md). And a site skipped no request that it might have answered in its lost entries, which is [L32](bug-L32-a-vouched-site-repeats-a-request.md).
 
 ## Two vouches that know nothing of each other
 

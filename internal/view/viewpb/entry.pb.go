@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -428,7 +428,11 @@ type Head struct {
 	// How many items of entries have been refused on an operator's order.
 	Refused uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The flows of deadlines that are handled apart from the rest, in the order of their next turns.
-	LateFlows     []*LateFlow `protobuf:"bytes,41,rep,name=late_flows,json=lateFlows,proto3" json:"late_flows,omitempty"`
+	LateFlows []*LateFlow `protobuf:"bytes,41,rep,name=late_flows,json=lateFlows,proto3" json:"late_flows,omitempty"`
+	// Names the last vouch for this partition, or is 0.
+	Vouch uint64 `protobuf:"fixed64,132,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// Those that the sites of remote steps have told of, the last heard first.
+	HeardVouches  []*Vouch `protobuf:"bytes,133,rep,name=heard_vouches,json=heardVouches,proto3" json:"heard_vouches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,6 +663,81 @@ func (x *Head) GetLateFlows() []*LateFlow {
 	return nil
 }
 
+func (x *Head) GetVouch() uint64 {
+	if x != nil {
+		return x.Vouch
+	}
+	return 0
+}
+
+func (x *Head) GetHeardVouches() []*Vouch {
+	if x != nil {
+		return x.HeardVouches
+	}
+	return nil
+}
+
+// Vouch is the Head.vouch of the partition that had some slots.
+type Vouch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	SlotEnd       uint32                 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouch) Reset() {
+	*x = Vouch{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouch) ProtoMessage() {}
+
+func (x *Vouch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
+func (*Vouch) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Vouch) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Vouch) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
+func (x *Vouch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // LateFlow is a flow of deadlines that has fallen behind, or that has used some of its retry budget.
 type LateFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -673,7 +752,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +764,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +777,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -738,7 +817,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +829,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +842,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -805,7 +884,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +896,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +909,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -859,7 +938,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +950,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +963,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -928,7 +1007,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1019,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1032,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -995,7 +1074,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1086,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1099,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1090,7 +1169,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1181,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1194,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1200,7 +1279,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xf5\a\n" +
+	"restoredMs\"\xc7\b\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1240,8 +1319,14 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x06format\x18\t \x01(\rR\x06format\x12\x18\n" +
 	"\arefused\x18( \x01(\rR\arefused\x125\n" +
 	"\n" +
-	"late_flows\x18) \x03(\v2\x16.keelson.view.LateFlowR\tlateFlowsB\x17\n" +
-	"\x15_retention_held_at_ms\"]\n" +
+	"late_flows\x18) \x03(\v2\x16.keelson.view.LateFlowR\tlateFlows\x12\x15\n" +
+	"\x05vouch\x18\x84\x01 \x01(\x06R\x05vouch\x129\n" +
+	"\rheard_vouches\x18\x85\x01 \x03(\v2\x13.keelson.view.VouchR\fheardVouchesB\x17\n" +
+	"\x15_retention_held_at_ms\"F\n" +
+	"\x05Vouch\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x19\n" +
+	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"]\n" +
 	"\bLateFlow\x12\x12\n" +
 	"\x04flow\x18\x01 \x01(\x06R\x04flow\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12$\n" +
@@ -1307,36 +1392,38 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
 	(*Split)(nil),             // 2: keelson.view.Split
 	(*Config)(nil),            // 3: keelson.view.Config
 	(*Head)(nil),              // 4: keelson.view.Head
-	(*LateFlow)(nil),          // 5: keelson.view.LateFlow
-	(*Doubt)(nil),             // 6: keelson.view.Doubt
-	(*Agreement)(nil),         // 7: keelson.view.Agreement
-	(*Session)(nil),           // 8: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 9: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 10: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 11: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 12: keelson.v1.Settings
+	(*Vouch)(nil),             // 5: keelson.view.Vouch
+	(*LateFlow)(nil),          // 6: keelson.view.LateFlow
+	(*Doubt)(nil),             // 7: keelson.view.Doubt
+	(*Agreement)(nil),         // 8: keelson.view.Agreement
+	(*Session)(nil),           // 9: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 10: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 11: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 12: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 13: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
 	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
 	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	12, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	13, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	7,  // 4: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
-	5,  // 5: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	0,  // 6: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	10, // 7: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 4: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	6,  // 5: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	5,  // 6: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	0,  // 7: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	11, // 8: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -1351,7 +1438,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ import (
 //   - So it does with the next request for a place that it had refused. Its heir may be a deposed leader, in whose log the
 //     refused request has succeeded. That outcome is then ahead of the skip, and home records it in place of another attempt.
 //     If that next request is for another site, home first sends it to this one, to be skipped.
+//   - The layout does not tell of a vouch, so a site that has had one skips each request that does not name it. Home learns the
+//     name from a skip or a probe, which come behind any success that the vouch has brought back.
 //   - If such a request, or a visit that the site still has, is that of a step which home has recorded as a success,
 //     then its effects are lost, and the run is paused.
 //   - So it is if the worker goes on from a step that was closed as lost. It was told of a success, and may have made a call
@@ -77,6 +79,7 @@ func NoteVouch(tx *state.Tx) {
 	if tx.Owns(api.DirectorySlot) {
 		return
 	}
+	tx.NameVouch()
 	NoteLostEntries(tx)
 	BeginRecheck(tx)
 	askToRecheck(tx, 0)
@@ -182,18 +185,19 @@ func takeAskForProbe(tx *state.Tx, ended *pb.Visit) {
 
 // mustSkip tells whether the site may have answered a request in its lost entries, or may have a success of an earlier one on its way.
 func mustSkip(tx *state.Tx, request *pb.Request) bool {
-	return request.Skip || tx.RecoveredSince(request.Recovered) ||
+	return request.Skip || tx.RecoveredSince(request.Recovered) || tx.VouchedSince(request.Vouch) ||
 		request.RefusedUnder != nil && tx.InheritedMessages() && tx.RecoveredSince(*request.RefusedUnder)
 }
 
 // skipRequest is the part of a recovered site that cannot know whether it has answered a request before.
 func skipRequest(tx *state.Tx, request *pb.Request, execute Executor) {
 	step := &api.Step{Hold: request.Step.Hold, Place: request.Step.Place}
-	sendHome(tx, &pb.Outcome{Step: step, Skipped: request.Number, Origin: tx.Origin}, execute)
+	sendHome(tx, &pb.Outcome{Step: step, Skipped: request.Number, Origin: tx.Origin, Vouch: tx.OwnVouch()}, execute)
 }
 
 // takeSkip learns that a request has had no effects which the site still has.
 func (r *run) takeSkip(skip *pb.Outcome) {
+	r.tx.HearOfVouch(skip.Vouch)
 	if o := r.remoteStepOf(skip.Step); o != nil && o.Request == skip.Skipped {
 		r.closeAsLost(o, false)
 		r.save()
@@ -270,13 +274,14 @@ func passProbe(tx *state.Tx, probe *pb.Probe, execute Executor) {
 		return
 	}
 	if probe.Returning {
+		tx.HearOfVouch(probe.Vouch)
 		load(tx, id).giveUpOn(probe)
 		return
 	}
 	// No outcome may come after the probe, so a visit ends here. The probe must return even then: the visit may be
 	// that of another holder than the one which home knows, and home would not close the step for its outcome.
 	cutVisitShort(tx, visitKey(tx, probe.Step, probe.Site), execute)
-	probe.Returning = true
+	probe.Returning, probe.Vouch = true, tx.OwnVouch()
 	sendProbe(tx, api.NameSlot(tx.Namespace, id), probe)
 }
 

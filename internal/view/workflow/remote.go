@@ -86,7 +86,7 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	if i := r.refusalAt(step.Place); i >= 0 {
 		request.RefusedUnder = new(r.RefusedPlaces[i].Recovered)
 	}
-	request.Number, request.Recovered = o.Request, o.Recovered
+	request.Number, request.Recovered, request.Vouch = o.Request, o.Recovered, r.tx.VouchAt(site)
 	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin = r.origin(step.Place)

@@ -9,6 +9,14 @@ import (
 
 // A run that continues as new keeps no row of its children, so it cannot tell them again that it no longer waits.
 func TestAChildGetsBackThePlacesOfFollowersWhoseNoticesARecoveryHasLost(t *testing.T) {
+	playLostNotices(t, (*cluster).survivor)
+}
+
+func TestAChildGetsBackThePlacesOfFollowersWhoseNoticesAVouchHasLost(t *testing.T) {
+	playLostNotices(t, (*cluster).oldDisk)
+}
+
+func playLostNotices(t *testing.T, keepCopy func(*cluster, int) (goBack func())) {
 	c, id := newCluster(t), in(site, "kid")
 	c.do(&api.Start{RunId: id, Workflow: flow, DelayMs: 100 * longLease})
 	w := c.worker(home, longLease)
@@ -20,13 +28,13 @@ func TestAChildGetsBackThePlacesOfFollowersWhoseNoticesARecoveryHasLost(t *testi
 		return h
 	}
 	gone := times(api.MaxFollowers, func(i int) *held { return join(fmt.Sprint("gone", i)) })
-	recoverSite := c.survivor(site)
+	goBack := keepCopy(c, site)
 	for _, h := range gone {
 		h.continueAsNew("")
 		w.take().finish("")
 	}
 	c.settle()
-	recoverSite()
+	goBack()
 	c.settle()
 	c.wantHistory(join("late").id(), "0:child")
 }

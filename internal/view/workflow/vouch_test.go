@@ -1,6 +1,7 @@
 package workflow_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -65,4 +66,60 @@ func TestARunIsPausedIfAVouchHasLostTheOutcomeOfItsStep(t *testing.T) {
 	c.settle()
 	vouch()
 	c.wantPausedOver(h.id(), "may have had its effects")
+}
+
+// Home takes a request out of its outbox some time after the outcome, so a site that has lost its answer can get it a second time.
+func TestAVouchedSiteDoesNotApplyARequestThatWasAnswered(t *testing.T) {
+	for _, then := range []string{"tries again", "records the refusal"} {
+		t.Run("the worker "+then, func(t *testing.T) {
+			c, _, h := story(t)
+			key, vouch := in(site, "n"), c.oldDisk(site)
+			c.do(&api.Put{Key: key, Value: []byte("text")}) // It has the step refused, and is then lost.
+			h.step("0", commit("remote", add(key)))
+			c.receive(c.unsent(home, site))
+			c.carry(site, home)
+			history, effect := "0:remote", "1"
+			next := commit("remote", add(key))
+			if then == "records the refusal" {
+				history, effect, next = "0:remote!refused", "", commit("remote")
+				next.Step.Failure = c.ok(h.await("0")).GetStep().Refusal.AsFailure()
+			}
+			h.step("0", next)
+			vouch()
+			next.Id = nil
+			h.step("0", next)
+			c.settle()
+			want(t, "effect", c.value(key), effect)
+			c.wantHistory(h.id(), history)
+			c.wantStatus(h.id(), running)
+		})
+	}
+}
+
+func TestARunIsPausedIfAVouchedSiteFindsThatARecordedStepWasLost(t *testing.T) {
+	c, _, h := story(t)
+	key, vouch := in(site, "n"), c.oldDisk(site)
+	h.step("0", commit("remote", add(key)))
+	c.receive(c.unsent(home, site))
+	c.carry(site, home)
+	vouch()
+	c.wantPausedOver(h.id(), "is recorded, but its effects were lost")
+	want(t, "effect", c.value(key), "")
+}
+
+func TestOnlyAHomesFirstRequestAfterEachVouchIsSkipped(t *testing.T) {
+	c, w, _ := story(t)
+	for round := range 2 {
+		c.oldDisk(site)()
+		first, second := w.begin(fmt.Sprint("first", round)), w.begin(fmt.Sprint("second", round))
+		first.step("0", commit("remote", add(in(site, "n"))))
+		c.settle()
+		want(t, "refusal", c.ok(first.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+		for _, h := range []*held{second, first} {
+			h.step("0", commit("remote", add(in(site, "n"))))
+			c.settle()
+			c.wantHistory(h.id(), "0:remote")
+		}
+	}
+	want(t, "effects", c.value(in(site, "n")), "4")
 }

@@ -239,7 +239,9 @@ type Request struct {
 	// If a site has refused an earlier request for this place: the recovered of the first such.
 	RefusedUnder *uint64 `protobuf:"varint,30,opt,name=refused_under,json=refusedUnder,proto3,oneof" json:"refused_under,omitempty"`
 	// It is meant for another site, and this one is only to skip it, behind any success that a recovery has brought back.
-	Skip          bool `protobuf:"varint,31,opt,name=skip,proto3" json:"skip,omitempty"`
+	Skip bool `protobuf:"varint,31,opt,name=skip,proto3" json:"skip,omitempty"`
+	// The site's last vouch, as far as home has heard. A site that has had another skips the request.
+	Vouch         uint64 `protobuf:"fixed64,32,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Request) GetSkip() bool {
 	return false
 }
 
+func (x *Request) GetVouch() uint64 {
+	if x != nil {
+		return x.Vouch
+	}
+	return 0
+}
+
 // Outcome answers a Request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +355,9 @@ type Outcome struct {
 	Skipped uint64 `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	Origin  []byte `protobuf:"bytes,7,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Otherwise: the number of the request that it answers.
-	Request       uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
+	Request uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
+	// With skipped: the site's last vouch, if it has had one.
+	Vouch         *viewpb.Vouch `protobuf:"bytes,31,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +446,13 @@ func (x *Outcome) GetRequest() uint64 {
 		return x.Request
 	}
 	return 0
+}
+
+func (x *Outcome) GetVouch() *viewpb.Vouch {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
 }
 
 // Visit is the row of a step that is open at its site.
@@ -908,7 +926,9 @@ type Probe struct {
 	Site      uint32 `protobuf:"varint,3,opt,name=site,proto3" json:"site,omitempty"`
 	Returning bool   `protobuf:"varint,4,opt,name=returning,proto3" json:"returning,omitempty"`
 	// In one that comes unasked: the row of the visit that the site has ended.
-	Ended         *Visit `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended *Visit `protobuf:"bytes,5,opt,name=ended,proto3" json:"ended,omitempty"`
+	// In one that returns: the site's last vouch, if it has had one.
+	Vouch         *viewpb.Vouch `protobuf:"bytes,6,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,11 +998,18 @@ func (x *Probe) GetEnded() *Visit {
 	return nil
 }
 
+func (x *Probe) GetVouch() *viewpb.Vouch {
+	if x != nil {
+		return x.Vouch
+	}
+	return nil
+}
+
 var File_internal_view_workflow_workflowpb_messages_proto protoreflect.FileDescriptor
 
 const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\x88\x04\n" +
+	"0internal/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\x1a,internal/view/workflow/workflowpb/rows.proto\"\x88\x04\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
@@ -998,7 +1025,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12\x17\n" +
 	"\asent_ms\x18} \x01(\x03R\x06sentMsB\x06\n" +
-	"\x04kind\"\xae\x02\n" +
+	"\x04kind\"\xc4\x02\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
 	"\n" +
@@ -1009,8 +1036,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12(\n" +
 	"\rrefused_under\x18\x1e \x01(\x04H\x00R\frefusedUnder\x88\x01\x01\x12\x12\n" +
-	"\x04skip\x18\x1f \x01(\bR\x04skipB\x10\n" +
-	"\x0e_refused_under\"\x96\x02\n" +
+	"\x04skip\x18\x1f \x01(\bR\x04skip\x12\x14\n" +
+	"\x05vouch\x18  \x01(\x06R\x05vouchB\x10\n" +
+	"\x0e_refused_under\"\xc1\x02\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
@@ -1020,7 +1048,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\fexcess_bytes\x18\x05 \x01(\rR\vexcessBytes\x12\x18\n" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
 	"\x06origin\x18\a \x01(\fR\x06origin\x12\x18\n" +
-	"\arequest\x18\x1e \x01(\x04R\arequest\"\xde\x01\n" +
+	"\arequest\x18\x1e \x01(\x04R\arequest\x12)\n" +
+	"\x05vouch\x18\x1f \x01(\v2\x13.keelson.view.VouchR\x05vouch\"\xde\x01\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
@@ -1061,13 +1090,14 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"checkpoint\"Z\n" +
 	"\x04Link\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
-	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\"\xab\x01\n" +
+	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\"\xd6\x01\n" +
 	"\x05Probe\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04site\x18\x03 \x01(\rR\x04site\x12\x1c\n" +
 	"\treturning\x18\x04 \x01(\bR\treturning\x122\n" +
-	"\x05ended\x18\x05 \x01(\v2\x1c.keelson.view.workflow.VisitR\x05endedB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"\x05ended\x18\x05 \x01(\v2\x1c.keelson.view.workflow.VisitR\x05ended\x12)\n" +
+	"\x05vouch\x18\x06 \x01(\v2\x13.keelson.view.VouchR\x05vouchB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_messages_proto_rawDescOnce sync.Once
@@ -1099,11 +1129,12 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Condition)(nil),     // 13: keelson.v1.Condition
 	(*api.Event)(nil),         // 14: keelson.v1.Event
 	(*api.Error)(nil),         // 15: keelson.v1.Error
-	(*Follower)(nil),          // 16: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 17: keelson.v1.Start
-	(*api.Failure)(nil),       // 18: keelson.v1.Failure
-	(*Arrival)(nil),           // 19: keelson.view.workflow.Arrival
-	(*viewpb.Permit)(nil),     // 20: keelson.view.Permit
+	(*viewpb.Vouch)(nil),      // 16: keelson.view.Vouch
+	(*Follower)(nil),          // 17: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 18: keelson.v1.Start
+	(*api.Failure)(nil),       // 19: keelson.v1.Failure
+	(*Arrival)(nil),           // 20: keelson.view.workflow.Arrival
+	(*viewpb.Permit)(nil),     // 21: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1120,26 +1151,28 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	12, // 11: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
 	14, // 12: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
 	15, // 13: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	12, // 14: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	11, // 15: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
-	16, // 16: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	17, // 17: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	18, // 18: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	19, // 19: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	5,  // 20: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	20, // 21: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	9,  // 22: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	11, // 23: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	6,  // 24: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	6,  // 25: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	16, // 26: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	12, // 27: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 28: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	16, // 14: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
+	12, // 15: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	11, // 16: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	17, // 17: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	18, // 18: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	19, // 19: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	20, // 20: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	5,  // 21: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	21, // 22: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	9,  // 23: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	11, // 24: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	6,  // 25: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	6,  // 26: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	17, // 27: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	12, // 28: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 29: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	16, // 30: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }

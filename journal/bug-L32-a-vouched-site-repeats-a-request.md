@@ -1,0 +1,18 @@
+# L32: after a vouch, a site applied a request that it had refused
+
+Found by a tester, by reading.
+
+**How it showed.** A site refused a step's request, and the worker tried again or recorded the failure. The site then went back to an old disk, and got the first request again from home's outbox. Now it succeeded, and the run was paused over effects that it should not have had.
+
+**Cause.** A site skips what was sent before home knew of a recovery ([K16](bug-K16-a-deposed-heir-applies-a-step-twice.md)). It judged that by the layout's count of recoveries, which a vouch does not raise.
+
+**Fix.** A partition names its last vouch, and skips each request that does not carry that name. Home learns the name from the skip, or from a probe that returns, and keeps it for the site's slots.
+A request with the name was therefore sent after the vouch, and no lost entry can have answered it. The name also comes home behind any old success that the vouch has brought back. No two clocks are compared.
+
+**Test.** `TestAVouchedSiteDoesNotApplyARequestThatWasAnswered`, `TestARunIsPausedIfAVouchedSiteFindsThatARecordedStepWasLost` and `TestOnlyAHomesFirstRequestAfterEachVouchIsSkipped` fail without the fix.
+`TestAChildGetsBackThePlacesOfFollowersWhoseNoticesAVouchHasLost` covers the roll call after a vouch, which already worked.
+
+**Cost.** After each vouch, the requests that a partition sends to that site before the first answer comes take one more attempt, however much later that is. Format: a field in requests, outcomes and probes,
+and in a partition's head about 20 bytes for each site that it knows to have had a vouch.
+
+**Relatives.** K16's rules for a next attempt at *another* site still go by recoveries alone. If a vouch brings back a deposed leader's success there, the run is paused. That was read from the code, and not reproduced.
