@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -40,9 +41,31 @@ type attemptClock struct {
 	stalled   bool
 }
 
+// Deadline is hidden from context.WithDeadline, which sets no timer if the parent's deadline comes first. This one may yet move past it.
 func (c *attemptClock) Deadline() (time.Time, bool) {
+	if returnsTo(withDeadlineFrame, searchedFrames) {
+		return time.Time{}, false
+	}
 	deadline, _, _ := c.read()
 	return deadline, true
+}
+
+// withDeadlineFrame is where package context asks a parent for its deadline.
+var withDeadlineFrame = func() uintptr {
+	probe := &deadlineProbe{Context: context.Background()}
+	_, cancel := context.WithDeadline(probe, time.Time{})
+	cancel()
+	return probe.caller[0]
+}()
+
+type deadlineProbe struct {
+	context.Context
+	caller [1]uintptr
+}
+
+func (p *deadlineProbe) Deadline() (time.Time, bool) {
+	runtime.Callers(2, p.caller[:])
+	return time.Time{}, false
 }
 
 func (c *attemptClock) Done() <-chan struct{} { return c.context().Done() }

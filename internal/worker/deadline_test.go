@@ -29,3 +29,20 @@ func TestAContextThatIsDerivedFromAnAttemptsSaysWhyThatHasEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestATimeOutOfTheCodesOwnHoldsThoughTheAttemptsDeadlineMovesPastIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := &attemptClock{parent: t.Context(), began: time.Now(), timeout: time.Minute}
+		defer clock.end()
+		derived, cancel := context.WithTimeout(context.WithValue(clock, t, 1), 70*time.Second)
+		defer cancel()
+		clock.mu.Lock()
+		clock.began = clock.began.Add(30 * time.Second) // as if the cluster had held it up for so long
+		clock.mu.Unlock()
+		began := time.Now()
+		<-derived.Done()
+		if took := time.Since(began); took != 70*time.Second || !errors.Is(derived.Err(), context.DeadlineExceeded) {
+			t.Errorf("the context ended after %v with %v", took, derived.Err())
+		}
+	})
+}
