@@ -116,6 +116,18 @@ func TestAStoppingMemberKeepsOnlyWhatItHoldsAndHasNoShare(t *testing.T) {
 	}
 }
 
+func TestAMemberThatTakesTheNameOfAStoppingOneGetsStreamsWhenThatLeaseHasEnded(t *testing.T) {
+	const lease = 60_000
+	p := newPartition(t)
+	p.do(effect(&api.SyncGroup{Group: "g", Member: "m", AddStreams: []string{"s"}, LeaseMs: lease, Stopping: true}))
+	for i, want := range []int{0, 0, 1} {
+		p.pass(lease * 2 / 5)
+		if got := p.do(effect(&api.SyncGroup{Group: "g", Member: "m", LeaseMs: lease})).GetSyncGroup().Assigned; len(got) != want {
+			t.Errorf("sync %d is given %v", i+1, got)
+		}
+	}
+}
+
 // Queries go by the time of the last entry, so the leader must be asked for one.
 func TestTheEndOfAMembersLeaseIsADeadline(t *testing.T) {
 	const lease = 60_000

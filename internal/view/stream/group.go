@@ -45,12 +45,12 @@ func SyncGroup(tx *state.Tx, sync *api.SyncGroup) (*api.SyncGroupResult, *api.Er
 	}
 	if sync.Leave {
 		g.dismiss(func(m *viewpb.Group_Member) bool { return m.Name == sync.Member })
-	} else {
+	} else if sync.Stopping || !g.isStopping(sync.Member) {
 		m := g.renew(sync.Member, tx.LeaseEnd(cmp.Or(sync.LeaseMs, api.DefaultGroupLease.Milliseconds())))
 		if sync.Stopping {
 			m.Stopping = true
 			g.keepOnly(sync.Member, holding)
-		} else if !m.Stopping { // An earlier sync may come late.
+		} else {
 			result.Assigned = g.assign(sync.Member, holding)
 		}
 	}
@@ -137,6 +137,12 @@ func (g *group) renew(member string, leaseEnd int64) *viewpb.Group_Member {
 	}
 	g.Members[i].LeaseEndMs = max(g.Members[i].LeaseEndMs, leaseEnd)
 	return g.Members[i]
+}
+
+// isStopping is true of a member that only a sync with stopping renews. Any other has come late, or from a new life under the same name.
+func (g *group) isStopping(member string) bool {
+	i, ok := find(g.Members, member)
+	return ok && g.Members[i].Stopping
 }
 
 // keepOnly frees the streams of a stopping member that it has never begun to read.
