@@ -13,7 +13,7 @@ Only the scrub took EIO for damage, and that runs only while the replica serves.
 ## Fix
 
 A hosted replica reads through one file system that judges all such errors (`hosting/sectors.go`). An EIO from a read is damage if the same file gave one when the replica was last open.
-So a disk that fails for a moment condemns nothing, and nor does one that fails altogether, since a replica syncs its folder before it reads. Failed writes and syncs are as they were.
+So a disk that fails for a moment condemns nothing, and nor does one that fails altogether, since [a new file must work](bug-L36-an-outage-of-reads-is-no-damage.md). Failed writes and syncs are as they were.
 
 ## Test
 

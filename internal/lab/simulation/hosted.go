@@ -32,7 +32,7 @@ type hosted struct {
 }
 
 func newHosted(s *server, partition uint32) *hosted {
-	h := &hosted{Host: virtual.Host{Process: s.Process, Group: partition}, s: s, disk: &hosting.BadSectors{FS: s.FS}}
+	h := &hosted{Host: virtual.Host{Process: s.Process, Group: partition}, s: s, disk: &hosting.BadSectors{FS: s.FS, Dir: folderOf(partition)}}
 	h.open()
 	h.After(s.c.Draw(virtual.Span{Max: replica.TickInterval}), h.tick)
 	return h

@@ -94,7 +94,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	ctx, stop := context.WithCancel(context.Background())
 	cfg.Progress = cmp.Or(cfg.Progress, new(witness.Progress))
 	cfg.ScrubPace = cmp.Or(cfg.ScrubPace, new(scrub.Pace))
-	disk := &BadSectors{FS: cfg.Replica.FS}
+	disk := &BadSectors{FS: cfg.Replica.FS, Dir: cfg.Replica.Dir}
 	cfg.Replica.FS = disk
 	cfg.Replica.Deliver = func(child *replica.Offspring) error { return cfg.Deliver(ctx, child) }
 	h := &Hosted{

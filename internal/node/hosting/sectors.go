@@ -13,9 +13,11 @@ import (
 
 // BadSectors is a replica's file system. It tells a sector that cannot be read, which is damage, from a disk that fails
 // for a while, which is not: a read's EIO is damage if the same file gave one when the replica was last open.
-// A replica syncs its folder before it reads its log or its store, so the disk has then worked in between.
+// A new file must also work at that moment, or one outage of a disk that all nodes share would condemn every replica.
 type BadSectors struct {
 	vfs.FS
+	// Dir is the replica's folder.
+	Dir string
 
 	mu sync.Mutex
 	// These are by the files' last names, since a snapshot links to them from a new folder each time.
@@ -38,10 +40,29 @@ func (b *BadSectors) judge(path string, err error) error {
 	defer b.mu.Unlock()
 	name := b.PathBase(path)
 	b.now[name] = true
-	if b.before[name] {
+	if b.before[name] && !errors.Is(b.probe(), syscall.EIO) {
 		return fmt.Errorf("%w: %s cannot be read, again: %w", store.ErrDamaged, name, err)
 	}
 	return err
+}
+
+// probe writes, syncs and reads a file. To sync a folder would prove nothing, since one without changes needs no disk for that.
+func (b *BadSectors) probe() error {
+	path := b.PathJoin(b.Dir, "probe")
+	f, err := b.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = b.Remove(path) }() // One that is left over is ignored.
+	_, err = f.Write([]byte{0})
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if f, err = b.FS.Open(path); err != nil {
+		return err
+	}
+	_, err = f.Read(make([]byte, 1))
+	return errors.Join(err, f.Close())
 }
 
 func (b *BadSectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {

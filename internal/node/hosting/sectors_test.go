@@ -19,7 +19,7 @@ func TestAFailedReadIsDamageOnlyIfItOutlastsAReopening(t *testing.T) {
 		t.Fatal(err)
 	}
 	disk := &BadSectors{FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileRead {
+		if op.Kind == errorfs.OpFileRead && (op.Path == "/a" || op.Path == "/b") {
 			return syscall.EIO
 		}
 		return nil
@@ -39,5 +39,30 @@ func TestAFailedReadIsDamageOnlyIfItOutlastsAReopening(t *testing.T) {
 			}
 			file.Close()
 		}
+	}
+}
+
+// A folder with nothing to write back can be synced while its disk is away.
+func TestAnOutageOfAllReadsIsNoDamage(t *testing.T) {
+	files := vfs.NewMem()
+	if err := durable.WriteFile(files, "/a", []byte("a")); err != nil {
+		t.Fatal(err)
+	}
+	disk := &BadSectors{FS: errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	}))}
+	for range 3 {
+		disk.Reopen()
+		file, err := disk.Open("/a")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := io.ReadAll(file); err == nil || replica.IsDamage(err) {
+			t.Errorf("reading gave %v", err)
+		}
+		file.Close()
 	}
 }
