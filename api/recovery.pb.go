@@ -272,9 +272,12 @@ type Holding struct {
 	Voters    []uint64 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	OldVoters []uint64 `protobuf:"varint,8,rep,packed,name=old_voters,json=oldVoters,proto3" json:"old_voters,omitempty"`
 	// The disk is known to be old, and has not been made good.
-	Lost          bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lost bool `protobuf:"varint,20,opt,name=lost,proto3" json:"lost,omitempty"`
+	// With its version, these tell which of two tables is the newer: first the recoveries, and then the era that a vouch has begun.
+	TableRecoveries uint32 `protobuf:"varint,21,opt,name=table_recoveries,json=tableRecoveries,proto3" json:"table_recoveries,omitempty"`
+	TableEra        uint64 `protobuf:"varint,22,opt,name=table_era,json=tableEra,proto3" json:"table_era,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
@@ -370,6 +373,20 @@ func (x *Holding) GetLost() bool {
 	return false
 }
 
+func (x *Holding) GetTableRecoveries() uint32 {
+	if x != nil {
+		return x.TableRecoveries
+	}
+	return 0
+}
+
+func (x *Holding) GetTableEra() uint64 {
+	if x != nil {
+		return x.TableEra
+	}
+	return 0
+}
+
 var File_api_recovery_proto protoreflect.FileDescriptor
 
 const file_api_recovery_proto_rawDesc = "" +
@@ -389,7 +406,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x04heir\x18\x03 \x01(\rR\x04heir\"M\n" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
-	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\x81\x02\n" +
+	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\xc9\x02\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -403,7 +420,9 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x06voters\x18\a \x03(\x04R\x06voters\x12\x1d\n" +
 	"\n" +
 	"old_voters\x18\b \x03(\x04R\toldVoters\x12\x12\n" +
-	"\x04lost\x18\x14 \x01(\bR\x04lostB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x04lost\x18\x14 \x01(\bR\x04lost\x12)\n" +
+	"\x10table_recoveries\x18\x15 \x01(\rR\x0ftableRecoveries\x12\x1b\n" +
+	"\ttable_era\x18\x16 \x01(\x04R\btableEraB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_recovery_proto_rawDescOnce sync.Once

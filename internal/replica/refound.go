@@ -30,8 +30,9 @@ type Holding struct {
 	Unconfirmed uint64
 	Time        int64
 	// Of the newest table that it has heard of.
-	Table             uint32
-	Voters, OldVoters []uint64
+	Table, TableRecoveries uint32
+	TableEra               uint64
+	Voters, OldVoters      []uint64
 	// Lost says that the disk is known to be old, and has not been made good.
 	Lost bool
 }
@@ -45,6 +46,7 @@ func (r *Replica) Holding() *Holding {
 	h := &Holding{
 		Recoveries: r.members.Recoveries, Time: r.clock.last.time,
 		Table: r.newestTable.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
+		TableRecoveries: r.newestTable.Recoveries, TableEra: eraOf(r.newestTable.GetAt().GetTerm()),
 		Lost: r.doubt != nil && r.doubt.lost && !r.doubt.vouched,
 	}
 	if last := r.last(); !last.before(r.forks.born) {

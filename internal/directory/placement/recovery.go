@@ -101,7 +101,7 @@ func (g *group) hasQuorum(s *survey) bool {
 			if !r.Holding.Lost {
 				sound = append(sound, r.MemberId)
 			}
-			if newest == nil || r.Holding.Table > newest.Table {
+			if newest == nil || compareTables(r.Holding, newest) > 0 {
 				newest = r.Holding
 			}
 		}
@@ -111,6 +111,11 @@ func (g *group) hasQuorum(s *survey) bool {
 		present = sound
 	}
 	return isMajority(present, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(present, newest.OldVoters))
+}
+
+// compareTables puts the older first, as the replicas do. One that was given up may have the higher version.
+func compareTables(a, b *api.Holding) int {
+	return cmp.Or(cmp.Compare(a.TableRecoveries, b.TableRecoveries), cmp.Compare(a.TableEra, b.TableEra), cmp.Compare(a.Table, b.Table))
 }
 
 func isMajority(present, voters []uint64) bool {

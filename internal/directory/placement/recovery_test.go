@@ -68,6 +68,18 @@ func (r *ruin) outcome() string {
 	return text + "."
 }
 
+// Node 4 still has a table with a higher version, which a vouch or a recovery has given up. By node 5's, the two are a majority.
+func TestATableThatWasGivenUpIsNotTakenForTheNewest(t *testing.T) {
+	for name, newer := range map[string]*api.Holding{"vouch": {TableEra: 1}, "recovery": {TableRecoveries: 1}} {
+		r := newRuin()
+		newer.LastIndex, newer.Table, newer.Voters = 100, 2, []uint64{3, 4, 5}
+		r.replica(4).Holding.Table, r.replica(5).Holding = 3, newer
+		if got := r.outcome(); !strings.Contains(got, "nothing to recover") {
+			t.Errorf("after a %s: %s", name, got)
+		}
+	}
+}
+
 func TestWhatIsRecoveredFromWhere(t *testing.T) {
 	for name, test := range map[string]struct {
 		change func(*ruin)

@@ -100,7 +100,8 @@ func (h *hosted) status() *api.ReplicaStatus {
 	if held := h.partition.Holding(); held != nil {
 		r.Holding = &api.Holding{
 			Recoveries: held.Recoveries, LastTerm: held.LastTerm, LastIndex: held.LastIndex,
-			Table: held.Table, Voters: held.Voters, OldVoters: held.OldVoters, Lost: held.Lost,
+			Table: held.Table, TableRecoveries: held.TableRecoveries, TableEra: held.TableEra,
+			Voters: held.Voters, OldVoters: held.OldVoters, Lost: held.Lost,
 		}
 	}
 	return r

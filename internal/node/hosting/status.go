@@ -84,7 +84,7 @@ func holding(h *replica.Holding) *api.Holding {
 	}
 	return &api.Holding{
 		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
-		Table: h.Table, Voters: h.Voters, OldVoters: h.OldVoters, Lost: h.Lost,
+		Table: h.Table, TableRecoveries: h.TableRecoveries, TableEra: h.TableEra, Voters: h.Voters, OldVoters: h.OldVoters, Lost: h.Lost,
 	}
 }
 
