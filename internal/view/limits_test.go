@@ -219,6 +219,21 @@ func TestALimitThatARecoveryHasLostCanBeSetAgain(t *testing.T) {
 	}
 }
 
+func TestAJobWithARunIDAndNoRouteGivesIdlePermitsBack(t *testing.T) {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+	f.settle()
+	for _, push := range []*api.Push{{Queue: "q", RunId: "r"}, {Queue: "q", Route: "here"}} {
+		f.must(f.parts[0], push)
+		f.settle()
+	}
+	f.pass(5001)
+	f.settle()
+	if jobs := f.must(f.parts[0], &api.Pop{Queue: "q", Route: "here"}).GetPop().GetJobs(); len(jobs) != 1 {
+		t.Errorf("the route's consumer got %v", jobs)
+	}
+}
+
 func TestIdlePermitsGoToJobsThatSomebodyPops(t *testing.T) {
 	for name, l := range map[string]*api.Limit{
 		"a concurrency":    {Scope: &api.LimitScope{Queue: "q"}, Concurrency: 3},

@@ -81,7 +81,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		if j.ByRoute {
 			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
-		if len(j.Permits) > 0 && j.ByRoute {
+		if len(j.Permits) > 0 {
 			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.IdleAtMs)
 		}
