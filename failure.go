@@ -172,6 +172,7 @@ func (f *Failure) As(target any) bool {
 type requestDetails struct {
 	OutcomeUnknown bool   `json:"outcomeUnknown,omitempty"`
 	Offset         uint64 `json:"offset,omitempty"`
+	Epoch          uint64 `json:"epoch,omitempty"`
 }
 
 // recorder encodes one failure. An error's details hold those of the errors within it, so a chain would have the same
@@ -195,7 +196,7 @@ func (r *recorder) causeOf(err error) *api.Cause {
 		}
 		return &api.Cause{Code: e.Code, Details: e.Details}
 	case *Error:
-		code, details = requestPrefix+e.Code, requestDetails{e.OutcomeUnknown, e.Offset}
+		code, details = requestPrefix+e.Code, requestDetails{e.OutcomeUnknown, e.Offset, e.Epoch}
 	case Coded:
 		code, details = checkedCode(e.FailureCode()), e
 	default:
@@ -231,39 +232,57 @@ type recordedCause struct {
 	Within *int `json:"within,omitempty"`
 }
 
-// detailsOf gives the details of the cause with a code, or nil.
-func (e *recordedError) detailsOf(code string) json.RawMessage {
+// detailsByCode is the details of each code among some causes. It may have nil for a code without any.
+type detailsByCode map[string]json.RawMessage
+
+// details gives those of the first cause with each code.
+func (e *recordedError) details() detailsByCode {
+	found, within := detailsByCode{}, e.detailsWithinCauses()
 	for i, cause := range e.Causes {
-		if cause.Code != code {
+		if _, ok := found[cause.Code]; ok {
 			continue
 		}
+		found[cause.Code] = cause.Details
 		if at := cause.Within; at != nil && *at >= 0 && *at < i {
-			return detailsWithin(e.Causes[*at].Details, code)
+			found[cause.Code] = within(*at)[cause.Code]
 		}
-		return cause.Details
 	}
-	return nil
+	return found
 }
 
-// detailsWithin gives the details of a code from the first recordedError in some JSON that has them, or nil.
-func detailsWithin(data json.RawMessage, code string) json.RawMessage {
+// detailsWithinCauses gives detailsWithin for the cause at an index, and decodes each only once.
+func (e *recordedError) detailsWithinCauses() func(at int) detailsByCode {
+	decoded := map[int]detailsByCode{}
+	return func(at int) detailsByCode {
+		if decoded[at] == nil {
+			decoded[at] = detailsWithin(e.Causes[at].Details)
+		}
+		return decoded[at]
+	}
+}
+
+// detailsWithin gives the details of each code from the first recordedError in some JSON that has them.
+func detailsWithin(data json.RawMessage) detailsByCode {
 	var parts []json.RawMessage
 	var fields map[string]json.RawMessage
 	if json.Unmarshal(data, &fields) != nil {
 		_ = json.Unmarshal(data, &parts) // Anything but a list has none.
 	}
 	if recorded := new(recordedError); fields["causes"] != nil && json.Unmarshal(data, recorded) == nil {
-		return recorded.detailsOf(code)
+		return recorded.details()
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		parts = append(parts, fields[name])
 	}
+	found := detailsByCode{}
 	for _, part := range parts {
-		if details := detailsWithin(part, code); details != nil {
-			return details
+		for code, details := range detailsWithin(part) {
+			if found[code] == nil {
+				found[code] = details
+			}
 		}
 	}
-	return nil
+	return found
 }
 
 // sameJSON ignores only how the two are spaced and escaped.
@@ -300,13 +319,14 @@ func (r *recorder) writeError(field *error) ([]byte, error) {
 	}
 	failure := r.encode(*field)
 	recorded := recordedError{Message: failure.Message}
+	within := recorded.detailsWithinCauses()
 	for _, cause := range failure.Causes {
 		next := recordedCause{Code: cause.Code, Details: cause.Details}
-		holdsIt := func(earlier recordedCause) bool {
-			return len(cause.Details) > 0 && sameJSON(jsontext.Value(detailsWithin(earlier.Details, cause.Code)), cause.Details)
-		}
-		if at := slices.IndexFunc(recorded.Causes, holdsIt); at >= 0 {
-			next.Details, next.Within = nil, &at
+		for at := range recorded.Causes {
+			if len(cause.Details) > 0 && sameJSON(jsontext.Value(within(at)[cause.Code]), cause.Details) {
+				next.Details, next.Within = nil, &at
+				break
+			}
 		}
 		recorded.Causes = append(recorded.Causes, next)
 	}
@@ -318,9 +338,9 @@ func readError(data []byte, field *error) error {
 	if err := json.Unmarshal(data, &recorded); err != nil || recorded == nil {
 		return err
 	}
-	failure := &api.Failure{Message: recorded.Message}
+	failure, details := &api.Failure{Message: recorded.Message}, recorded.details()
 	for _, cause := range recorded.Causes {
-		failure.Causes = append(failure.Causes, &api.Cause{Code: cause.Code, Details: recorded.detailsOf(cause.Code)})
+		failure.Causes = append(failure.Causes, &api.Cause{Code: cause.Code, Details: details[cause.Code]})
 	}
 	*field = decodeFailure(failure)
 	return nil
@@ -391,7 +411,7 @@ func errorOfCause(cause *api.Cause, message string) error {
 	if code, ok := strings.CutPrefix(cause.Code, requestPrefix); ok {
 		var details requestDetails
 		_ = json.Unmarshal(cause.Details, &details) // There may be none.
-		return &Error{Code: code, Message: message, OutcomeUnknown: details.OutcomeUnknown, Offset: details.Offset, recorded: true}
+		return &Error{Code: code, Message: message, OutcomeUnknown: details.OutcomeUnknown, Offset: details.Offset, Epoch: details.Epoch, recorded: true}
 	}
 	return cmp.Or[error](contextErrors[cause.Code], &Failure{Code: cause.Code, Message: message, Details: cause.Details})
 }

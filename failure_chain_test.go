@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 )
 
@@ -54,5 +55,33 @@ func TestErrorsThatWrapEachOtherInTurnStaySmallAndComeBackWhole(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+type numberedError struct {
+	Number int
+	Err    error
+}
+
+func (e *numberedError) Error() string       { return "numbered" }
+func (e *numberedError) Unwrap() error       { return e.Err }
+func (e *numberedError) FailureCode() string { return fmt.Sprint("number", e.Number) }
+
+func TestAChainOfErrorsWithDistinctCodesIsRecordedWithLittleWork(t *testing.T) {
+	const depth = 40
+	err := ErrTimeout
+	for number := range depth {
+		err = &numberedError{number, err}
+	}
+	causes := 0
+	if allocations := testing.AllocsPerRun(1, func() { causes = len(encodeFailure(err).Causes) }); allocations > 1e6 || causes != depth+1 {
+		t.Errorf("%d causes took %v allocations", causes, allocations)
+	}
+}
+
+func TestARecordedErrorKeepsTheEpochOfItsOffset(t *testing.T) {
+	got, _ := errors.AsType[*Error](decodeFailure(encodeFailure(&Error{Code: "truncated", Offset: 3, Epoch: 1799020800000000})))
+	if got.Offset != 3 || got.Epoch != 1799020800000000 {
+		t.Errorf("it came back with offset %d and epoch %d", got.Offset, got.Epoch)
 	}
 }

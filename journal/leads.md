@@ -35,3 +35,17 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 29 | A write under a call's key applies twice if the attempts are further apart than the retention. | Real, and the price of bounded memory. [The guide now says so](bug-lead29-a-calls-key-outlives-its-record.md). |
 | 30 | The report of a recovery does not say that a refused write can come back. | Real, and the report now says so. |
 | 31 | The limits and the guide to encryption are out of date. | Real, and both pages are corrected. |
+
+Testers left these later, mostly from reading the fixes.
+
+| lead | the suspicion | verdict |
+|---|---|---|
+| 32 | After a vouch, a site applies a request that it has already answered. No test has a roll call after a vouch. | Real, and [fixed](bug-L32-a-vouched-site-repeats-a-request.md). The roll call worked, and has its test. |
+| 33 | A time-out inside a Go step can be overrun. | Real, and [fixed](bug-L33-a-time-out-inside-a-step-is-dropped.md). |
+| 34 | All chores stop while the directory is down, so disks grow. | True by reading, and not changed. It is a recorded cost of [C2](bug-C2-lifted-retention.md). All chores share one agenda and one clock, so a fix needs a second agenda. |
+| 35 | A member that takes the name of a stopping one never gets streams. | Real, and [fixed](bug-L35-a-stopping-members-name.md). |
+| 36 | A passing outage of reads counts as damage. | Real, and [fixed](bug-L36-an-outage-of-reads-is-no-damage.md) unless the disk goes on syncing writes. |
+| 37 | A group's majority is judged by a table that was given up. | Real, and [fixed](bug-L37-a-table-that-was-given-up.md). |
+| 38 | A long chain of distinct errors takes seconds to record. | Real, and [fixed](bug-L38-a-chain-of-distinct-errors.md). |
+| 39 | A history over gRPC's 4 MiB, two dropped epochs, repeated headers, and an empty cursor. | The last four are real, and [fixed](bug-L39-epochs-headers-and-cursors.md). A history can be that large by its limits, and docs/http.md now says that a client must raise its own. |
+| 40 | A late table of a readmission puts a member back in doubt. Jobs with a run id never report idle permits. | The first was not reproduced, and is not changed. By reading, it needs a request for readmission while the member's own claim is under way, and costs one more roll call. The second is real, and [fixed](bug-L40-idle-permits-of-jobs-with-a-run-id.md). |

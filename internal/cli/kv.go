@@ -144,6 +144,9 @@ func (g *globals) kvWatch() *cobra.Command {
 	cmd := g.verb("watch KEY", cobra.ExactArgs(1), "Print changes as they happen, and at the end a cursor to go on from", `  keelson kv watch greeting
   keelson kv watch capacity/ --prefix`,
 		func(s *session, args []string) error {
+			if cursor == "" && s.cmd.Flags().Changed("cursor") {
+				return api.Errorf(api.Code_CODE_INVALID, "--cursor is empty: give the one that a watch has printed, or leave it out to begin at the present")
+			}
 			ctx, cancel := s.bounded(0)
 			defer cancel()
 			watch, err := s.Watch(ctx, s.namespace, args[0], prefix, cursor)

@@ -80,11 +80,16 @@ func (g *globals) streamRead() *cobra.Command {
 }
 
 func (s *session) printRecords(read *api.Read, stale, follow bool, limit int) error {
+	epoch := read.GetEpoch()
 	for page, err := range pace(s, s.Records(s.ctx, s.namespace, consistency(stale), read, follow)) {
 		if err != nil && follow {
 			return s.unlessInterrupted(err)
 		} else if err != nil {
 			return err
+		}
+		if page.Epoch != epoch {
+			epoch = page.Epoch
+			s.cmd.PrintErrln("To go on from an offset below, add: --epoch", epoch)
 		}
 		for _, record := range page.Records {
 			err := s.print(record, "%d\t%s\t%s", record.Offset, stamp(record.TimeMs), printable(record.Data))

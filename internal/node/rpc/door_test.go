@@ -65,6 +65,9 @@ func TestWhatWouldBeIgnoredIsRefused(t *testing.T) {
 		if got := g.post("/keelson.v1.Keys/Put", "application/json", put, http.Header{name: {""}}); got.Get(rpc.CodeHeader) != "invalid" {
 			t.Errorf("an empty %s: %v", name, got)
 		}
+		if got := g.post("/keelson.v1.Keys/Put", "application/json", put, http.Header{name: {"new", "other"}}); got.Get(rpc.CodeHeader) != "invalid" {
+			t.Errorf("two of %s: %v", name, got)
+		}
 	}
 }
 

@@ -43,8 +43,12 @@ func mistakeIn(r *http.Request) *api.Error {
 	}
 	// An empty one is mostly a variable that was not set, and to take it for none would drop what it was to ensure.
 	for _, name := range []string{NamespaceHeader, IdempotencyHeader, SessionHeader} {
-		if slices.Contains(r.Header.Values(name), "") {
+		values := r.Header.Values(name)
+		if slices.Contains(values, "") {
 			return api.Errorf(api.Code_CODE_INVALID, "the header %s is empty: give it a value, or leave it out", name)
+		}
+		if slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
+			return api.Errorf(api.Code_CODE_INVALID, "the header %s has several values: give it once", name)
 		}
 	}
 	return nil

@@ -176,7 +176,8 @@ function chainOf(thrown: unknown): unknown[] {
 function causesOf(error: unknown): Cause[] {
   if (error instanceof Failure || error instanceof ApplicationError) return error.causes;
   if (error instanceof KeelsonError) {
-    return [{ code: REQUEST_PREFIX + error.code, details: json.encode({ outcomeUnknown: error.outcomeUnknown, offset: error.offset }) }];
+    const { outcomeUnknown, offset, epoch } = error;
+    return [{ code: REQUEST_PREFIX + error.code, details: json.encode({ outcomeUnknown, offset, ...(epoch ? { epoch } : {}) }) }];
   }
   const code = error instanceof Error && ABORT_CODES[error.name];
   return typeof code === "string" ? [{ code }] : [];
