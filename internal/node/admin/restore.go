@@ -104,6 +104,9 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkKeys(ctx, plan); err != nil {
+		return nil, err
+	}
 	for _, p := range plan.Partitions {
 		if slices.ContainsFunc(p.Nodes, func(id uint32) bool { return !slices.Contains(reserved[id-1].Staged, p.Id) }) {
 			return &api.Restoration{Layout: plan.Public()}, nil
@@ -111,6 +114,28 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 	}
 	plan.RestoredMs = medianTime(reserved)
 	return &api.Restoration{Layout: plan.Public(), Founded: true}, s.found(ctx, plan)
+}
+
+// checkKeys refuses a node whose key the backup has revoked. The others would cease to call it once they had been founded.
+func (n *Node) checkKeys(ctx context.Context, plan *api.Layout) error {
+	if len(plan.RevokedKeys) == 0 {
+		return nil
+	}
+	statuses, err := tellAll(ctx, plan, func(ctx context.Context, node *api.Node) (*api.NodeStatus, error) {
+		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+		defer cancel()
+		return n.Peers.Cluster(node.Addr).LocalStatus(ctx, &api.Empty{})
+	})
+	if err != nil {
+		return api.Errorf(api.Code_CODE_UNAVAILABLE, "nothing was founded, since a node did not answer: %v", err)
+	}
+	for i, status := range statuses {
+		if slices.Contains(plan.RevokedKeys, status.Key) {
+			return api.Errorf(api.Code_CODE_INVALID, "the certificate of %s was revoked with the removal of its node, before the backup: "+
+				"make one with a new key, with `keelson certs add`, or leave that node out", plan.Nodes[i].Addr)
+		}
+	}
+	return nil
 }
 
 // medianTime is right as long as fewer than half of the nodes' clocks are wrong.

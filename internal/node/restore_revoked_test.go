@@ -1,0 +1,29 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestARestoreRefusesANodeWhoseKeyTheBackupHasRevoked(t *testing.T) {
+	old := proto.CloneOf(nodetest.Start(t, nodetest.Options{}).Node(0).Layout())
+	empty := nodetest.Start(t, nodetest.Options{Nodes: 3, Secure: true, Empty: true})
+	status, err := apiconnect.NewClusterClient(empty.Client.At(empty.Addrs[2])).LocalStatus(t.Context(), &api.Empty{})
+	check(t, err)
+	old.RevokedKeys = []string{status.Key}
+	restore := func(addrs []string) error {
+		wish := &api.Restore{Manifest: &api.Manifest{Backup: 1, Layout: old}, Addrs: addrs}
+		_, err := apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)
+		return err
+	}
+	if err := restore(empty.Addrs); err == nil || !strings.Contains(err.Error(), "revoked") || !strings.Contains(err.Error(), empty.Addrs[2]) {
+		t.Errorf("the restore gave %v", err)
+	}
+	check(t, restore(empty.Addrs[:2]))
+}
