@@ -76,6 +76,11 @@ func encodeByType[T any](value T) ([]byte, error) {
 			return nil, invalidf("a %T could be stored, but never read back: %v", value, err)
 		}
 	}
+	if isOneWay(reflect.TypeFor[T]()) {
+		if err := checkRoundTrip[T](data); err != nil {
+			return nil, invalidf("a %T has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %v", value, err)
+		}
+	}
 	return data, nil
 }
 

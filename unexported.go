@@ -90,7 +90,7 @@ func lostField(v reflect.Value, keepsErrors bool) string {
 		if err := writable.check(v.Elem().Type()); err != nil {
 			return fmt.Sprintf("the true form of the %v in it: %v", v.Elem().Type(), err)
 		}
-		if v.Elem().Type() == reflect.TypeFor[[]byte]() && v.Elem().Len() > 0 {
+		if holdsBase64(v.Elem()) {
 			return "the type of the []byte in an interface, which would be read as text in base64: keep it in a field of its own type"
 		}
 		return cmp.Or(lostField(v.Elem(), keepsErrors), skippedJSON(v.Elem().Type()), emptiedError(v.Elem().Type()))

@@ -70,3 +70,36 @@ func TestATimeWhoseOffsetHasSecondsComesBackAsTheSameInstant(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+type (
+	writtenState int
+	writtenCents struct{ Cents int }
+	withTotal    struct{ A, B int }
+	namedBytes   []byte
+)
+
+func (writtenState) MarshalText() ([]byte, error) { return []byte("booked"), nil }
+
+func (c writtenCents) MarshalJSON() ([]byte, error) {
+	return fmt.Appendf(nil, `{"amount":%d}`, c.Cents), nil
+}
+
+func (w withTotal) MarshalJSON() ([]byte, error) {
+	return fmt.Appendf(nil, `{"A":%d,"B":%d,"total":%d}`, w.A, w.B, w.A+w.B), nil
+}
+
+func TestAMarshalerWithoutItsUnmarshalerIsRefusedUnlessTheValueComesBack(t *testing.T) {
+	isRefusedAtTheWrite(t, struct{ State writtenState }{1})
+	isRefusedAtTheWrite(t, map[writtenState]int{1: 1})
+	isRefusedAtTheWrite(t, []*writtenCents{{150}})
+	isRefusedAtTheWrite(t, map[string]any{"bytes": namedBytes("hi")})
+	isRefusedAtTheWrite(t, map[string]any{"bytes": [][]byte{{1}}})
+
+	type mixed struct {
+		Sum   withTotal
+		Other any
+	}
+	if got := storedAndRead(t, mixed{withTotal{1, 2}, struct{ Z, A int }{}}); got.Sum != (withTotal{1, 2}) {
+		t.Errorf("got %v", got)
+	}
+}
