@@ -49,3 +49,7 @@ Testers left these later, mostly from reading the fixes.
 | 38 | A long chain of distinct errors takes seconds to record. | Real, and [fixed](bug-L38-a-chain-of-distinct-errors.md). |
 | 39 | A history over gRPC's 4 MiB, two dropped epochs, repeated headers, and an empty cursor. | The last four are real, and [fixed](bug-L39-epochs-headers-and-cursors.md). A history can be that large by its limits, and docs/http.md now says that a client must raise its own. |
 | 40 | A late table of a readmission puts a member back in doubt. Jobs with a run id never report idle permits. | The first was not reproduced, and is not changed. By reading, it needs a request for readmission while the member's own claim is under way, and costs one more roll call. The second is real, and [fixed](bug-L40-idle-permits-of-jobs-with-a-run-id.md). |
+| 41 | A recovery of the directory loses a change of the settings or a revocation that its heir's log has. | Real for both, and [fixed](bug-L41-a-recovery-drops-settings-that-the-heir-has.md). |
+| 42 | A halted node that is first in `--addr` answers `cluster status` for the side that was given up. | Real, and [fixed](bug-L42-a-halted-node-is-asked-last.md). |
+| 43 | `cluster wait` ignores a cut link between two followers. | Real, and [fixed](bug-L43-a-wait-tries-the-links.md). |
+| 44 | A node that returns after a vouch causes a false report that states differ. | Reproduced, and [fixed](bug-L44-digests-of-two-histories.md). |

@@ -30,6 +30,9 @@ const leastShare = 3 * time.Second
 // headStart is for how long the first address is tried alone.
 const headStart = 500 * time.Millisecond
 
+// haltedDelay is the longest that a halted node is held back for the sake of others, which may be frozen.
+const haltedDelay = 2 * time.Second
+
 // administer is callAny for the Cluster service.
 func administer[Request, Response any](
 	s *session, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
@@ -122,10 +125,12 @@ func changes(request any) bool {
 
 // probe yields each address with the outcome of a harmless request to it, as those come in. So frozen nodes cost
 // no time, however many there are. The first address has a head start, and if it is the only one it is not asked.
+// A halted node may speak for a history that was given up, so it is held back until the others have had their turn, or for haltedDelay.
 func probe(ctx context.Context, client trust.Client, addrs []string) iter.Seq2[string, error] {
 	type outcome struct {
-		addr string
-		err  error
+		addr   string
+		err    error
+		halted bool
 	}
 	return func(yield func(string, error) bool) {
 		if len(addrs) == 1 {
@@ -142,12 +147,30 @@ func probe(ctx context.Context, client trust.Client, addrs []string) iter.Seq2[s
 				if i > 0 {
 					<-lead.Done()
 				}
-				outcomes <- outcome{addr, ping(ctx, client, addr)}
+				halted, err := ping(ctx, client, addr)
+				outcomes <- outcome{addr, err, halted}
 			}()
 		}
-		for range addrs {
-			next := <-outcomes
-			if !yield(next.addr, cmp.Or(next.err, endOf(ctx))) {
+		patience, endPatience := context.WithTimeout(ctx, haltedDelay)
+		defer endPatience()
+		var held []outcome
+		for left := len(addrs); left > 0; {
+			var release <-chan struct{}
+			if len(held) > 0 {
+				release = patience.Done()
+			}
+			if len(held) == left {
+				endPatience()
+			}
+			var next outcome
+			select {
+			case next = <-outcomes:
+			case <-release:
+				next, held = outcome{addr: held[0].addr}, held[1:]
+			}
+			if next.halted {
+				held = append(held, next)
+			} else if left--; !yield(next.addr, cmp.Or(next.err, endOf(ctx))) {
 				return
 			}
 			endLead()
@@ -163,16 +186,16 @@ func endOf(ctx context.Context) error {
 	return fmt.Errorf("it was not asked: %w", ctx.Err())
 }
 
-func ping(ctx context.Context, client trust.Client, addr string) error {
+func ping(ctx context.Context, client trust.Client, addr string) (halted bool, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, trust.URL(addr)+"/livez", nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	response, err := client.HTTP(0).Do(request)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return response.Body.Close()
+	return response.Header.Get(api.HaltedHeader) != "", response.Body.Close()
 }
 
 func failedToDial(err error) bool {

@@ -41,7 +41,8 @@ They are dropped only if another partition has heard from a later leader than th
 `
 
 const lostLayout = `
-The directory goes on from the newest layout that a node has. Later changes of settings, tokens and nodes may be lost.
+The directory goes on from the newest layout that a node has, with any later settings and tokens that its heir's log has.
+Other changes of settings, tokens and nodes may be lost.
 `
 
 // probeTime is how long a node that is to be given up gets to answer this command itself.

@@ -5,9 +5,11 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/driver"
 )
@@ -24,7 +26,12 @@ func (g *globals) clusterWait() *cobra.Command {
 			defer cancel()
 			s.ctx = ctx
 			look := func(context.Context) (*api.ClusterStatus, error) { return s.fetchStatus() }
-			if err := directory.AwaitCaughtUp(ctx, look, s.waitTeller(time.Now)); err != nil {
+			tell := s.waitTeller(time.Now)
+			err := directory.AwaitCaughtUp(ctx, look, tell)
+			if err == nil { // Trying every link costs the nodes more, so it comes last.
+				err = directory.AwaitCaughtUp(ctx, s.lookAtLinks, tell)
+			}
+			if err != nil {
 				amiss := cmp.Or(driver.Refusal(err).GetMessage(), err.Error())
 				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the cluster has not caught up, so stop no node yet: %s", amiss)
 			}
@@ -32,6 +39,19 @@ func (g *globals) clusterWait() *cobra.Command {
 		})
 	cmd.Flags().DurationVar(&atMost, "at-most", 10*time.Minute, "fail if it takes longer")
 	return cmd
+}
+
+// lookAtLinks is a look at the cluster that fails while two replicas of a group cannot reach each other.
+func (s *session) lookAtLinks(context.Context) (*api.ClusterStatus, error) {
+	status, err := administer(s, func(c apiconnect.ClusterClient, ctx context.Context, empty *api.Empty) (*api.ClusterStatus, error) {
+		ctx, call := connect.NewClientContext(ctx)
+		call.RequestHeader().Set(api.CheckLinksHeader, "true")
+		return c.Status(ctx, empty)
+	}, &api.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	return status, directory.CheckLinked(status)
 }
 
 // waitTeller says what a wait is for, when that has changed. People get it on standard error, so that

@@ -75,6 +75,20 @@ func CheckGrown(layout *api.Layout, p *api.Partition) error {
 	return nil
 }
 
+// CheckLinked fails if two nodes of a group have no direct link. Raft takes no detours, so they cannot make a majority together.
+func CheckLinked(status *api.ClusterStatus) error {
+	for _, n := range status.Nodes {
+		for _, d := range n.Detours {
+			for _, p := range status.Layout.PartitionsOn(n.Node.GetId()) {
+				if p.IsOn(d.To) {
+					return fmt.Errorf("node %d has no link to node %d, and both have a replica of partition %d", n.Node.GetId(), d.To, p.Id)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 func checkCaughtUp(before, now *api.ClusterStatus) error {
 	earlier, later := replicasOf(before), replicasOf(now)
 	for _, p := range now.Layout.Partitions {

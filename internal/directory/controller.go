@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/driver"
 )
 
 // The controller's pace slows as the cluster grows, so that its cost does not grow.
@@ -60,7 +61,8 @@ func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logge
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer c.asks.Wait()
-	defer cancel()    // A panic must not wait for the nodes to answer.
+	defer cancel() // A panic must not wait for the nodes to answer.
+	c.finishRecovery(ctx)
 	informed := false // once every node has answered, or failed to
 	for ; ; c.rounds++ {
 		round := max(shortestRound, time.Duration(len(cluster.Layout().Nodes))*roundPerNode)
@@ -75,6 +77,22 @@ func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logge
 		if informed {
 			// Time is counted in rounds, so that a controller which was paused blames nobody for it.
 			c.act(ctx, layout, c.planner.Decide(layout, statuses, round))
+		}
+	}
+}
+
+// finishRecovery has the writer salvage what the heir's log holds, without waiting for somebody to change the layout.
+func (c *controller) finishRecovery(ctx context.Context) {
+	var pause driver.Backoff
+	for own := c.cluster.Layout(); own.Recovered != 0 && own.Recovered == own.Version; own = c.cluster.Layout() {
+		reading, cancel := context.WithTimeout(ctx, actTime)
+		layout, err := c.writer.Change(reading, func(*api.Layout) *api.Error { return nil })
+		cancel()
+		if err == nil {
+			c.cluster.SetLayout(layout)
+		}
+		if err == nil || pause.Wait(ctx) != nil {
+			return
 		}
 	}
 }

@@ -97,6 +97,15 @@ var errDiverged = api.Errorf(api.Code_CODE_CONFLICT,
 // read gives the layout and its key's version. The driver's own layout stands in if it is newer: there is no key until
 // the first change, and the directory may have been restored from a backup, or recovered.
 func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
+	logged, keyVersion, err := readKey(ctx, d)
+	if err != nil {
+		return nil, 0, err
+	}
+	layout, err := newest(d.Layout(), logged)
+	return layout, keyVersion, err
+}
+
+func readKey(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
 	reply, err := d.Ask(ctx, &api.Query{Namespace: api.DirectoryNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: layoutKey}}})
 	if err != nil {
 		return nil, 0, err
@@ -105,13 +114,38 @@ func read(ctx context.Context, d *driver.Driver) (*api.Layout, uint64, error) {
 	if err := layout.UnmarshalVT(key.GetValue()); err != nil {
 		return nil, 0, err
 	}
-	switch known := d.Layout(); {
-	case layout.ClusterId != known.ClusterId || known.DescendsFrom(layout) || Supersedes(known, layout):
-		layout = proto.CloneOf(known)
-	case !layout.DescendsFrom(known) && !Supersedes(layout, known):
-		return nil, 0, errDiverged
-	}
 	return layout, key.GetVersion(), nil
+}
+
+func newest(known, logged *api.Layout) (*api.Layout, error) {
+	switch {
+	case logged.ClusterId != known.ClusterId || known.DescendsFrom(logged) || Supersedes(known, logged):
+		return proto.CloneOf(known), nil
+	case !logged.DescendsFrom(known) && !Supersedes(logged, known):
+		return nil, errDiverged
+	}
+	return logged, nil
+}
+
+// readToWrite is read for a writer. The first write after a recovery replaces what the heir's log has, so it must be the salvage.
+func (w *Writer) readToWrite(ctx context.Context) (*api.Layout, uint64, error) {
+	for {
+		logged, keyVersion, err := readKey(ctx, w.driver)
+		if err != nil {
+			return nil, 0, err
+		}
+		layout, err := newest(w.driver.Layout(), logged)
+		if err != nil {
+			return nil, 0, err
+		}
+		next := salvage(layout, logged)
+		if next == nil {
+			return layout, keyVersion, nil
+		}
+		if err := w.write(ctx, next, layout, keyVersion, false); err != nil && driver.Refusal(err).GetCode() != api.Code_CODE_CONFLICT {
+			return nil, 0, err
+		}
+	}
 }
 
 // Writer changes the layout. A process needs only one, and the fewer it has, the fewer timelines it begins.
@@ -132,7 +166,7 @@ func NewWriter(d *driver.Driver) *Writer {
 // edit that changes nothing writes nothing.
 func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
 	for {
-		parent, keyVersion, err := read(ctx, w.driver)
+		parent, keyVersion, err := w.readToWrite(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -154,7 +188,7 @@ func (w *Writer) Change(ctx context.Context, edit func(*api.Layout) *api.Error) 
 
 // Branch writes a layout that differs from the newest only in that it begins a timeline. It makes one attempt.
 func (w *Writer) Branch(ctx context.Context) (*api.Layout, error) {
-	parent, keyVersion, err := read(ctx, w.driver)
+	parent, keyVersion, err := w.readToWrite(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
 )
 
 // Branch makes next a child of parent, and the first layout of a new timeline.
@@ -40,4 +43,36 @@ func (t timeline) mayFollow(parent *api.Layout) bool {
 // made a later one, which can still turn up: in the heir's log, on a node that was given up, or in a delayed message.
 func Supersedes(layout, other *api.Layout) bool {
 	return layout.Partition(ID).GetRecoveries() > other.Partition(ID).GetRecoveries()
+}
+
+// salvage gives a recovery's layout the settings and tokens of a later one that the heir's log has turned out to hold.
+// The nodes and partitions stay as the recovery has decided them. It is nil if there is nothing to take.
+func salvage(recovered, logged *api.Layout) *api.Layout {
+	if logged.ClusterId != recovered.ClusterId || !Supersedes(recovered, logged) || recovered.DescendsFrom(logged) || !continuesBase(logged, recovered) {
+		return nil
+	}
+	next := proto.CloneOf(recovered)
+	next.Settings, next.Tokens, next.Changes = logged.Settings, logged.Tokens, logged.Changes
+	if logged.Revoked > recovered.Revoked {
+		next.Revoked = recovered.Version + 1
+	}
+	if proto.Equal(next, recovered) {
+		return nil
+	}
+	return next
+}
+
+// continuesBase tells whether logged descends from the layout of which recoveries alone have made recovered.
+func continuesBase(logged, recovered *api.Layout) bool {
+	version := recovered.Version
+	for _, a := range slices.Backward(recovered.Ancestors) {
+		if version < a.Version+placement.VersionLeap {
+			break
+		}
+		if logged.Includes(a.Timeline, a.Version) {
+			return true
+		}
+		version = a.Version
+	}
+	return false
 }

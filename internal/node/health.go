@@ -83,7 +83,7 @@ func (n *Node) ready() bool {
 // serveReady tells strangers nothing but yes or no. `keelson cluster status` says why.
 func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
 	if n.ready() {
-		serveLive(w, r)
+		n.serveLive(w, r)
 	} else {
 		http.Error(w, "not ready", http.StatusServiceUnavailable)
 	}
@@ -91,7 +91,10 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
 
 // serveLive asks nothing of the replicas. One that fails is opened again without a restart, and
 // a restart would mend neither a lost majority nor a slow disk.
-func serveLive(w http.ResponseWriter, _ *http.Request) {
+func (n *Node) serveLive(w http.ResponseWriter, _ *http.Request) {
+	if m := n.member.Load(); m != nil && m.Halted() != "" {
+		w.Header().Set(api.HaltedHeader, "true")
+	}
 	_, _ = io.WriteString(w, "ok\n") // fails only if the caller has gone
 }
 

@@ -39,7 +39,7 @@ func (n *Node) routes() *access.Mux {
 	})(nodepbconnect.NewGossipHandler(peerServices{n}, options))
 
 	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, options))
-	mux.HandleFunc("/livez", access.Anyone, serveLive)
+	mux.HandleFunc("/livez", access.Anyone, n.serveLive)
 	mux.HandleFunc("/readyz", access.Anyone, n.serveReady)
 	mux.Handle("/metrics", access.Monitor, metrics.Handler(n.measure))
 	mux.Handle("/{$}", access.Anyone, http.RedirectHandler(console.Path, http.StatusFound))

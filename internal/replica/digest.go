@@ -22,8 +22,8 @@ type digests struct {
 }
 
 type comparison struct {
-	index uint64
-	sums  map[NodeID]uint64
+	at   position // An index alone would not tell apart the histories before and after a vouch.
+	sums map[NodeID]uint64
 }
 
 func (r *Replica) requestDigests() {
@@ -38,7 +38,7 @@ func (r *Replica) shareDigest() {
 	if r.isFenced() {
 		return
 	}
-	digest := &replicapb.Digest{Index: r.applied.index, Sum: r.store.Digest()}
+	digest := &replicapb.Digest{Term: r.applied.term, Index: r.applied.index, Sum: r.store.Digest()}
 	for _, node := range nodesOf(r.members) {
 		r.send(node, &replicapb.Message{Digest: digest})
 	}
@@ -49,14 +49,14 @@ func (r *Replica) recordDigest(node NodeID, digest *replicapb.Digest) {
 	if r.isFenced() { // Its state is known to be of no use.
 		return
 	}
-	d := &r.digests
-	i := slices.IndexFunc(d.recent, func(c comparison) bool { return c.index == digest.Index })
+	d, at := &r.digests, position{digest.Term, digest.Index}
+	i := slices.IndexFunc(d.recent, func(c comparison) bool { return c.at == at })
 	if i < 0 {
 		if len(d.recent) == maxDigests {
 			d.recent = slices.Delete(d.recent, 0, 1)
 		}
 		i = len(d.recent)
-		d.recent = append(d.recent, comparison{digest.Index, map[NodeID]uint64{}})
+		d.recent = append(d.recent, comparison{at, map[NodeID]uint64{}})
 	}
 	d.recent[i].sums[node] = digest.Sum
 	r.compare(d.recent[i])
@@ -85,7 +85,7 @@ func (r *Replica) compare(c comparison) {
 		}
 		return
 	}
-	r.digests.mismatch = fmt.Sprintf("at index %d, the state differs from that of nodes %v", c.index, differing)
+	r.digests.mismatch = fmt.Sprintf("at index %d, the state differs from that of nodes %v", c.at.index, differing)
 	r.counts.Mismatches++
 	r.logger.Error("replicas disagree", "error", r.digests.mismatch)
 	// While a member is being rebuilt or moved, the group cannot spare a second one.

@@ -7,8 +7,8 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// versionLeap takes a layout past all that a lost directory can have made.
-const versionLeap = 1_000_000
+// VersionLeap takes a layout past all that a lost directory can have made.
+const VersionLeap = 1_000_000
 
 // Recover finds the groups that have lost their majority, and the heir of each. If the wish is confirmed,
 // it edits the layout to say so, version and all. It needs a status for every node, and the newest layout
@@ -31,7 +31,7 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 		return nil, refusal
 	}
 	if wish.Confirm {
-		layout.Version += choose[uint64](headless, versionLeap, 1)
+		layout.Version += choose[uint64](headless, VersionLeap, 1)
 		layout.Recovered, layout.Configured, recovery.LayoutVersion = layout.Version, layout.Version, layout.Version
 		s.bequeath(recovery.Groups)
 		s.giveUp(wish.GiveUp, headless)

@@ -5,8 +5,11 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/member"
 )
 
 // clusterService is the node as the Cluster service.
@@ -21,7 +24,7 @@ func (s clusterService) GetLayout(context.Context, *api.Empty) (*api.Layout, err
 }
 
 func (s clusterService) LocalStatus(ctx context.Context, _ *api.Empty) (*api.NodeStatus, error) {
-	return s.OwnStatus(ctx), nil
+	return s.OwnStatus(checkingLinks(ctx)), nil
 }
 
 func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterStatus, error) {
@@ -30,13 +33,21 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 		return nil, err
 	}
 	layout := m.Layout()
-	statuses := m.AskAll(ctx, layout)
+	statuses := m.AskAll(checkingLinks(ctx), layout)
 	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
 	status.Standstill = placement.Standstill(layout, statuses)
 	for _, node := range layout.Nodes {
 		status.Nodes = append(status.Nodes, statuses[node.Id])
 	}
 	return status, nil
+}
+
+// checkingLinks passes on a caller's api.CheckLinksHeader.
+func checkingLinks(ctx context.Context) context.Context {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(api.CheckLinksHeader) != "" {
+		return member.WithLinkCheck(ctx)
+	}
+	return ctx
 }
 
 func (s clusterService) ListOperations(ctx context.Context, _ *api.Empty) (*api.Operations, error) {

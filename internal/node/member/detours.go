@@ -86,9 +86,40 @@ func (m *Member) helpers(node uint32) (helpers []uint32) {
 	return helpers
 }
 
+type linkCheck struct{}
+
+// WithLinkCheck has the statuses that are taken under a context do as api.CheckLinksHeader says.
+func WithLinkCheck(ctx context.Context) context.Context {
+	return context.WithValue(ctx, linkCheck{}, true)
+}
+
+func checksLinks(ctx context.Context) bool { return ctx.Value(linkCheck{}) != nil }
+
+// unlinked pings the nodes that share a group with this one, and gives those that do not answer.
+// Nothing else would show a cut between the followers of an idle group, since they do not call each other.
+func (m *Member) unlinked(ctx context.Context) []uint32 {
+	var nodes []uint32
+	for _, p := range m.Layout().PartitionsOn(m.ID) {
+		nodes = append(nodes, p.Hosts()...)
+	}
+	slices.Sort(nodes)
+	return slices.Concat(peers.Survey(slices.Compact(nodes), func(node uint32) []uint32 {
+		if node == m.ID || m.ping(ctx, node, detour.Way{}) == nil {
+			return nil
+		}
+		return []uint32{node}
+	})...)
+}
+
 // listDetours is for the node's status.
-func (m *Member) listDetours() (list []*api.Detour) {
-	detours := m.detours.Detours()
+func (m *Member) listDetours(ctx context.Context) (list []*api.Detour) {
+	detours := map[uint32]uint32{}
+	if checksLinks(ctx) {
+		for _, node := range m.unlinked(ctx) {
+			detours[node] = 0
+		}
+	}
+	maps.Copy(detours, m.detours.Detours())
 	for _, node := range slices.Sorted(maps.Keys(detours)) {
 		list = append(list, &api.Detour{To: node, Via: detours[node]})
 	}

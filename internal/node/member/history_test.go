@@ -20,6 +20,13 @@ func child(parent *api.Layout, versions uint64, edit func(l *api.Layout, dir *ap
 	return next
 }
 
+func TestAChangeOfTheSettingsIsSavedAtOnce(t *testing.T) {
+	m := new(Member)
+	if proto.Equal(m.urgentPart(&api.Layout{Settings: new(api.Settings)}), m.urgentPart(&api.Layout{Settings: &api.Settings{StreamRetentionMs: 1}})) {
+		t.Error("it would wait for the next save")
+	}
+}
+
 func TestWhatNodeOneMakesOfAnotherLayout(t *testing.T) {
 	root := &api.Layout{
 		Version: 1, LastNode: 3, Nodes: []*api.Node{{Id: 1, Addr: "a"}, {Id: 2, Addr: "b"}, {Id: 3, Addr: "c"}},

@@ -12,8 +12,8 @@ import (
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 
-// saveEvery spaces out the saves of a layout that changes often, unless this node's own part in it
-// or a token changes. A node that restarts with an older one has the newest from the first peer that it meets.
+// saveEvery spaces out the saves of a layout that changes often, unless this node's own part in it,
+// a setting or a token changes. A node that restarts with an older one has the newest from the first peer that it meets.
 const saveEvery = 10 * time.Second
 
 // Layout is the newest that the node has heard of.
@@ -183,5 +183,5 @@ func (m *Member) saveIfNewer() {
 
 // urgentPart is what a restart should not forget.
 func (m *Member) urgentPart(layout *api.Layout) *api.Layout {
-	return &api.Layout{Partitions: layout.PartitionsOn(m.ID), Tokens: layout.Tokens}
+	return &api.Layout{Partitions: layout.PartitionsOn(m.ID), Settings: layout.Settings, Tokens: layout.Tokens}
 }

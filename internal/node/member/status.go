@@ -25,7 +25,6 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	status.Node.Id, status.ClusterId, status.LayoutVersion = m.ID, layout.ClusterId, layout.Version
 	status.LayoutTimeline, status.Divergence = layout.Timeline, m.Divergence()
 	status.SavedLayoutVersion = m.savedVersion.Load()
-	status.Detours = m.listDetours()
 	status.Error = m.Halted() // so that nobody counts on the node, or takes it to have no copies
 	// They are asked side by side, or one that hangs would use up the time of the others.
 	replicas := m.Replicas.All()
@@ -34,6 +33,7 @@ func (m *Member) Status(ctx context.Context) *api.NodeStatus {
 	for i, hosted := range replicas {
 		asking.Go(func() { status.Replicas[i] = hosted.Status(ctx) })
 	}
+	status.Detours = m.listDetours(ctx)
 	asking.Wait()
 	m.suspectDisk(layout, status)
 	status.DiskFailure = m.DiskFailure()
@@ -51,6 +51,11 @@ func (m *Member) Ask(ctx context.Context, node *api.Node) *api.NodeStatus {
 	defer cancel()
 	var status *api.NodeStatus
 	err := m.detours.Try(ctx, node.Id, func(ctx context.Context, way detour.Way) (err error) {
+		if checksLinks(ctx) {
+			var call connect.CallInfo
+			ctx, call = connect.NewClientContext(ctx)
+			call.RequestHeader().Set(api.CheckLinksHeader, "true")
+		}
 		status, err = m.client(node.Id, way).Cluster(node.Addr).LocalStatus(ctx, &api.Empty{})
 		return err
 	})

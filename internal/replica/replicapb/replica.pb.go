@@ -1393,9 +1393,11 @@ func (x *Clock) GetWall() int64 {
 
 // Digest is the hash of a replica's state at an index.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Sum           uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Sum   uint64                 `protobuf:"fixed64,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	// Of the entry at index. After a vouch, two histories may have committed different entries there.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1442,13 @@ func (x *Digest) GetIndex() uint64 {
 func (x *Digest) GetSum() uint64 {
 	if x != nil {
 		return x.Sum
+	}
+	return 0
+}
+
+func (x *Digest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -2022,10 +2031,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05Clock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x17\n" +
 	"\x04wall\x18\x02 \x01(\x03H\x00R\x04wall\x88\x01\x01B\a\n" +
-	"\x05_wall\"0\n" +
+	"\x05_wall\"D\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\x06R\x03sum\"\xaa\x03\n" +
+	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xaa\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +

@@ -1,0 +1,45 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/folder"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// The heir has acknowledged two changes, and is killed before it has saved a layout that has them.
+func TestARecoveryKeepsTheSettingsAndRevocationsThatOnlyTheHeirsLogHas(t *testing.T) {
+	const heir = 1
+	c := operate(t, nodetest.Options{Nodes: 3, Secure: true})
+	ctx := t.Context()
+	stolen := apiconnect.NewTokensClient(c.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_READ, Namespace: api.AllNamespaces}).At(c.Addrs[heir]))
+	c.awaitSameLayout(heir, 0)
+	c.Stop(2)
+	before := c.Node(heir).Layout()
+	c.changeLayout(0)
+	sure(apiconnect.NewTokensClient(c.Client.At(c.Addrs[0])).Revoke(ctx, &api.RevokeToken{Name: "stolen"}))
+	c.Stop(0)
+	c.Stop(heir)
+	disk := folder.Folder{FS: vfs.Default, Dir: c.Dir(heir)}
+	identity := sure(disk.LoadIdentity())
+	identity.Layout = before
+	c.check(disk.SaveIdentity(identity))
+	c.Restart(heir)
+	c.Await("the recovery", func() bool {
+		_, err := c.admin(heir).Recover(ctx, &api.Recover{GiveUp: []uint32{1, 3}, Confirm: true})
+		return err == nil
+	})
+
+	c.Await("the first layout after the recovery's", func() bool { return c.Node(heir).Layout().Version > before.Version+placement.VersionLeap })
+	if settings := c.Node(heir).Layout().Settings; settings.WatchWindowMs != 5001 {
+		t.Errorf("the settings have gone back to %v", settings)
+	}
+	if _, err := stolen.WhoAmI(ctx, &api.Empty{}); err == nil {
+		t.Error("the revoked token is good again")
+	}
+}
