@@ -14,15 +14,14 @@ A worker made the first call of each branch in every activation, since a former 
 
 An activation says when the history is full and no call is in doubt. The worker then refuses each call that is not open and does not compensate. A call's large failure is kept apart as a result is, and the history has only its kind.
 
+That alone left the case as it was on a crowded machine. A worker that is lost, or cannot record its results within the second that a stop allows, leaves every branch's next call in doubt, so the next must make them all.
+The room for what is kept apart is therefore counted for each holder.
+
 ## Test
 
-`TestOnlyARunWithNoCallInDoubtRefusesItsFirstCalls`, `TestTheFailuresOfAWideParallelAreKeptApartToo`, and for both SDKs `TestAWorkerFollowsWhatAnActivationSaysOfAFullHistory`.
+`TestOnlyARunWithNoCallInDoubtRefusesItsFirstCalls`, `TestASecondRoundOfCallsAfterALostWorkerIsRecorded`, `TestTheFailuresOfAWideParallelAreKeptApartToo`, and for both SDKs `TestAWorkerFollowsWhatAnActivationSaysOfAFullHistory`.
 
 ## Cost
 
-Protocol: one more field in an activation. Format: what is kept apart may be a failure.
-
-## Still open: Y3b
-
-If the worker is lost and not stopped, any branch may have begun its next call, so the next worker must make them all. If both rounds together pass 256 MiB, the run is blocked as before. `TestASecondRoundOfCallsAfterALostWorkerIsRecorded` shows it.
-More room for each lost worker would end that. It was not tried, since it leaves a run's size, and the memory for its replay, without a bound.
+Protocol: one more field in an activation. Format: one more field in a run's row, and what is kept apart may be a failure.
+A run can keep 256 MiB more for each worker that it loses in such a step, and a replay holds all of that in memory. Only the limit on a history's steps bounds the sum.

@@ -262,6 +262,7 @@ func (c *claim) give(r *run, source *api.Claim_Source) {
 	r.Lease, r.Epoch = c.lease, c.tx.Next()
 	r.Wanted, r.Begun, r.FromBacklog = false, true, false
 	r.adoptVersion(source.Version)
+	r.EarlierOverflowBytes = r.Overflow.GetChunkBytes()
 	r.forgetAnswers()
 	r.obeyRelease()
 	r.save()

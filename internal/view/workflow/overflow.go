@@ -13,6 +13,7 @@ import (
 // but each branch may have one under way, and together those can be far larger than a history, which has to fit in one message.
 // So the results and failures that do not fit are kept apart, and a worker asks for them one by one before a replay.
 const (
+	// maxOverflowBytes is for each holder, since one that follows a lost worker must make a call in every branch again.
 	maxOverflowBytes = api.MaxBranches * api.MaxValueBytes
 	// overflowMargin is room for the events of all those calls, each with at most a result that is too small to be kept apart.
 	overflowMargin = api.MaxBranches * (2 * tailBytes)
@@ -31,7 +32,7 @@ func (r *run) overflows(step *api.Step) bool {
 	if step.Failure != nil && !step.Compensating { // It has more room than a result, but must leave the margin for those to come.
 		room = r.room(&api.Step{Kind: step.Kind})
 	}
-	return size > room-overflowMargin && size-apart <= room && r.Overflow.GetChunkBytes()+uint64(apart) <= maxOverflowBytes
+	return size > room-overflowMargin && size-apart <= room && r.Overflow.GetChunkBytes()+uint64(apart) <= r.EarlierOverflowBytes+maxOverflowBytes
 }
 
 // recordApart records such a step, and gives its whole event.
@@ -69,7 +70,7 @@ func (r *run) withResult(event *api.Event) *api.Event {
 // eraseHistory empties the history, with all that is kept apart, and returns how many rows that had.
 func (r *run) eraseHistory() (rows int) {
 	if r.Overflow != nil {
-		rows, r.Overflow = r.eraseTape(r.Overflow), nil
+		rows, r.Overflow, r.EarlierOverflowBytes = r.eraseTape(r.Overflow), nil, 0
 	}
 	return rows + r.eraseTape(r.History)
 }

@@ -150,6 +150,8 @@ type Run struct {
 	InputVersion *uint32 `protobuf:"varint,141,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	// The results that are kept apart from the history, one in each chunk. See overflow.go.
 	Overflow *Tape `protobuf:"bytes,142,opt,name=overflow,proto3" json:"overflow,omitempty"`
+	// How many of its bytes were there when the run was last claimed.
+	EarlierOverflowBytes uint64 `protobuf:"varint,144,opt,name=earlier_overflow_bytes,json=earlierOverflowBytes,proto3" json:"earlier_overflow_bytes,omitempty"`
 	// The places at which a site has refused a request, and which are not yet written.
 	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
 	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
@@ -683,6 +685,13 @@ func (x *Run) GetOverflow() *Tape {
 		return x.Overflow
 	}
 	return nil
+}
+
+func (x *Run) GetEarlierOverflowBytes() uint64 {
+	if x != nil {
+		return x.EarlierOverflowBytes
+	}
+	return 0
 }
 
 func (x *Run) GetRefusedPlaces() []*RefusedPlace {
@@ -2220,7 +2229,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xcb\x16\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x82\x17\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2300,7 +2309,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bdoubt_ms\x18} \x01(\x03R\adoubtMs\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12)\n" +
 	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x128\n" +
-	"\boverflow\x18\x8e\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\boverflow\x12J\n" +
+	"\boverflow\x18\x8e\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\boverflow\x125\n" +
+	"\x16earlier_overflow_bytes\x18\x90\x01 \x01(\x04R\x14earlierOverflowBytes\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
 	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequestsB\x10\n" +
 	"\x0e_input_version\"k\n" +

@@ -60,6 +60,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.EarlierOverflowBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierOverflowBytes))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HolderVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HolderVersion))
 		i--
@@ -2617,6 +2624,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.HolderVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HolderVersion))
+	}
+	if m.EarlierOverflowBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierOverflowBytes))
 	}
 	if m.AwaitsTimeUnder != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitsTimeUnder))
@@ -5240,6 +5250,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HolderVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierOverflowBytes", wireType)
+			}
+			m.EarlierOverflowBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierOverflowBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10804,6 +10833,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HolderVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 144:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierOverflowBytes", wireType)
+			}
+			m.EarlierOverflowBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierOverflowBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
