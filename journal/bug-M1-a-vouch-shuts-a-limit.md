@@ -16,11 +16,11 @@ A vouch that has lost one of the limits' messages now does the same. To do so af
 
 So each partition numbers the messages that it sends to each slot of another. After a vouch all partitions send one more to each such slot. One that finds a gap tells all the others (`limit/gaps.go`).
 At first only a partition that had been vouched for did so. One tester's script then still failed, since its group of one had gone on from the old disk by itself.
-A partition that has lost only the sending of a message needs none of this. It sends the message again, so the gate may count too little for a while, and never too much.
+So does one that gets a number again. Its sender has lost the sending, and would return one permit twice, which a tester of this fix saw by reading.
 
 ## Test
 
-`TestALimitLosesNoRoomAndNoWorkAtAVouch` loses a return, an ask and a grant, and each fails without the fix. It also demands that the limit holds through a vouch that loses nothing.
+`TestALimitLosesNoRoomAndNoWorkAtAVouch` loses a return, an ask, a grant and the sending of a return, and each fails without the fix. It also demands that the limit holds through a vouch that loses nothing.
 
 ## Cost
 

@@ -1,12 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -120,4 +122,49 @@ func TestDisksFromBeforeAMoveCanBeVouchedForBesideTheNodeThatLeft(t *testing.T) 
 		t.Fatalf("the status says that nodes %v may hold newer writes", silent)
 	}
 	connect(t, o.Addrs[:2]...).put("key", "after the vouch")
+}
+
+func TestANodeThatJoinedInAMoveWhichAVouchGaveUpIsRebuilt(t *testing.T) {
+	t.Parallel()
+	o := newMovedCluster(t, 4, 3)
+	for i := range 3 {
+		o.Restart(i)
+	}
+	o.vouchForBothGroups()
+	client := connect(t, o.Addrs[:2]...)
+	client.put("key", "after the vouch")
+	o.Restart(3)
+	o.Await("node 4 to vote", func() bool { return o.replica(3, 0).TakesPart() && o.replica(3, 1).TakesPart() })
+	o.Await("the groups to arrive", func() bool {
+		return !slices.ContainsFunc(o.Node(0).Layout().Partitions, func(p *api.Partition) bool { return o.replica(3, p.Id).Placed < p.Placed })
+	})
+	o.Stop(0)
+	connect(t, o.Addrs[1], o.Addrs[3]).expect(linearizable, "key", "after the vouch")
+}
+
+// Of the two nodes that were vouched for, one has left by the layout that the others bring back. The other has all that was written since.
+func TestAGroupThatALayoutTakesAVouchedVoterFromCanBeRecovered(t *testing.T) {
+	t.Parallel()
+	o := newMovedCluster(t, 4, 1)
+	o.Restart(0)
+	o.Restart(1)
+	for i := range 2 {
+		o.Await("the vouch", func() bool {
+			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1))})
+			return err == nil
+		})
+	}
+	connect(t, o.Addrs[:2]...).put("key", "after the vouch")
+	o.Restart(2)
+	o.Await("node 1 to stop its replica", func() bool { return o.replica(0, 1).Role == "" })
+	o.Restart(3)
+	client := connect(t, o.Addrs[1])
+	o.Await("an answer, after a recovery if that is needed", func() bool {
+		_, _ = o.admin(3).Recover(t.Context(), &api.Recover{Confirm: true})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.Ask(ctx, &api.Query{Namespace: api.DefaultNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: "key"}}})
+		return err == nil
+	})
+	client.expect(linearizable, "key", "after the vouch")
 }

@@ -74,6 +74,15 @@ func (r *Replica) judge(member uint64, past *replicapb.Past) *replicapb.Verdict 
 	return nil
 }
 
+// judgeCaller also covers a member that only a void table has. No table will ever remove that one, so it would wait for good.
+func (r *Replica) judgeCaller(call *replicapb.RollCall) *replicapb.Verdict {
+	if r.leader.leading && !r.muted() && call.Past != nil && findMember(r.members, call.Member) == nil && r.isVoid(call.Members) &&
+		eraOf(call.Past.LastTerm) < eraOf(r.applied.term) {
+		return &replicapb.Verdict{Member: call.Member, Past: call.Past, Diverged: true}
+	}
+	return r.judge(call.Member, call.Past)
+}
+
 // checkPast reports whether Raft may count a member's answer. To an append from below its commit index,
 // Raft answers by acknowledging that index unseen, which is right only if the leader has the same entry there.
 func (r *Replica) checkPast(from NodeID, w *replicapb.Raft) bool {

@@ -31,7 +31,7 @@ type Holding struct {
 	Time        int64
 	// Of the newest table that it has heard of.
 	Table, TableRecoveries uint32
-	TableEra               uint64
+	TableEra               uint64 // the latest in which it has held: others from before that are void
 	Voters, OldVoters      []uint64
 	// Lost says that the disk is known to be old, and has not been made good.
 	Lost bool
@@ -46,7 +46,7 @@ func (r *Replica) Holding() *Holding {
 	h := &Holding{
 		Recoveries: r.members.Recoveries, Time: r.clock.last.time,
 		Table: r.newestTable.Version, Voters: table.Voters, OldVoters: table.VotersOutgoing,
-		TableRecoveries: r.newestTable.Recoveries, TableEra: eraOf(r.newestTable.GetAt().GetTerm()),
+		TableRecoveries: r.newestTable.Recoveries, TableEra: eraOf(max(r.newestTable.GetAt().GetTerm(), r.applied.term)),
 		Lost: r.doubt != nil && r.doubt.lost && !r.doubt.vouched,
 	}
 	if last := r.last(); !last.before(r.forks.born) {

@@ -139,7 +139,7 @@ func (r *Replica) report(to NodeID, call *replicapb.RollCall) {
 	report := &replicapb.Report{
 		Round: call.Round, Life: r.life, Member: r.home.member, Applied: r.applied.index, Anew: r.mayReplaceDeleted(),
 		Members: r.newestTable, Placement: r.cfg.Placement, Lost: r.doubt != nil && r.doubt.lost,
-		Roster: r.roster.saved, Refusals: r.cfg.Refusals.count(), Verdict: r.judge(call.Member, call.Past), Term: r.term,
+		Roster: r.roster.saved, Refusals: r.cfg.Refusals.count(), Verdict: r.judgeCaller(call), Term: r.term,
 		Leads: r.leader.leading,
 	}
 	if r.log != nil && !r.isFenced() { // A fenced log can never be elected, so it must be nobody's floor.

@@ -394,7 +394,7 @@ func (f *fleet) vouch(h, old *half) {
 }
 
 func TestALimitLosesNoRoomAndNoWorkAtAVouch(t *testing.T) {
-	for _, lost := range []string{"nothing", "a return", "an ask", "a grant"} {
+	for _, lost := range []string{"nothing", "a return", "an ask", "a grant", "the sending of a return"} {
 		t.Run(lost, func(t *testing.T) {
 			f := newFleet(t, 1)
 			f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
@@ -436,6 +436,20 @@ func TestALimitLosesNoRoomAndNoWorkAtAVouch(t *testing.T) {
 				f.settle()
 				f.vouch(gate, old)
 				f.must(jobs, ack)
+			case "the sending of a return":
+				old := copyOf(jobs)
+				f.must(jobs, ack)
+				f.settle()
+				f.vouch(jobs, old)
+				for range 3 {
+					push()
+				}
+				second := pop()[0].Lease // It comes on top of the first, which is leased again.
+				f.must(jobs, ack)
+				if len(pop()) > 0 {
+					t.Fatal("the first job's permit has made room twice")
+				}
+				f.must(jobs, &api.Ack{Lease: second})
 			case "a grant":
 				push()
 				f.must(jobs, ack)
@@ -447,5 +461,31 @@ func TestALimitLosesNoRoomAndNoWorkAtAVouch(t *testing.T) {
 				t.Fatalf("the next job is not handed out: %v", f.usages())
 			}
 		})
+	}
+}
+
+func TestAPopAfterMuchOtherWorkHasARecalledJobAskAgain(t *testing.T) {
+	f := pausedQueue(t, 1, 1, 1)
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "other"})
+	f.settle()
+	lease := f.must(f.parts[0], &api.Pop{Queue: "q", Route: "other"}).GetPop().GetJobs()[0].Lease
+	f.must(f.parts[0], &api.Ack{Lease: lease})
+	h := f.owner(api.RouteSlot(api.DefaultNamespace, "r"))
+	popLate := func() []*api.Job {
+		f.settle()
+		f.serial++
+		h.number = uint64(f.serial)
+		cmd := h.command(effect(&api.Put{Key: "{r}/0"}))
+		for i := range 5 {
+			key := fmt.Sprint("{r}/", i+1)
+			f.must(h, &api.Put{Key: key, Value: make([]byte, 1_000_000)})
+			cmd.Effects = append(cmd.Effects, effect(&api.Delete{Key: key}))
+		}
+		cmd.Effects = append(cmd.Effects, effect(&api.Pop{Queue: "q", Route: "r"}))
+		results := h.send(cmd).Results
+		return results[len(results)-1].GetPop().GetJobs()
+	}
+	if len(popLate())+len(popLate()) != 1 {
+		t.Fatal("two transactions have not got the job, though its limit is free")
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // A vouch may lose messages as a recovery does, but most lose none. To count afresh lets work pass its limit, so it needs proof.
 // Each partition therefore numbers its messages to each slot, and after a vouch sends one more to all of those slots.
-// A partition that finds a gap has all go on as after a recovery. The numbers then begin again, so that no gap counts twice.
+// A partition that finds a gap, or a number again, has all go on as after a recovery. The numbers then begin again, so that no gap counts twice.
 
 type count = viewpb.LimitMessage_Count
 
@@ -37,7 +37,7 @@ func countReceived(tx *state.Tx, c *count) {
 	if c == nil {
 		return
 	}
-	if c.Number > nextNumber(tx, received, c) && c.Recovered >= lossMark(tx) {
+	if c.Number != nextNumber(tx, received, c) && c.Recovered >= lossMark(tx) {
 		send(tx, 0, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Afresh{Afresh: c.Recovered + 1}})
 	}
 	tx.Save(countKey(tx, received, c), c)

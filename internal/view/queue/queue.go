@@ -226,10 +226,11 @@ func Recall(tx *state.Tx, job *viewpb.Asker) {
 
 // askAgain has the next few recalled jobs ask for permits, now that somebody wants them.
 func askAgain(tx *state.Tx, queue, route string) {
+	n := state.StepRows
 	if tx.ShouldYield() {
-		return
+		n = 1
 	}
-	items := recalledLine(queue, route).TakeWhile(tx, state.StepRows, func(ready.Item) bool { return true })
+	items := recalledLine(queue, route).TakeWhile(tx, n, func(ready.Item) bool { return true })
 	for _, item := range items {
 		j := loadTaken(tx, item, route)
 		j.advance(tx)
