@@ -76,9 +76,9 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 				held++
 				reasons := where(vouches, func(vouch *record.Op) bool {
 					if request := requests[id]; request != nil {
-						return vouch.Start < found.Start && sentAt(h, request) < vouch.End+leeway
+						return vouch.Start < found.Start && sentAt(h, request) < lostAt(h, vouch)+leeway
 					}
-					return vouch.Start < found.Start && h.at(time.Unix(0, found.Number)) < vouch.End+longestRequest
+					return vouch.Start < found.Start && h.at(time.Unix(0, found.Number)) < lostAt(h, vouch)+longestRequest
 				})
 				f.require(held <= len(reasons), "%v is hold number %d, and %d vouches came in the run's life", found, held, len(reasons))
 			case isHeldAsAFork(found):
@@ -102,15 +102,31 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 }
 
 // sentAt is when a request says that it was first sent. Over HTTP that is by its node's clock, which may be slow.
+// If that is fast, the request counts as having been retried for as long as it can be.
 func sentAt(h *history, request *record.Op) time.Duration {
 	slow := time.Duration(0)
 	for _, fault := range h.ops[record.Fault] {
 		if fault.Node == request.Node && (fault.Name == record.WrongTime || fault.Name == record.SetClock && fault.Overlaps(request)) {
-			slow = min(slow, fault.Span)
+			if slow = min(slow, fault.Span); fault.Span > time.Second {
+				slow = min(slow, -retryWindow)
+			}
 		}
 	}
 	return request.Start + slow
 }
+
+// lostAt is the latest time that a vouch may give its loss. That is by a node's clock, which may be fast.
+func lostAt(h *history, vouch *record.Op) time.Duration {
+	fast := time.Duration(0)
+	for _, fault := range h.ops[record.Fault] {
+		if fault.Name == record.WrongTime || fault.Name == record.SetClock && fault.Overlaps(vouch) {
+			fast = max(fast, fault.Span)
+		}
+	}
+	return vouch.End + fast
+}
+
+const retryWindow = 10 * time.Minute
 
 // longestRequest is more than any client of the load waits for an answer.
 const longestRequest = 10 * time.Second

@@ -117,6 +117,20 @@ var deployForgeries = []forgery{
 		s.then(record.Op{Kind: record.Start, Name: "r", Node: either(s, "slow", "other")})
 		s.found(record.KeyInDoubt, record.OK)
 	}},
+	{"a run is held that began later than a fast clock can explain", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.SetClock, Span: time.Minute}).End += time.Second
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.now += either(s, 30*time.Second, 90*time.Second)
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.found(record.KeyInDoubt, record.OK)
+	}},
+	{"a fast clock has a run held that was started through another node", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.now += time.Second
+		s.then(record.Op{Kind: record.Fault, Name: record.SetClock, Node: "fast", Span: time.Minute}).End += time.Second
+		s.then(record.Op{Kind: record.Start, Name: "r", Node: either(s, "fast", "other")})
+		s.found(record.KeyInDoubt, record.OK)
+	}},
 	{"a courier that began long after a vouch is held", noRunNeedsAnOperator, func(s *story) {
 		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
 		s.then(record.Op{Kind: record.Paused, Name: "r", Value: record.KeyInDoubt, Number: int64(either(s, time.Second, time.Minute))})
