@@ -24,4 +24,9 @@ A table now ranks by the latest era in which its holder has applied anything. So
 
 ## Cost
 
-None in format. In the case of Z1 the group still needs a recovery, though it loses nothing by that.
+None in format.
+
+## What is left
+
+In the case of Z1 the group still needs a recovery, though it lost nothing by that in the test. So the script that first showed it still fails, and Z1 stays a known issue
+(`TestAGroupThatALayoutTakesAVouchedVoterFromGoesOnByItself`). To heal by itself, a vouched replica would have to go on running where the layout no longer wants it. That was not tried.
