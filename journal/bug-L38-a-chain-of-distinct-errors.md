@@ -10,6 +10,6 @@ Found by a tester, by reading.
 
 **Test.** `TestAChainOfErrorsWithDistinctCodesIsRecordedWithLittleWork` counts allocations.
 
-**Cost.** None.
+**Cost.** All levels are now decoded, where the first would often do. The test of G4, which records chains of two codes at 40 depths, took 1.4 to 2 s in place of 0.3 s. To remember what was decoded across levels did not help.
 
 **Relatives.** The record of such a chain still grows faster than its length, since each of its causes has all those within it.
