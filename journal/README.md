@@ -185,6 +185,14 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [H9](bug-H9-watch-cursor.md) | `keelson kv watch` printed a cursor beyond a change that it had failed to print. |
 | [H12](bug-H12-dev-after-a-removal.md) | `keelson dev` never started again after `cluster remove`. |
 | [H13](bug-H13-forks-keep-children.md) | A fork lost a child's result. |
+| [I2](bug-I2-a-restore-onto-a-removed-machine.md) | A restore onto a machine that had been removed hung. |
+| [I3](bug-I3-a-marshaler-without-its-unmarshaler.md) | The Go SDK accepted a type that can be written and not read. |
+| [J2, U4](bug-J2-U4-an-epoch-of-another-history.md) | An epoch of an abandoned history was taken for an ancestor. |
+| [J3](bug-J3-zones-with-the-balancer-off.md) | With the balancer off, a zone that returned never got its replicas back. |
+| [J4](bug-J4-cluster-wait-and-groups-of-two.md) | `cluster wait` succeeded for groups of two. |
+| [J5](bug-J5-stale-reads-after-a-vouch.md) | After a vouch that lost entries, running clients' stale reads were never answered. |
+| [J6](bug-J6-a-late-copy-of-a-command.md) | An operator's command that had failed over applied a second time. |
+| [J7](bug-J7-release-ignores-its-time-out.md) | `workflow release` ignored `--timeout`. |
 | [K1](bug-K1-folder-left-behind.md) | A folder that was left behind voted. |
 | [K2](bug-K2-a-suspended-worker-runs-a-recorded-step.md) | A worker whose machine was suspended ran a recorded step again. |
 | [K4, lead 6, lead 7](bug-K4-lead6-lead7-forks.md) | A fork repeated a compensation that was under way. |
@@ -205,7 +213,20 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
 | [L26](bug-L26-a-removed-nodes-key-is-revoked.md) | The certificate of a removed node kept all its rights. |
 | [L27](bug-L27-an-idle-table-is-compacted.md) | An idle store kept the room of deleted values. |
+| [L32](bug-L32-a-vouched-site-repeats-a-request.md) | After a vouch, a site applied a request that it had refused. |
+| [L33](bug-L33-a-time-out-inside-a-step-is-dropped.md) | In Go, a time-out inside a step could be overrun. |
+| [L35](bug-L35-a-stopping-members-name.md) | A member that took the name of a stopping one never got streams. |
+| [L36](bug-L36-an-outage-of-reads-is-no-damage.md) | An outage of all reads was taken for damage. |
+| [L37](bug-L37-a-table-that-was-given-up.md) | A table that was given up counted as the newest. |
+| [L38](bug-L38-a-chain-of-distinct-errors.md) | A chain of 40 errors with distinct codes took 6 s to record. |
+| [L39](bug-L39-epochs-headers-and-cursors.md) | Two epochs were dropped, and two ambiguous inputs were accepted. |
+| [L40](bug-L40-idle-permits-of-jobs-with-a-run-id.md) | A job with a run id and no route kept idle permits. |
+| [L41](bug-L41-a-recovery-drops-settings-that-the-heir-has.md) | A recovery of the directory dropped settings that its heir had acknowledged. |
+| [L42](bug-L42-a-halted-node-is-asked-last.md) | A halted node answered the command line for a history that was given up. |
+| [L43](bug-L43-a-wait-tries-the-links.md) | `cluster wait` succeeded while two followers had no link. |
+| [L44](bug-L44-digests-of-two-histories.md) | A node that returned after a vouch set off a false report that states differ. |
 | [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
+| [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
 | [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
@@ -267,6 +288,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [X8](bug-X8-shares-for-tenants.md) | X8, continued: one token or namespace kept large values from all others. |
 | [X10, H11](bug-X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
 | [X11](bug-X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
+| [Y1](bug-Y1-the-version-of-an-input.md) | An input was stamped with the version of a worker that had not made it. |
+| [Y3](bug-Y3-a-second-round-of-calls-on-a-full-history.md) | A deploy amid a wide parallel step blocked its run, and so did large failures. |
+| [Y4](bug-Y4-fields-that-json-drops.md) | TypeScript lost a field to a `toJSON` with a list of names, and the fields of an array. |
+| [Z1, Z2](bug-Z1-Z2-members-that-a-vouch-gave-up.md) | A move that a vouch had given up left a group without a way on. |
+| [Z3](bug-Z3-a-backlog-beside-live-work.md) | A backlog that nobody pops slows another key's jobs. |
+| [Z4](bug-Z4-a-late-pop-woke-no-job.md) | A pop late in a large transaction never got a recalled job. |
 | [](bug-an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
 | [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
 | [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
