@@ -27,4 +27,4 @@ One look at the clock for each item, and two turns of the event loop for each 10
 ## Relatives
 
 - Go runs its leases in goroutines of their own.
-- Handlers that first wait for one common thing, and only then block, still run back to back, since the SDK does not resume them. So does one handler that blocks for longer than a lease.
+- Handlers that first wait for one common thing, and only then block, still run back to back, since the SDK does not resume them ([I1](bug-I1-an-await-before-the-blocking-part.md) has narrowed that). So does one handler that blocks for longer than a lease.

@@ -79,6 +79,44 @@ export function turnDue(): Promise<void> | undefined {
   return turning;
 }
 
+/** Is set from when one piece of the user's code is let go until the next may be. */
+let isTaken = false;
+let line: (() => void)[] | undefined;
+
+/**
+ * Is `turnDue` for code that runs beside other such code. One that begins with an await takes no time at first, so each piece is let go
+ * only when the last has gone as far as it can without I/O. A caller who is given a promise asks again.
+ */
+export function startDue(): Promise<void> | undefined {
+  if (isTaken) return new Promise((resolve) => line!.push(resolve));
+  const turn = turnDue();
+  if (turn) return turn;
+  isTaken = true;
+  if (!line) void serveLine();
+  return undefined;
+}
+
+/** Wakes one at a time, and in order. */
+async function serveLine(): Promise<void> {
+  line = [];
+  for (await drained(); line.length > 0;) {
+    for (const wake of line.splice(0)) {
+      for (let turn; (turn = turnDue());) await turn;
+      isTaken = false;
+      wake();
+      await drained();
+      isTaken = true;
+    }
+  }
+  [isTaken, line] = [false, undefined];
+}
+
+/** Hands an answer to the user's code when that may go on, since many answers come in one chunk. */
+export async function paced<T>(answer: T): Promise<T> {
+  for (let wait; (wait = startDue());) await wait;
+  return answer;
+}
+
 /** The reason for aborting what has ended anyway. Without one, each abort would make an error with a stack. */
 export const OVER = new Error("it is over");
 

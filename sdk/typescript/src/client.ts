@@ -2,7 +2,7 @@
 
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { childOf, ignore } from "./async.js";
+import { childOf, ignore, paced } from "./async.js";
 import { Connection } from "./driver/connection.js";
 import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
 import { MAX_TRACE_BYTES } from "./driver/limits.js";
@@ -207,8 +207,14 @@ export class Client {
     }
   }
 
-  /** @internal As W3C Trace Context asks, it drops what it cannot use. */
+  /** @internal An answer about a lease does not wait for its turn, since the next extension follows from it. */
   apply(command: CommandInit, signal?: AbortSignal, turn?: Turn): Promise<Reply> {
+    const reply = this.#applyTraced(command, signal, turn);
+    return command.effects?.some(({ kind }) => kind?.case === "extend" || kind?.case === "pop") ? reply : reply.then(paced);
+  }
+
+  /** As W3C Trace Context asks, it drops what it cannot use. */
+  #applyTraced(command: CommandInit, signal?: AbortSignal, turn?: Turn): Promise<Reply> {
     const { traceparent, tracestate = "" } = this.#trace?.() ?? {};
     if (traceparent?.length !== TRACEPARENT_LENGTH) return this.driver.apply(command, signal, turn);
     const fits = Buffer.byteLength(traceparent + tracestate) < MAX_TRACE_BYTES - 8;

@@ -1,4 +1,4 @@
-import { Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, turnDue, withGrace, within } from "./async.js";
+import { Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, startDue, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
@@ -90,7 +90,7 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
 
   // The handlers of the jobs in front may have blocked the event loop for much of the lease, or for all of it.
   const isDoubtful = () => leaseClock() >= Math.min(confirmed + leaseMs / 3, since + leaseMs);
-  for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : turnDue());) await wait;
+  for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : startDue());) await wait;
   if (handling.signal.aborted) {
     letGo();
     return client.driver.giveBack([job]);

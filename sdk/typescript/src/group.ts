@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { Bell, childOf, ignore, leaseClock, OVER, sleep, turnDue, withGrace, within } from "./async.js";
+import { Bell, childOf, ignore, leaseClock, OVER, sleep, startDue, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
@@ -214,7 +214,7 @@ class Member<R extends { offset: number }> {
           [reader.next, reader.epoch] = [record.offset, seen.epoch];
           // Otherwise a handler that kills its process would let the stream begin anew each time.
           while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
-          for (let turn; (turn = turnDue());) await turn;
+          for (let turn; (turn = startDue());) await turn;
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;

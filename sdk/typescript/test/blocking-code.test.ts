@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { keys, queue, runWorker, streams, workflow } from "keelson";
+import { keys, queue, runWorker, streams, workflow, type Client } from "keelson";
+import { paced } from "../src/async.js";
 import { eventually, open } from "./fixture.js";
 
 const BACKLOG = [0, 1, 2, 3, 4, 5];
@@ -89,4 +90,44 @@ test("a job whose lease ran out behind another's handler is not handled under th
   stop.abort();
   await consuming;
   assert.deepEqual(stale, []);
+});
+
+const preludes: Record<string, (client: Client) => unknown> = {
+  "a resolved promise": () => null,
+  "a read": (client) => values.lookup(client, "k"),
+  "a write": (client) => values.put(client, "k", 1),
+};
+
+for (const [name, prelude] of Object.entries(preludes)) {
+  test(`the event loop turns between handlers that first await ${name}`, async (t) => {
+    const client = await open(t);
+    const after = (blocker: Blocker) => async () => (await prelude(client), blocker.work());
+    const [ofJobs, ofRecords, ofSteps] = [new Blocker(), new Blocker(), new Blocker()];
+
+    for (const n of BACKLOG) await jobs.push(client, n, { route: "r" });
+    void jobs.consume(client, after(ofJobs), { route: "r" });
+    await ofJobs.check();
+
+    const names = BACKLOG.map((n) => `{s}${n}`);
+    for (const stream of names) await events.appendAll(client, stream, [1]);
+    void events.consume(client, "g", after(ofRecords), { streams: names });
+    await ofRecords.check();
+
+    const busy = workflow("busy", (run) => run.call("work", after(ofSteps)));
+    for (const n of BACKLOG) await busy.start(client, `{r}${n}`);
+    void runWorker(client, [busy]);
+    await ofSteps.check();
+  });
+}
+
+test("the answer to an extension does not wait in line behind blocking code", async (t) => {
+  const client = await open(t);
+  await jobs.push(client, 0, { route: "r" });
+  const job = await jobs.pop(client, { route: "r" });
+  let [extended, blocks] = [false, 0];
+  const line = Array.from({ length: 1000 }, async () => (await paced(0), extended || (blocks++, block(15))));
+  await jobs.extend(client, job, 60_000);
+  extended = true;
+  await Promise.all(line);
+  assert.ok(blocks < line.length);
 });

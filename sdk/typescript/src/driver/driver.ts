@@ -1,5 +1,5 @@
 import type { DescMessage, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, within, type Abort } from "../async.js";
+import { Backoff, ignore, paced, within, type Abort } from "../async.js";
 import { codeOf, invalid, KeelsonError, messageOf, refuse } from "../errors.js";
 import type { Partition } from "../gen/api/cluster_pb.js";
 import { CommandSchema, Consistency, QuerySchema, RequestIdSchema } from "../gen/api/command_pb.js";
@@ -15,6 +15,9 @@ import { MAX_COMMAND_BYTES, MAX_WAIT_MS } from "./limits.js";
 import { Request } from "./request.js";
 import { addressCommand, addressQuery, nameSlot } from "./route.js";
 import { Turns, type Prefetched, type Turn } from "./turn.js";
+
+/** The reads that handlers and steps make. */
+const PACED_QUERIES = new Set<string | undefined>(["get", "scan", "read", "describeStream"]);
 
 /** Bounds the effort to give back a job that nobody wants. Its lease covers the rest. */
 const RELEASE_TIMEOUT_MS = 5000;
@@ -232,7 +235,7 @@ export class Driver {
         if (query.consistency === Consistency.LINEARIZABLE && this.#lane(query.slot) === lane) {
           lane.effectsCovered = Math.max(lane.effectsCovered, heard);
         }
-        return reply;
+        return PACED_QUERIES.has(query.kind.case) ? paced(reply) : reply;
       } catch (error) {
         if (codeOf(error) !== Code.MOVED || this.owner(query.slot).slotEnd < query.slotEnd) throw error;
       } finally {

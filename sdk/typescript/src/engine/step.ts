@@ -1,5 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, leaseClock, never, turnDue } from "../async.js";
+import { Backoff, ignore, leaseClock, never, startDue } from "../async.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
@@ -230,7 +230,7 @@ export class Step {
     this.checkedMs = Date.now();
     if (this.#run.stopped) return Promise.resolve(undefined);
     const again = () => this.#try(policy, code, true, observed);
-    const due = turnDue();
+    const due = startDue();
     if (due) return due.then(again);
     if (!this.#lease.isSure) return this.#lease.changed.next().then(again);
     if (this.kind === StepKind.CALL) {
