@@ -71,7 +71,7 @@ func (s *supervisor) sweep(sweeps int64) (busy bool) {
 	s.now += sweeps
 	s.finders.sweep()
 	for _, l := range s.links {
-		l.arriving = l.trickled.Swap(false)
+		l.arriving = l.trickled.Swap(false) || l.conn.InSlowMessage()
 		l.pending, l.awaited, l.excused = false, false, l.arriving
 		busy = busy || l.arriving
 	}

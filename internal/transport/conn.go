@@ -23,6 +23,8 @@ const (
 	// somewhere else to go, and gives up in the time of an election. The other only tidies up.
 	dialerPatience   = 3
 	acceptorPatience = 7
+	// slowMessagePatience is for the middle of a slow message, which a new connection would have to begin anew.
+	slowMessagePatience = 15
 	// linger is how long Close waits for queued messages to be written.
 	linger = 100 * time.Millisecond
 )
@@ -47,6 +49,7 @@ var (
 type Conn struct {
 	socket   eagerSocket
 	in       reader                      // belongs to the goroutine that calls Receive
+	inSlow   atomic.Bool                 // see InSlowMessage
 	patience int                         // in beats
 	unneeded atomic.Pointer[func() bool] // see RestWhen
 	// These are nil unless SetMeter was called.

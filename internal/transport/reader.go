@@ -153,13 +153,13 @@ func (r *reader) measure(limit int) (count, end int, err error) {
 	return count, end, nil
 }
 
-// noteUnfinished is called before each read that is to go on with a message.
-func (r *reader) noteUnfinished() {
+// noteUnfinished is called before each read that is to go on with a message. It tells whether that is slow.
+func (r *reader) noteUnfinished() bool {
 	if r.begunAt.IsZero() {
 		r.begunAt = time.Now()
-	} else if time.Since(r.begunAt) >= slowMessageTime {
-		r.onSlow()
+		return false
 	}
+	return time.Since(r.begunAt) >= slowMessageTime
 }
 
 // noteSignal takes a length that was written in n bytes, which is how the kinds of ping differ.

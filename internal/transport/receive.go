@@ -22,10 +22,16 @@ func (c *Conn) Borrow() ([][]byte, error) { return c.receive(true) }
 // OnSlowMessage has f called whenever more has come of a message that is slow to arrive. It is for the goroutine that receives.
 func (c *Conn) OnSlowMessage(f func()) { c.in.onSlow = f }
 
+// InSlowMessage tells any goroutine whether such a message is still unfinished, on a connection that lives.
+func (c *Conn) InSlowMessage() bool { return c.inSlow.Load() }
+
 func (c *Conn) receive(borrow bool) ([][]byte, error) {
 	for {
 		resting, slow := c.in.resting, c.in.slow
 		msgs, err := c.in.split(borrow)
+		if c.inSlow.Load() && c.in.begunAt.IsZero() {
+			c.inSlow.Store(false)
+		}
 		if c.in.resting != resting {
 			c.hearRest(c.in.resting)
 		}
@@ -44,8 +50,9 @@ func (c *Conn) receive(borrow bool) ([][]byte, error) {
 		if err != nil {
 			return nil, c.abort(err)
 		}
-		if c.in.onSlow != nil && len(c.in.buf) > 0 {
-			c.in.noteUnfinished()
+		if c.in.onSlow != nil && len(c.in.buf) > 0 && c.in.noteUnfinished() {
+			c.inSlow.Store(true)
+			c.in.onSlow()
 		}
 		c.in.err = c.read()
 	}
@@ -69,6 +76,10 @@ func (c *Conn) read() error {
 	if c.in.slow {
 		c.hearPace(true)
 	}
+	patience := c.patience
+	if c.inSlow.Load() {
+		patience = slowMessagePatience
+	}
 	// The first deadline was set earlier, so it ends only part of a beat.
 	for silent := 0; ; silent++ {
 		n, err := c.socket.Read(space)
@@ -81,7 +92,7 @@ func (c *Conn) read() error {
 			return nil
 		case c.nextBeat():
 			silent = 0
-		case silent == c.patience:
+		case silent == patience:
 			return ErrSilent
 		}
 	}
@@ -97,5 +108,6 @@ func (c *Conn) abort(err error) error {
 	c.mu.Unlock()
 	_ = c.socket.Close() // frees a blocked writer
 	c.in = reader{err: err}
+	c.inSlow.Store(false)
 	return err
 }

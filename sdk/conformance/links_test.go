@@ -47,6 +47,8 @@ type frontRules struct {
 	narrow bool
 	// narrowBack has each carry only narrowBackBytesPerSecond toward its client.
 	narrowBack bool
+	// bursty has each stand still after every burstBytes toward its client.
+	bursty bool
 	// onAnswer, if set, may change an answer before the client gets it.
 	onAnswer func(*api.Call, *api.Answer) verdict
 }
@@ -69,6 +71,9 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 		f.addrs[node.Addr] = server.Listener.Addr().String()
 		if rules.narrow {
 			server.Listener = narrowListener{server.Listener}
+		}
+		if rules.bursty {
+			server.Listener = burstyListener{server.Listener}
 		}
 		if rules.narrowBack {
 			server.Listener = narrowBackListener{server.Listener}

@@ -102,3 +102,40 @@ func TestALargePageArrivesOverANarrowLink(t *testing.T) {
 		}
 	})
 }
+
+const burstBytes = 100_000
+
+type burstyListener struct{ net.Listener }
+
+func (l burstyListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &burstyConn{Conn: conn}, err
+}
+
+type burstyConn struct {
+	net.Conn
+	sent int
+}
+
+func (c *burstyConn) Write(p []byte) (int, error) {
+	if c.sent += len(p); c.sent > burstBytes {
+		c.sent = 0
+		time.Sleep(1500 * time.Millisecond) // That is longer than a link may otherwise be silent.
+	}
+	return c.Conn.Write(p)
+}
+
+func TestALargeAnswerArrivesOverALinkThatStalls(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 3, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const size = 5 * burstBytes / 2
+		f := startFronts(t, c, frontRules{narrowBack: true, bursty: true})
+		writer := client{startSubject(t, sdk), t, newPlace(c)}
+		writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", size)).value()
+		read := client{writer.subject, t, with(writer.options, "addr", f.first)}.begin(`read {"name": "s"}`).value()
+		if got := strings.Count(fmt.Sprint(read), "x"); got != size {
+			t.Errorf("read %d bytes", got)
+		}
+	})
+}

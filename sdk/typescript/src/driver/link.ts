@@ -23,6 +23,8 @@ const PATIENCE_BEATS = 3;
 const MAX_UNWRITTEN_BYTES = 1 << 20;
 /** How long a message has been arriving when it counts as slow. */
 const SLOW_MESSAGE_MS = 100;
+/** The patience in the middle of a slow message, which a new link would have to begin anew. */
+const SLOW_MESSAGE_BEATS = 15;
 /** Without the second, $NODE_TLS_REJECT_UNAUTHORIZED could have the token sent to anybody. */
 const STRICT_TLS = { minVersion: "TLSv1.3", rejectUnauthorized: true } as const;
 const GIVE_CA = "give the cluster's ca.crt (the option ca, or $KEELSON_CA)";
@@ -74,7 +76,7 @@ export class Link {
   openedMs = 0;
   workedMs = 0;
   neededMs = 0;
-  /** Hears whenever more has come of a message that is slow to arrive. */
+  /** Hears whenever more has come of a message that is slow to arrive, and at each beat until it is whole. */
   onSlowMessage: () => void = ignore;
   #onAnswer: (answer: Answer) => void = ignore;
   #onBroken: () => void = ignore;
@@ -84,6 +86,7 @@ export class Link {
   #flushing = false;
   #beats = 0;
   #silentBeats = 0;
+  #inSlowMessage = false;
 
   /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
   static open(addr: string, credentials: Credentials, signal: AbortSignal): Promise<Link> {
@@ -181,14 +184,17 @@ export class Link {
     this.#silentBeats = 0;
     try {
       for (const message of this.#reader.read(chunk)) this.#onAnswer(fromBinary(AnswerSchema, message));
-      if (this.#reader.unfinishedMs >= SLOW_MESSAGE_MS) this.onSlowMessage();
+      this.#inSlowMessage = this.#reader.unfinishedMs >= SLOW_MESSAGE_MS;
+      if (this.#inSlowMessage) this.onSlowMessage();
     } catch {
       this.#socket.destroy(); // whatever was asked is asked again on the next link
     }
   }
 
   #beat(): void {
-    if (++this.#silentBeats > PATIENCE_BEATS * (this.#reader.slow ? BEATS_IN_SLOW_BEAT : 1)) this.#socket.destroy();
+    if (this.#inSlowMessage) this.onSlowMessage();
+    const patience = Math.max(PATIENCE_BEATS * (this.#reader.slow ? BEATS_IN_SLOW_BEAT : 1), this.#inSlowMessage ? SLOW_MESSAGE_BEATS : 0);
+    if (++this.#silentBeats > patience) this.#socket.destroy();
     else if (++this.#beats % BEATS_IN_SLOW_BEAT === 0) this.#socket.write(SLOW_PING);
   }
 }

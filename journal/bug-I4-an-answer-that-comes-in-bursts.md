@@ -1,0 +1,15 @@
+# I4: a large answer that came in bursts never arrived
+
+Found by a second reader of the fix for [F8](bug-F7-F8-a-large-answer-on-a-narrow-link.md), on real processes.
+
+**How it showed.** A get of 1 MB never ended over TLS at 40 KB/s in TypeScript, or at 25 KB/s in both SDKs. Nor did it at 200 KB/s, if the link stood still for a second in every four.
+
+**Cause.** A link was excused only for the sweep after a read, and was closed after 600 to 800 ms without one. TLS hands on whole records of 16 KiB, so even a steady link has such gaps. Each new link began the answer anew.
+
+**Fix.** In both SDKs a link counts as arriving for as long as a slow message is unfinished, and may then be silent for 3 s.
+
+**Test.** `TestALargeAnswerArrivesOverALinkThatStalls`, for both SDKs. Without the fix it does not end.
+
+**Cost.** If a node is paused or cut off in the middle of a slow answer, the client leaves that link after about 3 s, and not after 0.8 s.
+
+**Relatives.** A link that stands still for over 3 s is still taken for dead. So is one that stalls before the answer has been arriving for 100 ms.
