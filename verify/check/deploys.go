@@ -136,8 +136,10 @@ func isHeldAsAFork(found *record.Op) bool { return strings.Contains(found.Value,
 
 // meddlings has what clients may have done to each run. It leaves out the operator's resumes.
 func meddlings(h *history) map[string][]*record.Op {
-	return groupBy(where(possible(h.ops[record.Control]), func(op *record.Op) bool { return op.Client != record.Auditor }), name)
+	return groupBy(where(possible(h.ops[record.Control]), byAClient), name)
 }
+
+func byAClient(op *record.Op) bool { return op.Client != record.Auditor }
 
 // pausesFound has each run's pauses. One that is found again, with no resume acknowledged in between, counts once.
 func pausesFound(h *history) map[string][]*record.Op {

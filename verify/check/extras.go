@@ -105,7 +105,7 @@ func chargesAreRefundedOnce(h *history, f *finding) {
 // A terminate may cross the start of a call. But one that was answered well before the code came to the call does not.
 func noCallBeginsAfterATerminate(h *history, f *finding) {
 	calls := groupBy(h.ops[record.Acted], name)
-	for _, terminate := range acked(h.of(record.Dawdler, record.Control)) {
+	for _, terminate := range where(acked(h.of(record.Dawdler, record.Control)), byAClient) {
 		late := where(calls[terminate.Name], func(call *record.Op) bool { return call.Start > terminate.End+leeway })
 		f.require(late == nil, "%v came after %v", late, terminate)
 	}

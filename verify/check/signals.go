@@ -85,7 +85,7 @@ func signalsAreReadOnceOrListed(h *history, f *finding) {
 
 // A cart begins with a wait, so the run that is started for a signal reads it, unless somebody stops that run.
 func signalsWithAStartReachARun(h *history, f *finding) {
-	stopped := first(possible(h.of(record.Cart, record.Control, record.Launch)), name)
+	stopped := first(where(possible(h.of(record.Cart, record.Control, record.Launch)), func(op *record.Op) bool { return op.Value != "resume" || byAClient(op) }), name)
 	for signal, s := range fates(h) {
 		for _, send := range s.sends {
 			if send.Workflow == "" {
