@@ -16,3 +16,5 @@ A copy whose number is there is refused as a conflict if it would change the lay
 
 **What is left.** A vouch and a recovery must work without the directory, and are not covered. A late copy of either is judged afresh, so it is refused unless groups wait again for the very nodes that it names. That was read from the code, and not run.
 A command that fails with an unknown outcome may still apply once, at any later time.
+
+At first this broke `cluster refuse`, whose second change of the layout was taken for a late copy of its first. `TestAStepThatKillsItsPartitionFailsInItsRun` showed that.

@@ -105,7 +105,12 @@ func TestAMachineThatWasRemovedFromASecureClusterJoinsAgain(t *testing.T) {
 	for added.Up() {
 		l.add()
 	}
-	l.check(added.Join(l.ctx), l.AwaitHealthy(l.ctx))
+	l.check(added.Join(l.ctx))
+	for added.ID() == 0 || added.ID() == first {
+		l.add()
+		l.NewestLayout(l.ctx)
+	}
+	l.check(l.AwaitHealthy(l.ctx))
 	if added.ID() <= first {
 		t.Fatalf("it was node %d, and is node %d", first, added.ID())
 	}

@@ -36,7 +36,8 @@ func (s clusterService) Refuse(ctx context.Context, wish *api.Refuse) (*api.Quar
 			return nil, brokeOff("node %d has not heard of the refusal, so the replicas stay closed: run this again", id)
 		}
 	}
-	_, err = s.Reopen(ctx, &api.Reopen{Partition: wish.Partition})
+	// The request's id is used up by now.
+	_, err = s.change(ctx, func(layout *api.Layout) *api.Error { return placement.Reopen(layout, wish.Partition) })
 	return quarantine, err
 }
 
