@@ -65,7 +65,7 @@ func noRunIsBlocked(h *history, f *finding) {
 // An operator resumes what it finds paused, so that all work can end. That must hide nothing, so each pause needs a reason.
 func noRunNeedsAnOperator(h *history, f *finding) {
 	controls, vouches := meddlings(h), h.of(record.Vouch, record.Fault)
-	requests := first(h.of("", record.Start, record.Launch, record.Fork), name)
+	requests := groupBy(h.of("", record.Start, record.Launch, record.Fork), name)
 	forkMayBeHeld, called := reasonsToHoldAFork(h), first(charges(h), name)
 	for id, pauses := range pausesFound(h) {
 		held := 0
@@ -75,8 +75,8 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 				// A vouch may hold, once, a run that a lost history could have had. A courier's start is not recorded under its id.
 				held++
 				reasons := where(vouches, func(vouch *record.Op) bool {
-					if request := requests[id]; request != nil {
-						return vouch.Start < found.Start && sentAt(h, request) < lostAt(h, vouch)+leeway
+					if starts := possible(requests[id]); starts != nil {
+						return vouch.Start < found.Start && slices.ContainsFunc(starts, func(start *record.Op) bool { return sentAt(h, start) < lostAt(h, vouch)+leeway })
 					}
 					return vouch.Start < found.Start && h.at(time.Unix(0, found.Number)) < lostAt(h, vouch)+longestRequest
 				})

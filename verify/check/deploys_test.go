@@ -128,6 +128,7 @@ var deployForgeries = []forgery{
 		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
 		s.now += time.Second
 		s.then(record.Op{Kind: record.Fault, Name: record.SetClock, Node: "fast", Span: time.Minute}).End += time.Second
+		s.then(record.Op{Kind: record.Start, Name: "r", Node: "other", Outcome: record.Unknown})
 		s.then(record.Op{Kind: record.Start, Name: "r", Node: either(s, "fast", "other")})
 		s.found(record.KeyInDoubt, record.OK)
 	}},
