@@ -105,6 +105,9 @@ var bugs = []bug{
 	{"overtaken-heir-keeps-all", []edit{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
+	{"heir-doubts-no-entry", []edit{
+		{"internal/replica/refound.go", "if !r.reachedMajority(last.term) {", "if false {"},
+	}},
 	{"refusal-fences-nobody", []edit{
 		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
 	}},
@@ -234,6 +237,7 @@ var pointedTests = map[string]pointedTest{
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
+	"heir-doubts-no-entry":            {"./internal/node", "TestAReaderSkipsNoRecordThatADeposedLeaderBringsBack"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"silent-node-holds-nothing":       {simulator, "TestANodeWithAnotherHistoryCountsAsEmpty"},
