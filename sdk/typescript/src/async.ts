@@ -79,41 +79,70 @@ export function turnDue(): Promise<void> | undefined {
   return turning;
 }
 
+/** Those who wait to be woken, in order. */
+class Line {
+  #front: (() => void)[] = [];
+  #back: (() => void)[] = [];
+
+  get isEmpty(): boolean {
+    return this.#front.length + this.#back.length === 0;
+  }
+
+  /** Resolves when the caller is woken, or as soon as the signal aborts. */
+  join(signal?: Abort): Promise<void> {
+    return new Promise((resolve) => {
+      const forget = onAbort(signal, resolve);
+      this.#back.push(() => (forget(), resolve()));
+    });
+  }
+
+  wakeFirst(): void {
+    if (this.#front.length === 0) [this.#front, this.#back] = [this.#back.reverse(), []];
+    this.#front.pop()?.();
+  }
+}
+
+/** The user's code waits to start, or for an answer. An urgent piece has waited to start already, and has news that will not keep. */
+export type Piece = "start" | "answer" | "urgent";
+
+const lines: Record<Piece, Line> = { start: new Line(), answer: new Line(), urgent: new Line() };
 /** Is set from when one piece of the user's code is let go until the next may be. */
 let isTaken = false;
-let line: (() => void)[] | undefined;
+let isServing = false;
 
 /**
  * Is `turnDue` for code that runs beside other such code. One that begins with an await takes no time at first, so each piece is let go
  * only when the last has gone as far as it can without I/O. A caller who is given a promise asks again.
  */
-export function startDue(): Promise<void> | undefined {
-  if (isTaken) return new Promise((resolve) => line!.push(resolve));
+export function startDue(piece: Piece = "start", signal?: Abort): Promise<void> | undefined {
+  if (isTaken) return lines[piece].join(signal);
   const turn = turnDue();
   if (turn) return turn;
   isTaken = true;
-  if (!line) void serveLine();
+  if (!isServing) void serveLines();
   return undefined;
 }
 
-/** Wakes one at a time, and in order. */
-async function serveLine(): Promise<void> {
-  line = [];
-  for (await drained(); line.length > 0;) {
-    for (const wake of line.splice(0)) {
-      for (let turn; (turn = turnDue());) await turn;
-      isTaken = false;
-      wake();
-      await drained();
-      isTaken = true;
-    }
+/** Wakes one at a time, the urgent first. Of starts and answers, those that have used up a slice come second in the next. */
+async function serveLines(): Promise<void> {
+  isServing = true;
+  const { start, answer, urgent } = lines;
+  let [order, last] = [[urgent, answer, start], start];
+  for (await drained(); order.some((line) => !line.isEmpty);) {
+    for (let turn; (turn = turnDue()); await turn) order = last === start ? [urgent, answer, start] : [urgent, start, answer];
+    const next = order.find((line) => !line.isEmpty)!;
+    if (next !== urgent) last = next;
+    isTaken = false;
+    next.wakeFirst();
+    await drained();
+    isTaken = true;
   }
-  [isTaken, line] = [false, undefined];
+  isTaken = isServing = false;
 }
 
-/** Hands an answer to the user's code when that may go on, since many answers come in one chunk. */
-export async function paced<T>(answer: T): Promise<T> {
-  for (let wait; (wait = startDue());) await wait;
+/** Hands an answer to the user's code when that may go on, since many answers come in one chunk, or else when the signal aborts. */
+export async function paced<T>(answer: T, signal?: Abort): Promise<T> {
+  for (let wait; !signal?.aborted && (wait = startDue("answer", signal));) await wait;
   return answer;
 }
 

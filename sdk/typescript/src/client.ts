@@ -210,7 +210,8 @@ export class Client {
   /** @internal An answer about a lease does not wait for its turn, since the next extension follows from it. */
   apply(command: CommandInit, signal?: AbortSignal, turn?: Turn): Promise<Reply> {
     const reply = this.#applyTraced(command, signal, turn);
-    return command.effects?.some(({ kind }) => kind?.case === "extend" || kind?.case === "pop") ? reply : reply.then(paced);
+    if (command.effects?.some(({ kind }) => kind?.case === "extend" || kind?.case === "pop")) return reply;
+    return reply.then((answer) => paced(answer, signal));
   }
 
   /** As W3C Trace Context asks, it drops what it cannot use. */

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keys, queue, runWorker, streams, workflow, type Client } from "keelson";
-import { paced } from "../src/async.js";
+import { paced, startDue } from "../src/async.js";
 import { eventually, open } from "./fixture.js";
 
 const BACKLOG = [0, 1, 2, 3, 4, 5];
@@ -130,4 +130,50 @@ test("the answer to an extension does not wait in line behind blocking code", as
   extended = true;
   await Promise.all(line);
   assert.ok(blocks < line.length);
+});
+
+/** Puts `length` pieces of blocking code in line. Those whose turn comes after `end` take no time, and `end` counts them. */
+function backlog(length: number, ms: number, turn: () => Promise<unknown>): { end(): Promise<number> } {
+  let [ended, left] = [false, length];
+  const line = Array.from({ length }, async () => (await turn(), ended || (left--, block(ms))));
+  return { end: () => ((ended = true), Promise.all(line).then(() => left)) };
+}
+
+async function start(): Promise<void> {
+  for (let wait; (wait = startDue());) await wait;
+}
+
+test("answers do not wait for all the handlers that have yet to start", async (t) => {
+  const client = await open(t);
+  const handlers = backlog(1000, 15, start);
+  await values.put(client, "k", 1);
+  await values.get(client, "k");
+  assert.ok((await handlers.end()) > 0);
+});
+
+test("a handler does not wait to start for all the answers", async () => {
+  const answers = backlog(100, 15, () => paced(0));
+  await start();
+  assert.ok((await answers.end()) > 0);
+});
+
+test("a signal ends an answer's wait in line", async () => {
+  const [answers, stop] = [backlog(100, 15, () => paced(0)), new AbortController()];
+  const answer = paced("answer", stop.signal);
+  stop.abort();
+  assert.equal(await answer, "answer");
+  assert.ok((await answers.end()) > 0);
+});
+
+test("a call begins though a round of the handlers takes longer than its news from home lasts", async (t) => {
+  const client = await open(t);
+  let [began, rounds] = [false, 100];
+  const called = workflow("called", (run) => run.call("work", () => void (began = true)));
+  await called.start(client, "a");
+  const handlers = BACKLOG.map(async (n) => {
+    for (; !began && rounds > 0; n === 0 && rounds--) (await start(), block(30));
+  });
+  void runWorker(client, [called]);
+  await Promise.all(handlers);
+  assert.ok(began);
 });

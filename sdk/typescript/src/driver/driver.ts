@@ -235,7 +235,7 @@ export class Driver {
         if (query.consistency === Consistency.LINEARIZABLE && this.#lane(query.slot) === lane) {
           lane.effectsCovered = Math.max(lane.effectsCovered, heard);
         }
-        return PACED_QUERIES.has(query.kind.case) ? paced(reply) : reply;
+        return PACED_QUERIES.has(query.kind.case) ? paced(reply, signal) : reply;
       } catch (error) {
         if (codeOf(error) !== Code.MOVED || this.owner(query.slot).slotEnd < query.slotEnd) throw error;
       } finally {

@@ -1,5 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, leaseClock, never, startDue } from "../async.js";
+import { Backoff, ignore, leaseClock, never, startDue, type Piece } from "../async.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
@@ -221,7 +221,13 @@ export class Step {
   }
 
   /** Runs the step's code once, unless the run has stopped or must make room. Nothing is awaited between the check of the lease and the code. */
-  #try(policy: Policy, code: (attempt: Attempt) => Promise<Product>, announced = false, observed = false): Promise<Product | undefined> {
+  #try(
+    policy: Policy,
+    code: (attempt: Attempt) => Promise<Product>,
+    announced = false,
+    observed = false,
+    piece: Piece = "start",
+  ): Promise<Product | undefined> {
     // If the worker dies, home can then name the step, and knows whether that was the last attempt which the policy allows.
     if (this.#run.probation?.alone && !announced) {
       const value = create(Probation_AttemptSchema, { step: this.name, last: this.failures + 1 >= policy.maxAttempts });
@@ -229,19 +235,20 @@ export class Step {
     }
     this.checkedMs = Date.now();
     if (this.#run.stopped) return Promise.resolve(undefined);
-    const again = () => this.#try(policy, code, true, observed);
-    const due = startDue();
+    const again = () => this.#try(policy, code, true, observed, piece);
+    const due = startDue(piece);
     if (due) return due.then(again);
     if (!this.#lease.isSure) return this.#lease.changed.next().then(again);
     if (this.kind === StepKind.CALL) {
-      if (this.#mustCheckWithHome) return this.#checkWithHome().then(again);
+      // At the end of a long line, the news would be too old again.
+      if (this.#mustCheckWithHome) return this.#checkWithHome().then(() => this.#try(policy, code, true, observed, "urgent"));
       if (this.#isCanceled) return Promise.resolve({ failure: canceledFailure(), permanent: true });
     }
     // This must settle, unlike standDown, or a call would keep its slot and its timer for ever.
     if (this.#run.mustMakeRoom) return Promise.resolve(void this.standDown());
     if (!observed && this.#lease.config.observe) {
       this.observe("starting");
-      return this.#try(policy, code, true, true); // The observer is the user's code, and may have taken long.
+      return this.#try(policy, code, true, true, piece); // The observer is the user's code, and may have taken long.
     }
     return Attempt.make(this.#run, this.name, policy.timeoutMs, code);
   }
