@@ -76,9 +76,13 @@ func encodeByType[T any](value T) ([]byte, error) {
 			return nil, invalidf("a %T could be stored, but never read back: %v", value, err)
 		}
 	}
-	if isOneWay(reflect.TypeFor[T]()) {
+	if lone := loneMethodsOf(reflect.TypeFor[T]()); lone.marshaler {
 		if err := checkRoundTrip[T](data); err != nil {
 			return nil, invalidf("a %T has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %v", value, err)
+		}
+	} else if lone.unmarshaler { // It may tidy what it reads, so the value need not come back the same.
+		if err := decodeJSON(data, new(T)); err != nil {
+			return nil, invalidf("a %T has an UnmarshalJSON or UnmarshalText in it that needs its MarshalJSON or MarshalText: %v", value, err)
 		}
 	}
 	return data, nil

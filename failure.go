@@ -301,7 +301,24 @@ func (r *recorder) marshalDetails(details any) ([]byte, error) {
 	if lost := lostField(reflect.ValueOf(details), true); lost != "" {
 		return nil, fmt.Errorf("it would be recorded without %s", lost)
 	}
-	return data, unmarshalDetails(data, reflect.New(reflect.TypeOf(details)).Interface())
+	back := reflect.New(reflect.TypeOf(details))
+	if err := unmarshalDetails(data, back.Interface()); err != nil || !loneMethodsOf(reflect.TypeOf(details)).marshaler {
+		return data, err
+	}
+	before, err := marshalWithoutErrors(details)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkWrittenAgain(before, func() ([]byte, error) { return marshalWithoutErrors(back.Elem().Interface()) }); err != nil {
+		return nil, fmt.Errorf("it has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %w", err)
+	}
+	return data, nil
+}
+
+// marshalWithoutErrors leaves out the errors within some details. They come back as failures, and each is checked by itself.
+func marshalWithoutErrors(details any) ([]byte, error) {
+	skip := jsonv2.MarshalFunc(func(*error) ([]byte, error) { return []byte("null"), nil })
+	return marshalWith(jsonv2.JoinOptions(jsonOptions, jsonv2.WithMarshalers(jsonv2.JoinMarshalers(skip, ownMarshalers))), details)
 }
 
 func unmarshalDetails(data []byte, into any) error {

@@ -9,51 +9,75 @@ import (
 	"sync"
 )
 
-// oneWayTypes remembers the answers of isOneWay. A program has only so many types.
-var oneWayTypes sync.Map
+// loneMethods tells which methods JSON would meet, in a value of some type, that lack their other half.
+type loneMethods struct{ marshaler, unmarshaler bool }
 
-// isOneWay tells whether JSON would meet, in a value of type t, a marshaler that lacks the matching unmarshaler.
-func isOneWay(t reflect.Type) bool {
-	known, ok := oneWayTypes.Load(t)
+// knownLoneMethods remembers the answers of loneMethodsOf. A program has only so many types.
+var knownLoneMethods sync.Map
+
+func loneMethodsOf(t reflect.Type) loneMethods {
+	known, ok := knownLoneMethods.Load(t)
 	if !ok {
-		known = hasLoneMarshaler(t, map[reflect.Type]bool{})
-		oneWayTypes.Store(t, known)
+		var found loneMethods
+		found.search(t, map[reflect.Type]bool{})
+		known = found
+		knownLoneMethods.Store(t, known)
 	}
-	return known.(bool)
+	return known.(loneMethods)
 }
 
-func hasLoneMarshaler(t reflect.Type, seen map[reflect.Type]bool) bool {
+func (l *loneMethods) note(writes, reads bool) {
+	l.marshaler = l.marshaler || writes && !reads
+	l.unmarshaler = l.unmarshaler || reads && !writes
+}
+
+func (l *loneMethods) search(t reflect.Type, seen map[reflect.Type]bool) {
 	if seen[t] {
-		return false
+		return
 	}
 	seen[t] = true
-	switch pointer, kind := reflect.PointerTo(t), t.Kind(); {
-	case pointer.Implements(reflect.TypeFor[json.Marshaler]()):
-		return !pointer.Implements(reflect.TypeFor[json.Unmarshaler]())
-	case hasOwnJSON(pointer):
-		return !isTextUnmarshaler(t)
-	case kind == reflect.Pointer, kind == reflect.Slice, kind == reflect.Array:
-		return hasLoneMarshaler(t.Elem(), seen)
-	case kind == reflect.Map:
-		return hasLoneMarshaler(t.Key(), seen) || hasLoneMarshaler(t.Elem(), seen)
-	case kind == reflect.Struct:
-		return slices.ContainsFunc(membersOf(t), func(m jsonMember) bool { return m.isData() && hasLoneMarshaler(m.Type, seen) })
+	pointer := reflect.PointerTo(t)
+	writesJSON := pointer.Implements(reflect.TypeFor[json.Marshaler]())
+	l.note(writesJSON, decodesItself(t))
+	if !writesJSON {
+		l.note(isTextMarshaler(pointer), isTextUnmarshaler(t))
 	}
-	return false
+	switch kind := t.Kind(); {
+	case hasOwnJSON(pointer):
+	case kind == reflect.Pointer, kind == reflect.Slice, kind == reflect.Array:
+		l.search(t.Elem(), seen)
+	case kind == reflect.Map:
+		l.note(isTextMarshaler(reflect.PointerTo(t.Key())), isTextUnmarshaler(t.Key())) // A key's JSON methods are not called.
+		l.search(t.Key(), seen)
+		l.search(t.Elem(), seen)
+	case kind == reflect.Struct:
+		for _, member := range membersOf(t) {
+			if member.isData() {
+				l.search(member.Type, seen)
+			}
+		}
+	}
 }
 
 // checkRoundTrip fails unless the T that is read from data would be written as the same JSON.
-func checkRoundTrip[T any](data []byte) (err error) {
+func checkRoundTrip[T any](data []byte) error {
+	back := new(T)
+	return checkWrittenAgain(data, func() ([]byte, error) {
+		if err := decodeJSON(data, back); err != nil {
+			return nil, err
+		}
+		return marshalJSON(back)
+	})
+}
+
+// checkWrittenAgain fails unless write gives the same JSON as data.
+func checkWrittenAgain(data []byte, write func() ([]byte, error)) (err error) {
 	defer func() { // The marshaler may be given a value that its author never makes, such as one with a nil in it.
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("what is read cannot be written: %v", cause)
 		}
 	}()
-	back := new(T)
-	if err := decodeJSON(data, back); err != nil {
-		return err
-	}
-	again, err := marshalJSON(back)
+	again, err := write()
 	if err != nil || slices.Equal(data, again) {
 		return err
 	}

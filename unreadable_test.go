@@ -1,6 +1,7 @@
 package keelson
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -101,5 +102,49 @@ func TestAMarshalerWithoutItsUnmarshalerIsRefusedUnlessTheValueComesBack(t *test
 	}
 	if got := storedAndRead(t, mixed{withTotal{1, 2}, struct{ Z, A int }{}}); got.Sum != (withTotal{1, 2}) {
 		t.Errorf("got %v", got)
+	}
+}
+
+type (
+	readLevel  int
+	readName   string
+	writtenKey int
+)
+
+func (*readLevel) UnmarshalText([]byte) error { return nil }
+
+func (n *readName) UnmarshalText(text []byte) error {
+	*n = readName(bytes.ToLower(text))
+	return nil
+}
+
+func (writtenKey) MarshalText() ([]byte, error) { return []byte("key"), nil }
+func (writtenKey) MarshalJSON() ([]byte, error) { return []byte("1"), nil }
+func (*writtenKey) UnmarshalJSON([]byte) error  { return nil }
+
+func TestAnUnmarshalerWithoutItsMarshalerIsRefusedUnlessItReadsTheValue(t *testing.T) {
+	isRefusedAtTheWrite(t, struct{ Level readLevel }{3})
+	isRefusedAtTheWrite(t, map[writtenKey]int{1: 1})
+	if got := storedAndRead(t, []readName{"Ann"}); got[0] != "ann" {
+		t.Errorf("got %v", got)
+	}
+}
+
+type owingError[T any] struct {
+	Owed T
+	Err  error
+}
+
+func (*owingError[T]) Error() string       { return "owing" }
+func (*owingError[T]) FailureCode() string { return "owing" }
+
+func TestAnErrorIsNotRecordedWithAFieldThatWouldComeBackChanged(t *testing.T) {
+	if data, err := new(recorder).marshalDetails(&owingError[writtenCents]{Owed: writtenCents{500}}); err == nil {
+		t.Errorf("it was recorded as %s", data)
+	}
+	for _, cause := range []error{nil, fmt.Errorf("wrapped: %w", ErrTimeout)} {
+		if _, err := new(recorder).marshalDetails(&owingError[withTotal]{withTotal{1, 2}, cause}); err != nil {
+			t.Error(err)
+		}
 	}
 }

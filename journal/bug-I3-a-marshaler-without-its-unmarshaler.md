@@ -13,4 +13,4 @@ Bytes in an interface are found by their kind, and through lists, maps and point
 
 **Cost.** One more decoding and encoding for each write of such a type, which was not timed. Such a marshaler must give the same JSON each time.
 
-**Relatives.** A marshaler that leaves out a field on purpose is still trusted, and so is a pair of methods that do not agree.
+**Relatives.** A marshaler that leaves out a field on purpose is still trusted, and so is a pair of methods that do not agree. [YY1](bug-YY1-more-methods-without-their-other-half.md) has three more cases.
