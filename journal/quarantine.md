@@ -59,4 +59,4 @@ That did not stop such a replica from leading, so it is now [fenced](bug-R5-S1-s
 - **Numbering items by kind.** Replicas that run out of memory little by little can die at different items. Refusing one can renumber
   those after it, so there is one count for the whole entry, and the command takes the earliest.
 - **Two kills from outside can meet one entry.** We had thought that too unlikely to matter. But a start replays the same entries at the same pace, so kills that come at the same moment of each start
-  are not independent. A chaos run (seed 7, on a starved machine) killed a node twice in 0.6 s, both times in an entry that it had applied before, and the sound replica stayed closed. Such an entry now needs six deaths.
+  are not independent. A chaos run (seed 7, on a starved machine) killed a node twice in 0.6 s, both times in an entry that it had applied before, and the sound replica stayed closed. Such an entry now needs six deaths, [also after a reboot](bug-W6-two-kills-after-a-reboot.md).

@@ -23,7 +23,7 @@ import (
 const (
 	// deathsBeforeQuarantine is more than one, since a busy replica is often within an entry when its process is killed.
 	deathsBeforeQuarantine = 2
-	// deathsOnAppliedEntry is for an entry that this node has applied before. That can kill it only if it now has less
+	// deathsOnAppliedEntry is for an entry that this node may have applied before. If so, that can kill it only if it now has less
 	// memory. More likely it is being killed from outside at the same moment of each start, and so in the same entry of its replay.
 	deathsOnAppliedEntry = 6
 	// quarantineFile is in the replica's folder. It carries the quarantine across a reboot, which erases witness.Progress.
@@ -79,8 +79,8 @@ func (h *Hosted) sitOutQuarantine(ctx context.Context) (err error) {
 func (h *Hosted) findQuarantine() (*api.Quarantine, error) {
 	progress := h.cfg.Progress
 	at, description, deaths := progress.CountDeath()
-	applied, _ := progress.EverApplied()
-	if deaths < deathsBeforeQuarantine || at.Index <= applied && deaths < deathsOnAppliedEntry {
+	_, mayHaveApplied := progress.EverApplied() // A reboot erases the lower bound.
+	if deaths < deathsBeforeQuarantine || at.Index <= mayHaveApplied && deaths < deathsOnAppliedEntry {
 		return h.loadQuarantine()
 	}
 	q := &api.Quarantine{

@@ -14,12 +14,31 @@ func TestAnEntryThatWasAppliedBeforeTakesMoreDeathsToQuarantine(t *testing.T) {
 		h, progress := new(Hosted), new(witness.Progress)
 		h.cfg.Progress, h.cfg.Replica.FS = progress, vfs.NewMem()
 		h.layout.Store(new(api.Layout))
+		progress.NoteBoot(0)
 		progress.Begin(1, 7)
 		progress.End()
 		for deaths := 1; deaths <= want; deaths++ {
 			progress.Begin(1, index)
 			if q, err := h.findQuarantine(); err != nil || (q != nil) != (deaths == want) {
 				t.Errorf("after %d deaths on entry %d, the quarantine is %v, with the error %v", deaths, index, q, err)
+			}
+		}
+	}
+}
+
+// A reboot erases the record of what was applied, so any entry of the replay may have been.
+func TestAnEntryThatIsReplayedAfterARebootTakesMoreDeathsToQuarantine(t *testing.T) {
+	for name, hasServed := range map[string]bool{"before the replica has served": false, "afterwards": true} {
+		h, progress := new(Hosted), new(witness.Progress)
+		h.cfg.Progress, h.cfg.Replica.FS = progress, vfs.NewMem()
+		h.layout.Store(new(api.Layout))
+		if hasServed {
+			progress.NoteBoot(7)
+		}
+		for deaths := 1; deaths <= deathsOnAppliedEntry; deaths++ {
+			progress.Begin(1, 7)
+			if q, err := h.findQuarantine(); err != nil || (q != nil) != (deaths == deathsOnAppliedEntry) {
+				t.Errorf("%s: after %d deaths, the quarantine is %v, with the error %v", name, deaths, q, err)
 			}
 		}
 	}
