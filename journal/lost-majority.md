@@ -32,7 +32,7 @@ Three numbers leap, by a multiple of the count, so that a second recovery from a
 | the log's index | a stale read would wait for an index that its client has seen, and an old snapshot could pass for a new one |
 | the views' counter | versions and fencing tokens would repeat, and receivers would drop new relay messages as duplicates |
 
-The counter's leap [stops at the time in microseconds](two-histories.md#counters), which a restore relies on.
+The counter's leap [stops at the time in microseconds](two-histories.md#counters), which a restore relies on. Since [ZZ1](bug-ZZ1-a-disk-from-before-a-recovery.md), the clock takes the place of the first multiple.
 
 The new half of a split always counts one recovery more than the old half. It is then made anew at its own heir, whether it was born before the loss, from a fork in the
 heir's log, or from a second fork.

@@ -76,6 +76,7 @@ The same argument covers nodes that are all put back together, or that have all 
 A restore sets each partition's counter to the time in microseconds. Two restores of one backup share nothing but the clock, so no rule can do without one. That works
 only while no counter is ahead of the time, and a recovery added 10¹², which is eleven and a half days. Now its leap stops at the heir's clock. Before a first restore a
 counter is decades behind the time, so there the leap still needs no clock. Leaping to the time in every recovery would have let one fast clock spoil any cluster's next restore.
+Since [ZZ1](bug-ZZ1-a-disk-from-before-a-recovery.md) every leap goes by the clock, but stays thirty years behind it until the first restore.
 
 The time of a restore was the log time of each partition's first entry. That may still be the backup's own, if one of the first two clocks that the leader reads is slow, and then
 two restores gave out the same numbers. Now it is the median of all the new nodes' clocks, and is part of the layout. An heir leaps from that time if it has

@@ -48,6 +48,9 @@ func (m *machine) Lead(leading bool) {
 	m.host.Leading(leading)
 }
 
+// The views take a recovery's leap out of the indexes that clients are told, so the two sizes must be equal.
+var _ [replica.LeapSize - state.RecoveryLeap]struct{} = [0]struct{}{}
+
 func (m *machine) Leap(times uint64) {
 	m.views.Leap(times*replica.LeapSize, m.layout.RestoredMs, m.host.Wall().UnixMilli())
 }

@@ -90,7 +90,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 		// A vouch may have given up entries since the last one here. They gave out less than a number for each microsecond,
 		// even if they include the leap of an earlier vouch.
 		now := at.Now + at.Lag
-		tx.Leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, now)
+		tx.leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, 0, now)
 	}
 	tx.noteAgreement(at)
 	tx.age(at)
@@ -169,23 +169,56 @@ func (tx *Tx) Next() uint64 {
 // Last is the highest number that Next has given.
 func (tx *Tx) Last() uint64 { return tx.head.Counter }
 
-// Leap passes over numbers that lost entries may have given out.
+// RecoveryLeap is what a recovery adds to the log's index, for itself and for each earlier one that its heir has missed.
+const RecoveryLeap = 1_000_000_000_000
+
+// Leap is for a recovery, which adds by to the log's index. It passes over numbers that lost entries may have given out.
+// The heir of a recovery that this state has missed may have had a fast clock, so its share of by is added to the time.
+func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
+	tx.head.SkippedIndexes += by
+	tx.leap(by, by-min(by, RecoveryLeap), restoredMs, nowMs)
+}
+
+// leap takes the counter and the shown index to marks that rise with the time, and beyond them by margin. So it also passes
+// the leap of a history of which this state knows nothing. If the clock is behind the state itself, or a mark has
+// been passed already, a clock is or was wrong, and it adds by instead.
 //
 // A restore relies on the counter never being ahead of the time in microseconds. No partition gives out a number
 // in every microsecond, so only a leap could take it there. It therefore stops at nowMs, which by the same rule
-// is past every lost number. A clock that is behind the state itself is wrong, and is ignored.
+// is past every lost number.
 //
 // If the cluster was restored, the lost entries may include the one that raised the counter to restoredMs.
-func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
-	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
-	tx.head.Counter = max(tx.head.Counter, uint64(restoredMs)*1000)
-	if now := uint64(nowMs) * 1000; nowMs > tx.head.NowMs && now > tx.head.Counter {
-		by = min(by, now-tx.head.Counter)
+func (tx *Tx) leap(by, margin uint64, restoredMs, nowMs int64) {
+	clockIsAhead, atMs := nowMs > tx.head.NowMs, max(nowMs, tx.head.NowMs)
+	now := uint64(atMs) * 1000
+	pass := func(from, mark uint64) uint64 {
+		if clockIsAhead && mark > from {
+			return mark + margin
+		}
+		return max(from, mark) + by
 	}
-	tx.head.Counter += by
+	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
+	from := max(tx.head.Counter, uint64(restoredMs)*1000)
+	tx.head.Counter = pass(from, counterMark(from, now))
+	if clockIsAhead && now > from {
+		tx.head.Counter = min(tx.head.Counter, now)
+	}
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
-	tx.noteLoss(max(nowMs, tx.head.NowMs))
-	tx.head.IndexLeap = max(tx.head.IndexLeap, uint64(tx.head.LastLossMs)*1000)
+	tx.noteLoss(atMs)
+	tx.head.IndexLeap = max(pass(tx.head.IndexLeap, now), tx.head.SkippedIndexes)
+}
+
+// counterMark is where a counter leaps to at a time in microseconds. Until a restore has taken it to the time,
+// it stays thirty years behind, so that a fast clock at a leap does not spoil the next restore.
+func counterMark(counter, now uint64) uint64 {
+	const lag = 30 * 365 * 24 * 3600 * 1_000_000
+	if now < lag {
+		return 0
+	}
+	if counter > now-lag/2 {
+		return now
+	}
+	return now - lag
 }
 
 func (tx *Tx) noteLoss(atMs int64) {
@@ -194,8 +227,9 @@ func (tx *Tx) noteLoss(atMs int64) {
 }
 
 // IndexLeap is added to each log index that a client is told. It rises by more than lost entries can have
-// raised that sum, since no log gains an entry in every microsecond.
-func (tx *Tx) IndexLeap() uint64 { return tx.head.IndexLeap }
+// raised that sum, since no log gains an entry in every microsecond. It takes out what recoveries have added
+// to the log's index, since a disk from before one of them could not make up for that.
+func (tx *Tx) IndexLeap() uint64 { return tx.head.IndexLeap - tx.head.SkippedIndexes }
 
 // HadLoss tells whether LastLoss has ever had a value in this history. Other values are from one that was given up.
 func (tx *Tx) HadLoss(loss uint64) bool { return loss == 0 || slices.Contains(tx.head.Losses, loss) }

@@ -418,6 +418,8 @@ type Head struct {
 	Losses []uint64 `protobuf:"varint,125,rep,packed,name=losses,proto3" json:"losses,omitempty"`
 	// What is added to log indexes before clients are told them: the time of the last recovery or vouch, in microseconds.
 	IndexLeap uint64 `protobuf:"varint,126,opt,name=index_leap,json=indexLeap,proto3" json:"index_leap,omitempty"`
+	// What recoveries have added to the log's own index. It is taken out again before clients are told an index.
+	SkippedIndexes uint64 `protobuf:"varint,140,opt,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
 	// The outbox was not empty at some recovery, and may have had messages of a deposed leader.
 	InheritedMessages bool `protobuf:"varint,25,opt,name=inherited_messages,json=inheritedMessages,proto3" json:"inherited_messages,omitempty"`
 	// At each recovery, the counter leapt from the one to the other.
@@ -617,6 +619,13 @@ func (x *Head) GetLosses() []uint64 {
 func (x *Head) GetIndexLeap() uint64 {
 	if x != nil {
 		return x.IndexLeap
+	}
+	return 0
+}
+
+func (x *Head) GetSkippedIndexes() uint64 {
+	if x != nil {
+		return x.SkippedIndexes
 	}
 	return 0
 }
@@ -1279,7 +1288,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xc7\b\n" +
+	"restoredMs\"\xf1\b\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1311,7 +1320,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"lastLossMs\x12\x16\n" +
 	"\x06losses\x18} \x03(\x04R\x06losses\x12\x1d\n" +
 	"\n" +
-	"index_leap\x18~ \x01(\x04R\tindexLeap\x12-\n" +
+	"index_leap\x18~ \x01(\x04R\tindexLeap\x12(\n" +
+	"\x0fskipped_indexes\x18\x8c\x01 \x01(\x04R\x0eskippedIndexes\x12-\n" +
 	"\x12inherited_messages\x18\x19 \x01(\bR\x11inheritedMessages\x12\x1d\n" +
 	"\n" +
 	"leapt_from\x18\x14 \x03(\x04R\tleaptFrom\x12\x19\n" +
