@@ -295,13 +295,13 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [Y1](bug-Y1-the-version-of-an-input.md) | An input was stamped with the version of a worker that had not made it. |
 | [Y3](bug-Y3-a-second-round-of-calls-on-a-full-history.md) | A deploy amid a wide parallel step blocked its run, and so did large failures. |
 | [Y4](bug-Y4-fields-that-json-drops.md) | TypeScript lost a field to a `toJSON` with a list of names, and the fields of an array. |
-| [](bug-YY1-more-methods-without-their-other-half.md) | YY1: the Go SDK accepted more values that can be written and not read. |
-| [](bug-YY2-YY4-one-line-for-all.md) | YY2 and YY4: in TypeScript, answers and calls waited behind a whole backlog. |
-| [](bug-YY3-blocks-after-an-outside-await.md) | YY3: in TypeScript, blocks that follow an outside await add up. |
+| [YY1](bug-YY1-more-methods-without-their-other-half.md) | The Go SDK accepted more values that can be written and not read. |
+| [YY2, YY4](bug-YY2-YY4-one-line-for-all.md) | In TypeScript, answers and calls waited behind a whole backlog. |
+| [YY3](bug-YY3-blocks-after-an-outside-await.md) | In TypeScript, blocks that follow an outside await add up. |
 | [Z1, Z2](bug-Z1-Z2-members-that-a-vouch-gave-up.md) | A move that a vouch had given up left a group without a way on. |
 | [Z3](bug-Z3-a-backlog-beside-live-work.md) | A backlog that nobody pops slows another key's jobs. |
 | [Z4](bug-Z4-a-late-pop-woke-no-job.md) | A pop late in a large transaction never got a recalled job. |
-| [](bug-ZZ1-a-disk-from-before-a-recovery.md) | ZZ1: going on from a disk from before a recovery gave out versions and epochs again, or lower ones. |
+| [ZZ1](bug-ZZ1-a-disk-from-before-a-recovery.md) | Going on from a disk from before a recovery gave out versions and epochs again, or lower ones. |
 | [](bug-an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
 | [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
 | [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
