@@ -302,7 +302,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [Z3](bug-Z3-a-backlog-beside-live-work.md) | A backlog that nobody pops slows another key's jobs. |
 | [Z4](bug-Z4-a-late-pop-woke-no-job.md) | A pop late in a large transaction never got a recalled job. |
 | [ZZ1](bug-ZZ1-a-disk-from-before-a-recovery.md) | Going on from a disk from before a recovery gave out versions and epochs again, or lower ones. |
-| [](bug-an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
+| [eviction](bug-an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
 | [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
 | [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
 | [lead 9](bug-lead9-abandoned-pop-across-a-split.md) | A pop that was abandoned across a split cost its job an attempt. |
