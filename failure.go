@@ -302,7 +302,7 @@ func (r *recorder) marshalDetails(details any) ([]byte, error) {
 		return nil, fmt.Errorf("it would be recorded without %s", lost)
 	}
 	back := reflect.New(reflect.TypeOf(details))
-	if err := unmarshalDetails(data, back.Interface()); err != nil || !loneMethodsOf(reflect.TypeOf(details)).marshaler {
+	if err := unmarshalDetails(data, back.Interface()); err != nil || !loneMethodsOf(reflect.TypeOf(details)).marshaler || writesFromLeftOutFields(details) {
 		return data, err
 	}
 	before, err := marshalWithoutErrors(details)
@@ -313,6 +313,15 @@ func (r *recorder) marshalDetails(details any) ([]byte, error) {
 		return nil, fmt.Errorf("it has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %w", err)
 	}
 	return data, nil
+}
+
+// writesFromLeftOutFields is true of an error whose own marshaler may use a field that is left out on purpose, as in its message.
+// What it writes then rightly differs once it has been read back.
+func writesFromLeftOutFields(details any) bool {
+	t := pointee(reflect.TypeOf(details))
+	_, writesItself := details.(json.Marshaler)
+	return writesItself && t.Kind() == reflect.Struct &&
+		slices.ContainsFunc(reflect.VisibleFields(t), func(f reflect.StructField) bool { return f.Tag.Get("json") == "-" })
 }
 
 // marshalWithoutErrors leaves out the errors within some details. They come back as failures, and each is checked by itself.

@@ -148,3 +148,21 @@ func TestAnErrorIsNotRecordedWithAFieldThatWouldComeBackChanged(t *testing.T) {
 		}
 	}
 }
+
+type statusError struct {
+	Status int   `json:"status"`
+	Err    error `json:"-"`
+}
+
+func (e *statusError) Error() string     { return fmt.Sprint(e.Status, ": ", e.Err) }
+func (*statusError) FailureCode() string { return "status" }
+
+func (e *statusError) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"status": e.Status, "message": e.Error()})
+}
+
+func TestAnErrorsOwnMarshalerMayWriteWhatComesFromAFieldThatIsLeftOut(t *testing.T) {
+	if _, err := new(recorder).marshalDetails(&statusError{402, errors.New("declined")}); err != nil {
+		t.Error(err)
+	}
+}

@@ -42,3 +42,16 @@ func TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem(t *testing.T)
 		}
 	})
 }
+
+// The heir had led and has restarted, so it cannot tell that its last entry was committed.
+func TestARecoveryThatLosesNothingSendsNoReaderBack(t *testing.T) {
+	heir := newPartition(t)
+	heir.DoubtNextEntry()
+	heir.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte("committed")}}))
+	reply, _ := heir.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{}}))
+	seen := reply.GetRead()
+	heir.Leap(1000, 0, 0)
+	if reply, _ = heir.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: seen.NextOffset}, Epoch: &seen.Epoch})); reply.Error != nil {
+		t.Errorf("the reader has missed nothing, and gets %v", reply.Error)
+	}
+}
