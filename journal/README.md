@@ -278,13 +278,13 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [V5, V6](bug-V5-V6-successors.md) | A run that waited for its id was not treated as a run. |
 | [V7](bug-V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
 | [VV1](bug-VV1-an-errors-own-marshaler.md) | An error whose marshaler wrote its message blocked its run. |
+| [VV2, VV3](bug-VV2-VV3-answers-that-wait-in-line.md) | In TypeScript, an answer's wait in line timed its call out, and a signal let all answers go at once. |
 | [W1](bug-W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
 | [W2](bug-W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
 | [W3](bug-W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |
 | [W4](bug-W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |
 | [W5](bug-W5-a-deposed-leaders-records-are-skipped.md) | After a recovery from a deposed leader, a reader skipped records. |
 | [W6](bug-W6-two-kills-after-a-reboot.md) | After a reboot, two kills from outside quarantined a sound replica. |
-| [WW1](bug-WW1-a-lossless-recovery-sends-readers-back.md) | A recovery that loses nothing sends readers back. |
 | [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
 | [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
 | [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |

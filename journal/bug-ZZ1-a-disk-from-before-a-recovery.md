@@ -22,3 +22,5 @@ A recovery from a disk that has missed a vouch now needs a clock that is ahead o
 depend on the clocks of two heirs, which is the likelier fault. `TestADiskFromBeforeTwoRecoveriesInOneGivesOutNoNumberAgain` is expected to fail.
 
 A running client that has heard of the recovery refuses nodes whose directory has not. It cannot tell them from nodes that were given up, so that stays, and the runbook says to restart such programs. The Go client's error still does not give that reason.
+
+A tester of this fix found that the open case is wider. After the 10¹² has been added, two recoveries from one later disk give out the same versions, as they did before the fix. By reading, a first heir whose clock is over eleven days fast is no longer passed by a second that has missed its recovery.

@@ -330,3 +330,8 @@ A second reader judged these. The two TypeScript files passed three runs, the si
 With the last two, the suite still catches the bugs. But nothing shows any more that the simulator's random seeds would, as it did at `83aab9c`.
 So both are now hunted by stories of the simulator, with all of its checks. `TestKillsAtAForkLeaveBothHalvesToAMajority` catches the second by a record at a used offset.
 `TestAGroupThatLeavesItsOnlyVoterBreaksNoPromise` is new, and catches the first in four seeds of six, by two leaders in one term. The tests in `replica` are still there.
+
+## A planted bug that the seeds no longer catch
+
+`roll-of-the-old-table` survived the first 195 seeds once members could be [readmitted](bug-K14-a-leader-readmits-a-rebooted-member.md), which may be why. It is now hunted by `TestOldDiskWhosePeersHaveAllLeft`, and two more tests in `replica` catch it.
+So nothing shows at present that the simulator would.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -63,55 +62,8 @@ func TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf(t *testing
 	}
 }
 
-// The majority puts another record where its deposed leader has one, and is lost. A reader has come to offset 2 there.
-func TestAReaderSkipsNoRecordThatADeposedLeaderBringsBack(t *testing.T) {
-	t.Parallel()
-	c := nodetest.Start(t, nodetest.Options{Nodes: 6, Partitions: 2, Replicas: 3})
-	site, other := c.Layout.Owner(0), c.Layout.DataPartitions()[1]
-	name := "s"
-	for c.Layout.Owner(api.NameSlot(api.DefaultNamespace, name)) != site {
-		name += "s"
-	}
-	addr := c.Layout.Addr(other.Nodes[0])
-	client, streams := connect(t, addr), apiconnect.NewStreamsClient(c.Client.At(addr))
-	record := func(text string) *api.Effect {
-		return &api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: name, Records: [][]byte{[]byte(text)}}}}
-	}
-	add := func(text string) {
-		_, err := client.Do(client.ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{record(text)}})
-		check(t, err)
-	}
-	add("first")
-	heir, followers := logAlone(t, c, client, site, name, record("alone"))
-	c.Stop(heir)
-	for _, i := range followers {
-		c.Restart(i)
-	}
-	add("lost")
-	for _, i := range followers {
-		c.Stop(i)
-	}
-	c.Restart(heir)
-	wish := &api.Recover{GiveUp: []uint32{uint32(followers[0] + 1), uint32(followers[1] + 1)}, Confirm: true}
-	c.Await("a recovery", func() bool {
-		_, err := apiconnect.NewClusterClient(c.Client.At(addr)).Recover(client.ctx, wish)
-		return err == nil
-	})
-	add("later")
-
-	read := func(offset uint64) (*api.ReadResult, error) {
-		return streams.Read(client.ctx, &api.ReadRequest{Stream: name, From: &api.ReadRequest_Offset{Offset: offset}, Epoch: new(uint64)})
-	}
-	if page, err := read(2); err == nil || !strings.Contains(err.Error(), "from offset 1 on") {
-		t.Errorf("from offset 2 the reader gets %v and the error %v, and is not sent back to offset 1", page, err)
-	}
-	if page, err := read(1); len(page.GetRecords()) != 2 {
-		t.Errorf("from offset 1 it gets %v and the error %v", page, err)
-	}
-}
-
-// logAlone stops a partition's followers, and has its leader log the value "unconfirmed", with any other effects. It gives the nodes' indexes.
-func logAlone(t *testing.T, c *nodetest.Cluster, through client, p *api.Partition, key string, also ...*api.Effect) (leader int, followers []int) {
+// logAlone stops a partition's followers, and has its leader log the value "unconfirmed". It gives the nodes' indexes.
+func logAlone(t *testing.T, c *nodetest.Cluster, through client, p *api.Partition, key string) (leader int, followers []int) {
 	replicaOn := func(i int) *api.ReplicaStatus {
 		status, _ := apiconnect.NewClusterClient(c.Client.At(c.Addrs[i])).LocalStatus(t.Context(), &api.Empty{})
 		if at := slices.IndexFunc(status.GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == p.Id }); at >= 0 {
@@ -139,7 +91,7 @@ func logAlone(t *testing.T, c *nodetest.Cluster, through client, p *api.Partitio
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: []byte("unconfirmed")}}}
-		_, _ = writer.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: append(also, put)}) // It gets no answer.
+		_, _ = writer.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}) // It gets no answer.
 		cancel()
 		writer.Close()
 		if logHolds(c.Dir(leader), "unconfirmed") {

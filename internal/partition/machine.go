@@ -18,9 +18,6 @@ func (m *machine) Load(s *store.Store) {
 
 func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
 	m.supervisor.begin(at.Term, index)
-	if m.MayBeReplaced(index) {
-		m.views.DoubtNextEntry()
-	}
 	applied, err := m.views.Apply(ViewTime(at, m.Format()), at.Term, data)
 	if err != nil {
 		panic(store.Failure{Err: err})

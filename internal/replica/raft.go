@@ -83,9 +83,6 @@ func (r *Replica) drain() {
 		if ready.HardState != nil {
 			r.term, r.commit = ready.GetTerm(), ready.GetCommit()
 		}
-		if r.soft.Lead != raft.None && r.soft.Lead != r.home.member {
-			r.followed = r.term
-		}
 		if r.soft.RaftState != raft.StateLeader || r.term != r.leader.term {
 			r.stopLeading()
 		}

@@ -87,25 +87,10 @@ func (r *Replica) refound() {
 	}
 	switch last := r.last(); {
 	case r.commit < last.index && !r.overtaken:
-		if !r.reachedMajority(last.term) {
-			r.unsureAfter, r.unsureUpTo = r.commit, last.index
-		}
 		r.commitUpTo(last.index)
 	case r.applied.index == r.commit && !r.flusher.running && !r.forks.unsettled:
 		r.leap()
 	}
-}
-
-// reachedMajority tells whether the entries that this replica has from a term are on a majority, if that term's leader has them too.
-func (r *Replica) reachedMajority(term uint64) bool {
-	hard, table := r.log.HardState(), confState(r.newestTable)
-	followed := r.followed == term || hard.GetTerm() == term && hard.GetVote() != r.home.member
-	return followed && len(table.Voters) <= 3 && len(table.VotersOutgoing) == 0
-}
-
-// MayBeReplaced is true of an entry that an heir applies, though the lost majority may have committed another in its place.
-func (r *Replica) MayBeReplaced(index uint64) bool {
-	return r.unsureAfter < index && index <= r.unsureUpTo
 }
 
 // leap writes the new group's first state, and starts from it.

@@ -46,10 +46,6 @@ type Replica struct {
 	soft   raft.SoftState
 	term   uint64
 	commit uint64
-	// followed is the last term in which this process has known another member to lead.
-	followed uint64
-	// These are for MayBeReplaced.
-	unsureAfter, unsureUpTo uint64
 
 	members     *replicapb.Members // as of applied; replaced, never changed
 	newestTable *replicapb.Members // the same, or a later one that another node has applied

@@ -20,11 +20,22 @@ func TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem(t *testing.T)
 	t.Run("versions after a recovery", func(t *testing.T) {
 		heir, majority := histories(t)
 		lost := majority.do(effect(&api.Put{Key: "k", Value: []byte("lost")})).GetPut().Version
-		heir.DoubtNextEntry()
 		heir.do(effect(&api.Put{Key: "k", Value: []byte("back")}))
 		heir.Leap(1000, 0, 0)
 		if reply, _ := heir.ask(query(&api.Get{Key: "k"})); reply.GetKey().GetVersion() == lost {
 			t.Errorf("two values have had the version %d", lost)
+		}
+	})
+	t.Run("records after a recovery", func(t *testing.T) {
+		heir, majority := histories(t)
+		majority.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte("lost")}}))
+		reply, _ := majority.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{}}))
+		seen := reply.GetRead()
+		heir.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte("back")}}))
+		heir.Leap(1000, 0, 0)
+		reply, _ = heir.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: seen.NextOffset}, Epoch: &seen.Epoch}))
+		if reply.Error.GetCode() != api.Code_CODE_TRUNCATED {
+			t.Errorf("the reader has skipped a record, and gets %v", reply)
 		}
 	})
 	t.Run("records after a vouch", func(t *testing.T) {
@@ -41,17 +52,4 @@ func TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem(t *testing.T)
 			t.Errorf("the reader has skipped a record, and gets %v", reply)
 		}
 	})
-}
-
-// The heir had led and has restarted, so it cannot tell that its last entry was committed.
-func TestARecoveryThatLosesNothingSendsNoReaderBack(t *testing.T) {
-	heir := newPartition(t)
-	heir.DoubtNextEntry()
-	heir.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte("committed")}}))
-	reply, _ := heir.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{}}))
-	seen := reply.GetRead()
-	heir.Leap(1000, 0, 0)
-	if reply, _ = heir.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: seen.NextOffset}, Epoch: &seen.Epoch})); reply.Error != nil {
-		t.Errorf("the reader has missed nothing, and gets %v", reply.Error)
-	}
 }

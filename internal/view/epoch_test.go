@@ -90,31 +90,3 @@ func TestAnOffsetFromAnAbandonedHistorySkipsNoRecord(t *testing.T) {
 		})
 	}
 }
-
-func TestAnEpochEndsBeforeTheFirstRecordOfADoubtedEntry(t *testing.T) {
-	p := newPartition(t)
-	add := func(stream string) { p.do(effect(&api.Append{Stream: stream, Records: make([][]byte, 1)})) }
-	read := func(stream string, offset, epoch uint64) *api.Reply {
-		reply, _ := p.ask(query(&api.Read{Stream: stream, From: &api.Read_Offset{Offset: offset}, Epoch: &epoch}))
-		return reply
-	}
-	add("s")
-	add("quiet")
-	for range 2 {
-		p.DoubtNextEntry()
-		add("s")
-	}
-	p.Leap(1000, 0, 0)
-	add("s")
-	refusal := read("s", 2, 0).Error
-	if refusal.GetCode() != api.Code_CODE_TRUNCATED || refusal.Offset != 1 {
-		t.Fatalf("a reader that has passed a doubted record gets the error %v", refusal)
-	}
-	if reply := read("quiet", 1, 0); reply.Error != nil {
-		t.Errorf("the reader of another stream gets %v", reply)
-	}
-	p.Leap(1000, 0, 0)
-	if reply := read("s", 4, refusal.Epoch); reply.Error != nil {
-		t.Errorf("after a second recovery, a reader of the first one's epoch gets %v", reply)
-	}
-}

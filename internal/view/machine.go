@@ -21,7 +21,6 @@ import (
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/stream"
 	"keelson.dev/keelson/internal/view/viewpb"
 	"keelson.dev/keelson/internal/view/workflow"
 )
@@ -204,15 +203,10 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	return out, nil
 }
 
-// DoubtNextEntry says that a Leap will follow, and that the lost history may have had another entry in the place of the next.
-// It changes nothing in the state before that Leap.
-func (m *Machine) DoubtNextEntry() { m.tx.Doubted = true }
-
 // Leap is for a state that goes on without entries which came after it. It is no entry, so only one replica may do it.
 func (m *Machine) Leap(by uint64, restoredMs, nowMs int64) {
 	m.tx.Leap(by, restoredMs, nowMs)
 	workflow.NoteLostEntries(m.tx)
-	stream.NoteLoss(m.tx)
 	m.tx.End()
 }
 

@@ -38,8 +38,6 @@ func TestReadersSkipNoRecordThatIsAppendedAfterARecovery(t *testing.T) {
 	}
 
 	write("kept")
-	// Only with a later entry does a leader's disk show that this one was committed.
-	users["go"].begin(`append {"name": %q, "values": ["later"]}`, nameIn(2, "other")).value()
 	check(t, c.AwaitCaughtUp(t.Context()))
 	check(t, hosts[0].Kill())
 	write("lost", "lost")

@@ -43,8 +43,6 @@ func TestAGroupSkipsNoRecordThatIsAppendedAfterARecovery(tt *testing.T) {
 	}
 
 	write("kept", 2)
-	// Only with a later entry does a leader's disk show that these were committed.
-	t.check(texts.Put(t.ctx, client, clients.KeyIn(t.Layout.Partition(2), "k"), "later"))
 	t.check(t.AwaitCaughtUp(t.ctx), hosts[0].Kill())
 	write("lost", 5)
 	_, err := consumeUpTo("lost-4")

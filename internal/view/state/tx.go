@@ -40,9 +40,6 @@ type Tx struct {
 	Tally Tally
 	// Claiming is the present entry's: see viewpb.Entry.
 	Claiming []uint64
-	// Doubted is set during an entry that view.Machine.DoubtNextEntry was called for. DoubtedAppends are those of all such entries, in order.
-	Doubted        bool
-	DoubtedAppends []StreamOffset
 
 	store    *store.Store
 	config   viewpb.Config
@@ -58,12 +55,6 @@ type Tx struct {
 	owed     []lender // those that have lent since the last Enter
 
 	retentionClockBefore int64
-}
-
-// StreamOffset is a place in a stream.
-type StreamOffset struct {
-	Namespace, Stream string
-	Offset            uint64
 }
 
 var (
@@ -106,7 +97,7 @@ func (tx *Tx) End() []Topic {
 	tx.writeCensus()
 	tx.Save(headKey, &tx.head)
 	tx.store.Recycle()
-	tx.applying, tx.Doubted = false, false
+	tx.applying = false
 	return tx.woken
 }
 

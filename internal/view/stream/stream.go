@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"sort"
-	"strings"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -75,10 +74,8 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	if s.First == s.End {
 		s.markFirst(s.markAt(tx, s.End))
 	}
-	s.beginEpoch(tx, s.End)
-	if tx.Doubted {
-		at := state.StreamOffset{Namespace: strings.Clone(tx.Namespace), Stream: strings.Clone(s.name), Offset: s.End}
-		tx.DoubtedAppends = append(tx.DoubtedAppends, at)
+	if n := len(s.Epochs); tx.LastLoss() != 0 && (n == 0 || s.Epochs[n-1].Epoch != tx.LastLoss()) {
+		s.Epochs = append(s.Epochs, &viewpb.StreamEpoch{Epoch: tx.LastLoss(), Offset: s.End})
 	}
 	first := s.End
 	record := state.Borrow[viewpb.StreamRecord](tx)
@@ -92,27 +89,6 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	s.save(tx)
 	tx.Wake(s.topic(tx))
 	return &api.AppendResult{FirstOffset: first, End: s.End}, nil
-}
-
-// beginEpoch notes where the present epoch begins, unless that is known.
-func (s *stream) beginEpoch(tx *state.Tx, offset uint64) {
-	if n := len(s.Epochs); tx.LastLoss() != 0 && (n == 0 || s.Epochs[n-1].Epoch != tx.LastLoss()) {
-		s.Epochs = append(s.Epochs, &viewpb.StreamEpoch{Epoch: tx.LastLoss(), Offset: offset})
-	}
-}
-
-// NoteLoss follows a recovery's leap. It gives the records of doubted entries to the new epoch,
-// since readers of an earlier one may have seen others at their offsets.
-func NoteLoss(tx *state.Tx) {
-	for _, at := range tx.DoubtedAppends {
-		tx.Enter(at.Namespace)
-		// The append may have been rolled back, or a split may have taken the stream.
-		if s := load(tx, at.Stream); at.Offset < s.End && tx.Owns(s.slot) {
-			s.beginEpoch(tx, at.Offset)
-			tx.Save(s.key(tx), &s.StreamHead)
-		}
-	}
-	tx.DoubtedAppends = nil
 }
 
 // Read returns a page of records. If there are none yet, it gives the topic to wait on.
@@ -206,13 +182,12 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 
 // endOfEpoch is the offset up to which the stream still has what it had in an earlier epoch.
 func (s *stream) endOfEpoch(epoch uint64) uint64 {
-	end := s.End
 	for _, later := range s.Epochs {
 		if later.Epoch > epoch {
-			end = min(end, later.Offset)
+			return later.Offset
 		}
 	}
-	return end
+	return s.End
 }
 
 // Describe tells what a stream keeps, and by which limits.

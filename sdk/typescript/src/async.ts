@@ -1,5 +1,6 @@
 // Small tools for waiting.
 
+import { enclosing } from "./enclosing.js";
 import { YoungMap } from "./young.js";
 
 /** Does for the SDK's own requests what an AbortController does, at a small part of the cost. */
@@ -142,7 +143,11 @@ async function serveLines(): Promise<void> {
 
 /** Hands an answer to the user's code when that may go on, since many answers come in one chunk, or else when the signal aborts. */
 export async function paced<T>(answer: T, signal?: Abort): Promise<T> {
-  for (let wait; !signal?.aborted && (wait = startDue("answer", signal));) await wait;
+  let endWait;
+  for (let wait; (wait = signal?.aborted ? startDue("urgent") : startDue("answer", signal)); await wait) {
+    endWait ??= enclosing.getStore()?.beginWait?.();
+  }
+  endWait?.();
   return answer;
 }
 

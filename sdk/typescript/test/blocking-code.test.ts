@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keys, queue, runWorker, streams, workflow, type Client } from "keelson";
 import { paced, startDue } from "../src/async.js";
+import { enclosing } from "../src/enclosing.js";
 import { eventually, open } from "./fixture.js";
 
 const BACKLOG = [0, 1, 2, 3, 4, 5];
@@ -176,4 +177,21 @@ test("a call begins though a round of the handlers takes longer than its news fr
   void runWorker(client, [called]);
   await Promise.all(handlers);
   assert.ok(began);
+});
+
+test("answers whose signals abort in line are still handed over one at a time", async () => {
+  const [blocker, stop] = [new Blocker(), new AbortController()];
+  const answers = BACKLOG.map(async () => (await paced(0, stop.signal), blocker.work()));
+  stop.abort();
+  await Promise.all(answers);
+  await blocker.check();
+});
+
+test("an attempt's clock stands still while its answer waits in line", async () => {
+  let [begun, ended] = [0, 0];
+  const answers = backlog(3, 15, () => paced(0));
+  const attempt = { beginWait: () => (begun++, () => void ended++) };
+  await enclosing.run(attempt as never, () => paced(0));
+  await answers.end();
+  assert.deepEqual([begun, ended], [1, 1]);
 });

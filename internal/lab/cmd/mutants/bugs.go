@@ -105,9 +105,6 @@ var bugs = []bug{
 	{"overtaken-heir-keeps-all", []edit{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
-	{"heir-doubts-no-entry", []edit{
-		{"internal/replica/refound.go", "if !r.reachedMajority(last.term) {", "if false {"},
-	}},
 	{"refusal-fences-nobody", []edit{
 		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
 	}},
@@ -233,11 +230,11 @@ type pointedTest struct{ pkg, name string }
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
 	"child-is-founded-twice":          {simulator, "TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone"},
+	"roll-of-the-old-table":           {"./internal/replica", "TestOldDiskWhosePeersHaveAllLeft"},
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
-	"heir-doubts-no-entry":            {"./internal/node", "TestAReaderSkipsNoRecordThatADeposedLeaderBringsBack"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"silent-node-holds-nothing":       {simulator, "TestANodeWithAnotherHistoryCountsAsEmpty"},
