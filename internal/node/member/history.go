@@ -134,7 +134,13 @@ func (m *Member) mustHalt(own, other *api.Layout) bool {
 	if directory.Supersedes(own, other) || own.HasForgotten(other.Version) {
 		return false // The other node halts, if either must.
 	}
-	return directory.Supersedes(other, own) || slices.ContainsFunc(own.PartitionsOn(m.ID), mayHaveOneVoter)
+	return directory.Supersedes(other, own) || slices.ContainsFunc(own.PartitionsOn(m.ID), m.mayBeOnlyVoter)
+}
+
+// mayBeOnlyVoter leaves out a node that a group of one only grows onto. That gets its vote together with a peer.
+func (m *Member) mayBeOnlyVoter(p *api.Partition) bool {
+	joins := slices.Contains(p.Arriving, m.ID) && len(p.Arriving) < len(p.Nodes) && len(p.Leaving) == 0
+	return mayHaveOneVoter(p) && !joins
 }
 
 // mayHaveOneVoter looks at the group both as it will be after any move, and as it was before.

@@ -85,3 +85,24 @@ func TestOnlyANodeThatWasAlwaysAloneHoldsNothing(t *testing.T) {
 		}
 	}
 }
+
+// A node may be killed before it has saved that the group has arrived. It is then one of the true side's majority.
+func TestANodeThatAGroupOfOneGrowsOntoDoesNotHalt(t *testing.T) {
+	for name, test := range map[string]struct {
+		group *api.Partition
+		node  uint32
+		halts bool
+	}{
+		"the first node":           {&api.Partition{Nodes: []uint32{1, 2, 3}, Arriving: []uint32{2, 3}}, 1, true},
+		"a new one":                {&api.Partition{Nodes: []uint32{1, 2, 3}, Arriving: []uint32{2, 3}}, 2, false},
+		"an heir":                  {&api.Partition{Nodes: []uint32{2, 3}, Arriving: []uint32{2, 3}}, 2, true},
+		"one that it has moved to": {&api.Partition{Nodes: []uint32{2, 3, 4}, Arriving: []uint32{2, 3, 4}, Leaving: []uint32{1}}, 2, true},
+	} {
+		m := new(Member)
+		m.ID = test.node
+		own := &api.Layout{Version: 5, Timeline: 1, Partitions: []*api.Partition{test.group}}
+		if halts := m.mustHalt(own, &api.Layout{Version: 2, Timeline: 2}); halts != test.halts {
+			t.Errorf("%s halts: %v", name, halts)
+		}
+	}
+}
