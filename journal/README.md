@@ -295,6 +295,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [X8](bug-X8-shares-for-tenants.md) | X8, continued: one token or namespace kept large values from all others. |
 | [X10, H11](bug-X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
 | [X11](bug-X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
+| [XX1](bug-XX1-an-error-that-is-trusted.md) | An error that is trusted can still lose a field. |
 | [Y1](bug-Y1-the-version-of-an-input.md) | An input was stamped with the version of a worker that had not made it. |
 | [Y3](bug-Y3-a-second-round-of-calls-on-a-full-history.md) | A deploy amid a wide parallel step blocked its run, and so did large failures. |
 | [Y4](bug-Y4-fields-that-json-drops.md) | TypeScript lost a field to a `toJSON` with a list of names, and the fields of an array. |

@@ -8,6 +8,6 @@ Found by `TestANodeWithAnotherHistoryStopsAndHarmsNoOther`, which failed once in
 
 **Fix.** A node that a group only grows onto does not halt for that group.
 
-**Test.** `TestANodeThatAGroupOfOneGrowsOntoDoesNotHalt`. The test that showed it is unchanged. No second reader has tried this fix.
+**Test.** `TestANodeThatAGroupOfOneGrowsOntoDoesNotHalt`. The test that showed it is unchanged. A second reader found no hole by reading.
 
-**Cost.** If that growth is itself the wrong history, such a node's replica goes on serving stale reads, as any other on the wrong side does.
+**Cost.** If that growth is itself the wrong history, such a node's replica goes on, as any other on the wrong side does. Two of them are a majority, and can take writes.
