@@ -32,10 +32,13 @@ func (t Time) latest() int64 { return max(t.Ceiling, t.Now+t.Lag) }
 // Uncertain tells whether log time may be far behind. That is so while clocks disagree, and too few answer to outvote the wrong one.
 func (t Time) Uncertain() bool { return t.latest() > t.Now+toleranceMs }
 
+// HasSmallLag tells whether log time may be taken for the true time, unless the latest clock is right.
+func (t Time) HasSmallLag() bool { return t.Lag <= toleranceMs }
+
 // After is the log time at which a delay ends, unless log time jumps far. The stamp was rounded down. It allows only for a small Lag,
 // since log time may never make up a large one, and the delay would then last that much longer.
 func (t Time) After(ms int64) int64 {
-	if t.Lag > toleranceMs {
+	if !t.HasSmallLag() {
 		return t.Now + ms + 1
 	}
 	return t.Now + t.Lag + ms + 1
@@ -66,6 +69,11 @@ func (t Time) UncertainUpTo() int64 {
 // on the aging clock shows which of them was right.
 func (tx *Tx) NoLaterThan(uncertainUpTo, aging int64) int64 {
 	return min(uncertainUpTo, tx.head.CeilingMs-(tx.Aging()-aging))
+}
+
+// WasFast tells whether NoLaterThan shows that the latest clock of that earlier entry was wrong.
+func (tx *Tx) WasFast(uncertainUpTo, aging int64) bool {
+	return tx.NoLaterThan(uncertainUpTo, aging) < uncertainUpTo-toleranceMs
 }
 
 // Proven is the log time at which a doubt ends, or at which to look at it again, or 0 for none. It moves if log time jumps, but once

@@ -220,3 +220,17 @@ func TestAForkKeepsATimeoutPastASignalThatWasSetAsideWhileClocksDisagreed(t *tes
 		})
 	}
 }
+
+// The steady clock misses a second, as at an election. So counting back on it leaves open whether the signal was in time.
+func TestASignalJustBeforeItsDeadlineWinsOnceAClockProvesFast(t *testing.T) {
+	c, _, h := story(t)
+	h.step("0", signalUntil(c.at.Now+300))
+	c.at.Ceiling = c.at.Now + day
+	c.send(keyed(h.id(), "first"))
+	c.at.Now += 1000
+	c.pass(1)
+	c.at.Ceiling = 0
+	c.at.Now += 1000
+	c.pass(5000)
+	want(t, "the signal that ended the wait", h.await("0").GetStep().GetEvent().GetSignalKey(), "first")
+}

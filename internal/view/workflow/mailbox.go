@@ -68,6 +68,7 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 	arrival := &pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key}
 	if tx.Uncertain() {
 		arrival.UncertainUpToMs, arrival.AgingMs = tx.UncertainUpTo(), tx.Aging()
+		arrival.NearLogTime = tx.HasSmallLag()
 	}
 	tx.Create(signalKey(tx, m.Number, s.Name, number, r.slot), arrival)
 	if s.Start != nil {

@@ -75,7 +75,7 @@ func (r *run) decideWait(o *pb.Open) *api.Event {
 	o.UndecidedUntilMs = 0
 	switch {
 	case signal.Arrival == nil:
-	case max(signal.TimeMs, tx.NoLaterThan(signal.UncertainUpToMs, signal.AgingMs)) < deadline:
+	case arrivedBy(tx, signal.Arrival) < deadline:
 		event, read := r.recordSignal(o, signal.Arrival)
 		if read {
 			r.removeSignal(signal)
@@ -87,6 +87,15 @@ func (r *run) decideWait(o *pb.Open) *api.Event {
 		o.UndecidedUntilMs = deadline // No later signal may overtake this one meanwhile.
 	}
 	return nil
+}
+
+// arrivedBy is the latest that a signal can have come. Counting back is too generous by any time that the aging clock has missed.
+// So if it shows that the latest clock was wrong, the signal's own stamp holds.
+func arrivedBy(tx *state.Tx, a *pb.Arrival) int64 {
+	if a.NearLogTime && tx.WasFast(a.UncertainUpToMs, a.AgingMs) {
+		return a.TimeMs
+	}
+	return max(a.TimeMs, tx.NoLaterThan(a.UncertainUpToMs, a.AgingMs))
 }
 
 // deadline is the first time at which the timer wins, or 0 if there is none.

@@ -1628,8 +1628,10 @@ type Arrival struct {
 	// If log time may have been far behind then: the latest that the true time can have been, and the aging clock.
 	UncertainUpToMs int64 `protobuf:"varint,60,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
 	AgingMs         int64 `protobuf:"varint,61,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With those: unless the latest clock was right, time_ms was the true time.
+	NearLogTime   bool `protobuf:"varint,62,opt,name=near_log_time,json=nearLogTime,proto3" json:"near_log_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Arrival) Reset() {
@@ -1709,6 +1711,13 @@ func (x *Arrival) GetAgingMs() int64 {
 		return x.AgingMs
 	}
 	return 0
+}
+
+func (x *Arrival) GetNearLogTime() bool {
+	if x != nil {
+		return x.NearLogTime
+	}
+	return false
 }
 
 // Child is what a run knows of another whose end it may wait for.
@@ -2389,7 +2398,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12+\n" +
-	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xec\x01\n" +
+	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\x90\x02\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
@@ -2397,7 +2406,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x10\n" +
 	"\x03key\x182 \x01(\tR\x03key\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
-	"\baging_ms\x18= \x01(\x03R\aagingMs\"`\n" +
+	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"`\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
