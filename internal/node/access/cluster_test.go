@@ -441,6 +441,47 @@ func TestANodeThatMissesARevocationIsNoWayIntoTheOthers(t *testing.T) {
 	}
 }
 
+func TestNodesThatConfirmARevocationLateBreakTheirLinksToo(t *testing.T) {
+	var m moat
+	c := start(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
+		m.configure(i, cfg)
+		var asked atomic.Bool
+		wrap := cfg.Wrap
+		cfg.Wrap = func(next http.Handler) http.Handler {
+			return wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, "/Confirm") && !asked.Swap(true) {
+					_, _ = io.Copy(io.Discard, r.Body)
+					<-r.Context().Done()
+					return
+				}
+				next.ServeHTTP(w, r)
+			}))
+		}
+	}})
+	far := c.AddNode()
+	thief := c.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: "*"})
+	c.awaitAccepted(thief, far)
+	keys, tokens := apiconnect.NewKeysClient(thief.At(c.Addrs[far])), apiconnect.NewTokensClient(thief.At(c.Addrs[far]))
+	steal := func(ctx context.Context, name string) (put, create error) {
+		var both sync.WaitGroup
+		both.Go(func() { _, put = keys.Put(ctx, &api.Put{Key: name}) })
+		both.Go(func() {
+			_, create = tokens.Create(ctx, &api.CreateToken{Name: name, Right: api.Right_RIGHT_ADMIN, Namespace: "*"})
+		})
+		both.Wait()
+		return put, create
+	}
+	c.must(errors.Join(steal(c.ctx, "before")))
+	m.deafen()
+	c.want("who did not confirm", strings.Join(c.revoke("stolen"), " "), c.Addrs[far])
+	c.want("the revoked token there", c.judged(thief, far), accepted)
+	briefly, cancel := context.WithTimeout(c.ctx, time.Second)
+	defer cancel()
+	if put, create := steal(briefly, "after"); put == nil || create == nil {
+		t.Fatalf("with the revoked token, a put gave %v, and making another token %v", put, create)
+	}
+}
+
 // No revocation asks a node that has left the layout.
 func TestARemovedNodeThatHasNotHeardIsNoWayIntoTheOthers(t *testing.T) {
 	var m moat

@@ -108,12 +108,16 @@ func (n *Node) enforce(ctx context.Context, layout *api.Layout) (unconfirmed []s
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(layout.Nodes), func(node *api.Node) bool { return slices.Contains(silent, node) })
-	stillLinked := callEach(ctx, others, peers.AskTime, func(ctx context.Context, addr string) (*api.Empty, error) {
+	relink := func(ctx context.Context, addr string) (*api.Empty, error) {
 		return n.Peers.Gossip(addr).Relink(ctx, &api.Empty{})
-	})
-	if silent = callEach(ctx, silent, slowConfirmTime, confirm); len(silent) == 0 {
+	}
+	stillLinked, slow := callEach(ctx, others, peers.AskTime, relink), silent
+	if silent = callEach(ctx, slow, slowConfirmTime, confirm); len(silent) == 0 {
 		return nil
 	}
+	// A node that has confirmed only now still has its links to the silent ones.
+	slow = slices.DeleteFunc(slow, func(node *api.Node) bool { return slices.Contains(silent, node) })
+	stillLinked = append(stillLinked, callEach(ctx, slow, peers.AskTime, relink)...)
 	for _, node := range slices.Concat(silent, stillLinked) {
 		unconfirmed = append(unconfirmed, node.Addr)
 	}
