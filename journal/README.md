@@ -288,6 +288,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [W8](bug-W8-a-newcomer-halts.md) | A node of the true side stopped its replicas because its saved layout was a little old. |
 | [W9](bug-W9-a-timely-signal-lost.md) | Beside a fast clock, a signal that was just in time lost to its deadline. |
 | [W10](bug-W10-a-late-confirmation-breaks-no-links.md) | A node that confirmed a revocation late kept its links to one that had not heard. |
+| [W11](bug-W11-a-recovery-waits-for-a-hundred-syncs.md) | On a slow disk, a recovery waited for a sync of each table, twice. |
 | [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
 | [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
 | [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |

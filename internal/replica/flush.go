@@ -54,7 +54,7 @@ func (r *Replica) startFlush() {
 	putState(r.store, state)
 	flush := r.store.Freeze()
 	if r.forks.eager { // The sooner it ends, the less a child has to write.
-		flush.Hurry()
+		r.store.Hurry()
 	}
 	f.running, f.frozenAt = true, r.applied.index
 	f.write = func() {

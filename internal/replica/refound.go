@@ -91,6 +91,7 @@ func (r *Replica) refound() {
 	case r.applied.index == r.commit && !r.flusher.running && !r.forks.unsettled:
 		r.leap()
 	}
+	r.store.Hurry() // The group is down until a routine flush that is under way, and the leap's own, have ended.
 }
 
 // leap writes the new group's first state, and starts from it.

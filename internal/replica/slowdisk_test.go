@@ -121,3 +121,51 @@ func TestAnElectionOutwaitsSlowDisks(t *testing.T) {
 		t.Errorf("it took %d elections", next-term)
 	}
 }
+
+// As above, only syncs and timers take time. The recovery finds a routine flush under way, and more rows that wait for the next.
+func TestAnHeirLeadsAfterFewSyncsInARow(t *testing.T) {
+	const syncTime, tables = 400 * time.Millisecond, 40
+	root := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		cfg := replica.Config{Dir: root, FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if slow.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(syncTime)
+			}
+			return nil
+		}))}
+		repeatable(&cfg)
+		cfg.FlushBytes = 100_000
+		g := newRealGroup(t, cfg)
+		heir := g.awaitLeader()
+		for _, id := range trio {
+			if id != heir.id {
+				g.loops[id].Load().stop()
+			}
+		}
+		writeTables := func(bytes int) {
+			for table := range byte(tables) {
+				heir.store.Put([]byte{10 + table, 0xff, 0xff}, make([]byte, bytes/tables))
+			}
+		}
+		slow.Store(true)
+		defer slow.Store(false)
+		heir.inbox <- func() { writeTables(cfg.FlushBytes * 3 / 2) }
+		time.Sleep(2 * syncTime)
+
+		began := time.Now()
+		heir.inbox <- func() {
+			if flushing, _ := heir.r.Background(); !flushing {
+				t.Error("no flush is under way")
+			}
+			writeTables(cfg.FlushBytes / 2)
+			heir.r.Place(&replica.Placement{Version: 1, Nodes: []uint32{heir.id}, Recoveries: 1})
+			heir.r.Refound(1, false)
+		}
+		heir.await(func() bool { return heir.leading && heir.r.Applied() > replica.LeapSize })
+		syncs := int(time.Since(began) / syncTime)
+		if t.Logf("the heir waited for %d syncs in a row", syncs); syncs > tables/2 {
+			t.Fail()
+		}
+	})
+}

@@ -141,7 +141,7 @@ func (d *disk) writeMarker(dir string) error {
 func (d *disk) write(f *Flush) error {
 	if !d.repeatable {
 		d.paceCompactions()
-		if f.hurried {
+		if f.hurried.Load() {
 			d.paces.flush.restPercent.Store(0)
 		}
 		defer func() { d.idleSince = time.Now() }()
@@ -149,8 +149,8 @@ func (d *disk) write(f *Flush) error {
 	if err := d.guard.err(); err != nil {
 		return err
 	}
-	d.late.tables.Store(f.hurried)
-	defer d.late.tables.Store(false)
+	d.late.flush.Store(f)
+	defer d.late.flush.Store(nil)
 	d.flushes++
 	b := d.db.NewBatchWithSize(f.size)
 	defer b.Close()

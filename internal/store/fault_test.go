@@ -93,7 +93,7 @@ func isWrite(op errorfs.Op) bool { return op.Kind.ReadOrWrite() == errorfs.OpIsW
 
 func hurriedFlush(s *Store) error {
 	f := s.Freeze()
-	f.Hurry()
+	s.Hurry()
 	err := f.Write()
 	if err == nil {
 		s.Finish(f)
@@ -101,11 +101,36 @@ func hurriedFlush(s *Store) error {
 	return err
 }
 
-func TestPowerLossAtEveryWrite(t *testing.T) { losePowerAtEveryWrite(t, flush) }
+func TestPowerLossAtEveryWrite(t *testing.T) { losePowerAtEveryWrite(t, flush, nil) }
 
-func TestPowerLossAtEveryWriteOfAHurriedFlush(t *testing.T) { losePowerAtEveryWrite(t, hurriedFlush) }
+func TestPowerLossAtEveryWriteOfAHurriedFlush(t *testing.T) {
+	losePowerAtEveryWrite(t, hurriedFlush, nil)
+}
 
-func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error) {
+// Each flush is hurried once it has synced its first table.
+func TestPowerLossAtEveryWriteOfAFlushThatIsHurriedOnItsWay(t *testing.T) {
+	var writing atomic.Pointer[Flush]
+	var hurried atomic.Int32
+	losePowerAtEveryWrite(t, func(s *Store) error {
+		f := s.Freeze()
+		writing.Store(f)
+		err := f.Write()
+		if err == nil {
+			s.Finish(f)
+		}
+		return err
+	}, func(op errorfs.Op) {
+		if f := writing.Load(); f != nil && isSync(op) && strings.HasSuffix(op.Path, tableSuffix) && !f.hurried.Swap(true) {
+			hurried.Add(1)
+		}
+	})
+	if hurried.Load() == 0 {
+		t.Error("no flush was hurried")
+	}
+}
+
+// losePowerAtEveryWrite calls beforeWrite, unless that is nil.
+func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error, beforeWrite func(errorfs.Op)) {
 	t.Parallel()
 	type crash struct {
 		fs      vfs.FS
@@ -128,6 +153,9 @@ func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error) {
 	}
 	s := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isWrite(op) {
+			if beforeWrite != nil {
+				beforeWrite(op)
+			}
 			cut()
 		}
 		return nil
@@ -174,7 +202,7 @@ func isSync(op errorfs.Op) bool {
 // hurriedCheckpoint does the store's part of a split.
 func hurriedCheckpoint(s *Store, dir string) error {
 	f := s.Freeze()
-	f.Hurry()
+	s.Hurry()
 	if err := f.Write(); err != nil {
 		return err
 	}

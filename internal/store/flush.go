@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -14,7 +15,7 @@ type Flush struct {
 	parts   []*part // in table order
 	size    int     // bytes, rounded up
 	digest  uint64
-	hurried bool
+	hurried atomic.Bool
 	written bool
 }
 
@@ -49,9 +50,13 @@ func (s *Store) Freeze() *Flush {
 	return s.flush
 }
 
-// Hurry has Write sync its files side by side, for a flush that clients wait for. Otherwise they are synced
-// one by one, which leaves more of the disk to the log.
-func (f *Flush) Hurry() { f.hurried = true }
+// Hurry has the flush that has yet to finish, if there is one, sync its remaining files side by side. That is for
+// one that clients wait for. Otherwise they are synced one by one, which leaves more of the disk to the log.
+func (s *Store) Hurry() {
+	if f := s.flush; f != nil {
+		f.hurried.Store(true)
+	}
+}
 
 // Write is atomic, and durable when it returns. Any goroutine may call it. If it fails, the disk
 // holds all of the flush or none of it.
@@ -68,7 +73,7 @@ func (f *Flush) Write() error {
 func (f *Flush) write() error {
 	for _, p := range f.parts {
 		p.rows = p.frozen.rows()
-		if !f.hurried {
+		if !f.hurried.Load() {
 			f.disk.paces.flush.rest()
 		}
 	}

@@ -34,9 +34,8 @@ type guardedFS struct {
 // next, and a flush or a checkpoint has a dozen. Half of a partition's keys wait for all of that when it is split.
 type lateSyncs struct {
 	durable.Batch
-	// tables is set while tables and blob files take part. They are synced before the manifest is next written,
-	// which is the only thing that can refer to them.
-	tables atomic.Bool
+	// flush is the one that is being written, or nil.
+	flush atomic.Pointer[Flush]
 	// checkpoint is the folder of one that is being made, or nil. All of it is synced when it is finished.
 	checkpoint atomic.Pointer[string]
 	// clone is set while a Clone's checkpoint is being made, which may be at the same time. Its owner syncs it.
@@ -58,6 +57,13 @@ func (fs guardedFS) ofClone(dir string) *durable.Batch {
 		return c.syncs
 	}
 	return nil
+}
+
+// takesTables is true while tables and blob files take part. They are synced before the manifest is next written,
+// which is the only thing that can refer to them.
+func (l *lateSyncs) takesTables() bool {
+	f := l.flush.Load()
+	return f != nil && f.hurried.Load()
 }
 
 func (l *lateSyncs) inCheckpoint(dir string) bool {
@@ -84,7 +90,7 @@ func (fs guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	f, err := fs.FS.Create(name, category)
 	bulk := strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, blobSuffix)
 	inCheckpoint := fs.late.inCheckpoint(fs.PathDir(name))
-	if err == nil && (inCheckpoint || bulk && fs.late.tables.Load()) {
+	if err == nil && (inCheckpoint || bulk && fs.late.takesTables()) {
 		f = fs.late.File(f)
 	}
 	if err == nil && bulk {
@@ -160,7 +166,7 @@ type tablesFolder struct {
 }
 
 func (f tablesFolder) Sync() error {
-	if f.late.tables.Load() {
+	if f.late.takesTables() {
 		_ = f.hide(f.late.Sync())
 	}
 	return f.quietFile.Sync()
