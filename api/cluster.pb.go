@@ -452,6 +452,9 @@ type Partition struct {
 	Readied uint64 `protobuf:"varint,15,opt,name=readied,proto3" json:"readied,omitempty"`
 	// How often its group has been made anew from one survivor. A replica from before the last time takes no part.
 	Recoveries uint32 `protobuf:"varint,30,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// The time to which the numbers of any heir have leapt, with the last recovery and without it.
+	LeaptMs       int64 `protobuf:"varint,31,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
+	LeaptBeforeMs int64 `protobuf:"varint,32,opt,name=leapt_before_ms,json=leaptBeforeMs,proto3" json:"leapt_before_ms,omitempty"`
 	// What an operator has told its replicas not to apply, oldest first.
 	Refused []*EntryItem `protobuf:"bytes,40,rep,name=refused,proto3" json:"refused,omitempty"`
 	// How often an operator has ended the quarantine of its replicas.
@@ -598,6 +601,20 @@ func (x *Partition) GetReadied() uint64 {
 func (x *Partition) GetRecoveries() uint32 {
 	if x != nil {
 		return x.Recoveries
+	}
+	return 0
+}
+
+func (x *Partition) GetLeaptMs() int64 {
+	if x != nil {
+		return x.LeaptMs
+	}
+	return 0
+}
+
+func (x *Partition) GetLeaptBeforeMs() int64 {
+	if x != nil {
+		return x.LeaptBeforeMs
 	}
 	return 0
 }
@@ -2603,7 +2620,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12$\n" +
 	"\x04duty\x18\x04 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x12\n" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\x12\x12\n" +
-	"\x04keys\x18\x06 \x03(\tR\x04keys\"\x8a\x04\n" +
+	"\x04keys\x18\x06 \x03(\tR\x04keys\"\xcd\x04\n" +
 	"\tPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2625,7 +2642,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\areadied\x18\x0f \x01(\x04R\areadied\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x1e \x01(\rR\n" +
-	"recoveries\x12/\n" +
+	"recoveries\x12\x19\n" +
+	"\bleapt_ms\x18\x1f \x01(\x03R\aleaptMs\x12&\n" +
+	"\x0fleapt_before_ms\x18  \x01(\x03R\rleaptBeforeMs\x12/\n" +
 	"\arefused\x18( \x03(\v2\x15.keelson.v1.EntryItemR\arefused\x12\x1e\n" +
 	"\n" +
 	"reopenings\x18) \x01(\rR\n" +

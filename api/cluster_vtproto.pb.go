@@ -384,6 +384,20 @@ func (m *Partition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.LeaptBeforeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaptBeforeMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LeaptMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaptMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Recoveries != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recoveries))
 		i--
@@ -2525,6 +2539,12 @@ func (m *Partition) SizeVT() (n int) {
 	if m.Recoveries != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recoveries))
 	}
+	if m.LeaptMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaptMs))
+	}
+	if m.LeaptBeforeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaptBeforeMs))
+	}
 	if len(m.Refused) > 0 {
 		for _, e := range m.Refused {
 			l = e.SizeVT()
@@ -4559,6 +4579,44 @@ func (m *Partition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recoveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptMs", wireType)
+			}
+			m.LeaptMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptBeforeMs", wireType)
+			}
+			m.LeaptBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10568,6 +10626,44 @@ func (m *Partition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recoveries |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptMs", wireType)
+			}
+			m.LeaptMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaptBeforeMs", wireType)
+			}
+			m.LeaptBeforeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaptBeforeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -276,8 +276,10 @@ type Holding struct {
 	// With its version, these tell which of two tables is the newer: first the recoveries, and then the era that a vouch has begun.
 	TableRecoveries uint32 `protobuf:"varint,21,opt,name=table_recoveries,json=tableRecoveries,proto3" json:"table_recoveries,omitempty"`
 	TableEra        uint64 `protobuf:"varint,22,opt,name=table_era,json=tableEra,proto3" json:"table_era,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What its node's clock shows.
+	ClockMs       int64 `protobuf:"varint,23,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
@@ -387,6 +389,13 @@ func (x *Holding) GetTableEra() uint64 {
 	return 0
 }
 
+func (x *Holding) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 var File_api_recovery_proto protoreflect.FileDescriptor
 
 const file_api_recovery_proto_rawDesc = "" +
@@ -406,7 +415,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x04heir\x18\x03 \x01(\rR\x04heir\"M\n" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
-	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\xc9\x02\n" +
+	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\xe4\x02\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -422,7 +431,8 @@ const file_api_recovery_proto_rawDesc = "" +
 	"old_voters\x18\b \x03(\x04R\toldVoters\x12\x12\n" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12)\n" +
 	"\x10table_recoveries\x18\x15 \x01(\rR\x0ftableRecoveries\x12\x1b\n" +
-	"\ttable_era\x18\x16 \x01(\x04R\btableEraB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\ttable_era\x18\x16 \x01(\x04R\btableEra\x12\x19\n" +
+	"\bclock_ms\x18\x17 \x01(\x03R\aclockMsB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_recovery_proto_rawDescOnce sync.Once

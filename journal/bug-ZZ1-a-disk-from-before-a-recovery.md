@@ -11,16 +11,29 @@ A vouch gave out lower versions, and a session's stale reads were not answered.
 
 - The counter's mark is the time in microseconds less thirty years, so that one fast clock [does not spoil the next restore](two-histories.md#counters). Once a restore has taken the counter to the time, the mark is the time itself.
 - The shown index goes to the time, and leaves out what recoveries have added to the log's own.
-- If the clock is behind the state, or the mark has been passed already, the old leap is added. For each recovery that the layout counts and the heir has missed, 10¹² is added too. So a recovery that the layout knows of is still passed with a wrong clock.
+- A number that has passed its mark already gains the time since the state's last entry, in a recovery as in a vouch.
+- The layout records the time to which each heir leaps. If the clock is behind the state, or behind a recovery that the heir has missed, some clock is or was wrong. Only then is 10¹² added for each recovery, beyond both of those times.
+  So a recovery that the layout knows of is still passed with a wrong clock, and with right clocks no number is ever beyond its mark.
+
+The first version of this fix added 10¹² for every missed recovery, and whenever the mark had been passed. The new half of a split counted such a recovery too. A tester showed that versions were then given out again though all clocks were right (WW2).
 
 **Test.** `TestADiskFromBeforeARecoveryGivesOutNoNumberAgain`. `TestARecoveryThatTheLayoutCountsNeedsNoRightClock` has clocks that are an hour off.
+`TestADiskFromBeforeTwoRecoveriesInOneGivesOutNoNumberAgain`, `TestADiskFromAfterALeapByAWrongClockGivesOutNoNumberAgain` and `TestTheLayoutRecordsHowFarEachHeirLeaps` are for the second version.
 
-**Cost.** A field in the partition's head, within format 3. After a recovery or a vouch, versions and tokens have 15 digits or more. In a restored cluster, a clock that is fast at a leap spoils a restore until that time has come, and no longer only in the first twelve days.
+**Cost.** A field in the partition's head, within format 3, and later two for each partition in the layout. After a recovery or a vouch, versions and tokens have 15 digits or more. In a restored cluster, a clock that is fast at a leap spoils a restore until that time has come, and no longer only in the first twelve days.
 A recovery from a disk that has missed a vouch now needs a clock that is ahead of that vouch's, where it had eleven days to spare.
-
-**Still open.** Where the 10¹² is still added, the numbers are eleven days beyond the mark, and a disk from before that cannot know it. The new half of a split can count such a missed recovery too. Leaving the addition out would make two recoveries in a row
-depend on the clocks of two heirs, which is the likelier fault. `TestADiskFromBeforeTwoRecoveriesInOneGivesOutNoNumberAgain` is expected to fail.
+An heir that has missed a recovery now believes any clock that is ahead of that recovery's. If one of the two clocks is off by just the time between them, to within a microsecond for each number given out, numbers can repeat.
 
 A running client that has heard of the recovery refuses nodes whose directory has not. It cannot tell them from nodes that were given up, so that stays, and the runbook says to restart such programs. The Go client's error still does not give that reason.
 
-A tester of this fix found that the open case is wider. After the 10¹² has been added, two recoveries from one later disk give out the same versions, as they did before the fix. By reading, a first heir whose clock is over eleven days fast is no longer passed by a second that has missed its recovery.
+## What no rule can close
+
+Take disks that are put back twice, with the directory's among them, and go on each time. Nothing of the first history is left, so the numbers of each are a function of the disks and the clock's reading.
+With right clocks, the later reading must give the higher numbers. Now let the first clock be an hour fast, and the second be right, a minute later. The second history sees just what it would if it were the first of
+two with right clocks, and the first sees what it would as the second of those. So it gets the lower numbers. Random numbers could make the two differ, but not put them in order.
+
+That is also lead 52, for the shown index. A clock that is behind the state has the same effect as a fast one, since the leap must then guess high.
+`TestADiskFromBeforeALeapByAFastClockGivesOutNoNumberAgain` is expected to fail.
+
+The proof does not cover two *different* disks from after a leap by a wrong clock. While their numbers are beyond the mark, each gains only the time since its own last entry, so the newer disk can get the lower numbers.
+To order them, a partition would have to stay ahead of the time for good. Disks from before that leap would then be unsafe for good too, where now they are safe once the time has caught up.

@@ -21,7 +21,7 @@ func TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem(t *testing.T)
 		heir, majority := histories(t)
 		lost := majority.do(effect(&api.Put{Key: "k", Value: []byte("lost")})).GetPut().Version
 		heir.do(effect(&api.Put{Key: "k", Value: []byte("back")}))
-		heir.Leap(1000, 0, 0)
+		heir.Leap(1000, 0, 0, 0)
 		if reply, _ := heir.ask(query(&api.Get{Key: "k"})); reply.GetKey().GetVersion() == lost {
 			t.Errorf("two values have had the version %d", lost)
 		}
@@ -32,7 +32,7 @@ func TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem(t *testing.T)
 		reply, _ := majority.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{}}))
 		seen := reply.GetRead()
 		heir.do(effect(&api.Append{Stream: "s", Records: [][]byte{[]byte("back")}}))
-		heir.Leap(1000, 0, 0)
+		heir.Leap(1000, 0, 0, 0)
 		reply, _ = heir.ask(query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: seen.NextOffset}, Epoch: &seen.Epoch}))
 		if reply.Error.GetCode() != api.Code_CODE_TRUNCATED {
 			t.Errorf("the reader has skipped a record, and gets %v", reply)

@@ -4,7 +4,7 @@ package view_test
 
 import "testing"
 
-// ZZ1: the recovery leaps eleven days beyond the time, and a disk from before it cannot know that.
-func TestADiskFromBeforeTwoRecoveriesInOneGivesOutNoNumberAgain(t *testing.T) {
-	losses(t, "2bv", 0)
+// ZZ1: neither the disk nor the layout knows of the leap by the fast clock. The journal shows that no rule passes this.
+func TestADiskFromBeforeALeapByAFastClockGivesOutNoNumberAgain(t *testing.T) {
+	losses(t, "+rbv", 0)
 }

@@ -17,6 +17,7 @@ import (
 //	s  the disk is saved      b  the saved disk is put back
 //	+  the next clock is an hour fast
 //	-  the next clock is an hour slow
+//	F  the next clock is thirty days fast
 func losses(t *testing.T, steps string, restoredAgo time.Duration) {
 	t.Helper()
 	p := newPartition(t)
@@ -28,21 +29,24 @@ func losses(t *testing.T, steps string, restoredAgo time.Duration) {
 	p.apply(&viewpb.Entry{Config: config})
 	p.flush()
 	var version, shown, index, savedIndex uint64
-	var skew int64
-	savedTerm := p.term
+	var skew, leaptMs int64 // The layout has the latter.
+	savedTerm, stateMs, savedMs := p.term, p.at.Now, p.at.Now
 	for i, step := range steps {
 		p.pass(2000)
 		switch step {
 		case 's':
 			p.flush()
-			savedIndex, savedTerm = index, p.term
+			savedIndex, savedTerm, savedMs = index, p.term, stateMs
 			continue
 		case 'b':
 			p.crash()
-			index, p.term = savedIndex, savedTerm
+			index, p.term, stateMs = savedIndex, savedTerm, savedMs
 			continue
 		case '+':
 			skew = time.Hour.Milliseconds()
+			continue
+		case 'F':
+			skew = 30 * 24 * time.Hour.Milliseconds()
 			continue
 		case '-':
 			skew = -time.Hour.Milliseconds()
@@ -51,7 +55,11 @@ func losses(t *testing.T, steps string, restoredAgo time.Duration) {
 			p.term = uint64(i+1) << format.EraBits
 		default:
 			by := map[rune]uint64{'r': 1, '2': 2}[step] * replica.LeapSize
-			p.Leap(by, config.RestoredMs, p.at.Now+skew)
+			clock, past := p.at.Now+skew, max(leaptMs, stateMs)
+			p.Leap(by, config.RestoredMs, leaptMs, clock)
+			if leaptMs = clock; clock <= past {
+				leaptMs = past + int64(by/1000)
+			}
 			index, skew = index+by, 0
 		}
 		for range 10 {
@@ -60,7 +68,7 @@ func losses(t *testing.T, steps string, restoredAgo time.Duration) {
 			if next <= version || index+p.IndexLeap() <= shown {
 				t.Fatalf("after %s, version %d follows %d, and index %d follows %d", steps[:i+1], next, version, index+p.IndexLeap(), shown)
 			}
-			version, shown = next, index+p.IndexLeap()
+			version, shown, stateMs = next, index+p.IndexLeap(), p.at.Now
 		}
 	}
 	p.pass(1) // The last writes took no time.
@@ -79,6 +87,18 @@ func TestADiskFromBeforeARecoveryGivesOutNoNumberAgain(t *testing.T) {
 
 func TestARecoveryThatTheLayoutCountsNeedsNoRightClock(t *testing.T) {
 	for _, steps := range []string{"+r", "+rr", "+rb2", "rb-2", "-rb2", "vb-r", "rsrb-2", "+rsvbv", "-rsvbv"} {
+		losses(t, steps, 0)
+	}
+}
+
+func TestADiskFromBeforeTwoRecoveriesInOneGivesOutNoNumberAgain(t *testing.T) {
+	for _, steps := range []string{"2bv", "2br", "rb2bv", "rb2br", "2srbr", "2srbv"} {
+		losses(t, steps, 0)
+	}
+}
+
+func TestADiskFromAfterALeapByAWrongClockGivesOutNoNumberAgain(t *testing.T) {
+	for _, steps := range []string{"+rsrbr", "-rsrbr", "+rsrbv", "-rsrbv", "+rsvbr", "Frb2", "Frsrb2", "-rb2b2"} {
 		losses(t, steps, 0)
 	}
 }

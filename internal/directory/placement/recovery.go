@@ -203,8 +203,29 @@ func (s *survey) bequeath(stricken []*api.StrickenGroup) {
 			g.Recoveries = max(g.Recoveries, found.Survivors[0].Holding.Recoveries)
 		}
 		g.Recoveries++
+		s.noteLeap(g, found)
 		// The first wins a tie, should the command be repeated just as this heir begins to take writes.
 		s.settleOn(g, append([]uint32{found.Heir}, without(g.Hosts(), found.Heir)...))
+	}
+}
+
+// blindLeapMs is what an heir adds for each recovery if its clock cannot be right. A millisecond is a thousand numbers.
+const blindLeapMs = 1_000_000_000
+
+// noteLeap records how far the heir's numbers will leap, for a later heir that misses this recovery. See state.Tx.Leap.
+func (s *survey) noteLeap(g *group, found *api.StrickenGroup) {
+	g.LeaptBeforeMs = g.LeaptMs
+	if len(found.Survivors) == 0 {
+		if g.Parent != 0 { // It is yet to be forked from the parent's heir.
+			g.LeaptMs = max(g.LeaptMs, s.group(g.Parent).LeaptMs)
+		}
+		return
+	}
+	heir := found.Survivors[0].Holding
+	if past := max(g.LeaptMs, heir.TimeMs); heir.ClockMs > past {
+		g.LeaptMs = heir.ClockMs
+	} else {
+		g.LeaptMs = past + int64(g.Recoveries-heir.Recoveries)*blindLeapMs
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/view/state"
 )
 
 // ruin is five nodes, with partition 1 on all of them and the directory on node 5 alone. Nodes 1 to 3 are silent.
@@ -163,5 +164,22 @@ func TestASplitWaitsUntilItsNodesHaveSavedIt(t *testing.T) {
 	w.requireDone()
 	if third, fourth := w.layout.Partition(3), w.layout.Partition(4); third.GetParent() != 2 || fourth.GetParent() != 1 {
 		t.Errorf("the new halves are %v and %v", third, fourth)
+	}
+}
+
+func TestTheLayoutRecordsHowFarEachHeirLeaps(t *testing.T) {
+	const blind = state.RecoveryLeap / 1000
+	r := newRuin()
+	heir, p := r.replica(5).Holding, r.layout.Partitions[0]
+	heir.TimeMs = 1000
+	for _, c := range []struct{ clock, before, leapt int64 }{
+		{5000, 0, 5000},
+		{6000, 5000, 6000},
+		{5500, 6000, 6000 + 3*blind}, // The heir has missed two, and its clock is behind one of them.
+	} {
+		heir.ClockMs = c.clock
+		if outcome := r.outcome(); p.LeaptBeforeMs != c.before || p.LeaptMs != c.leapt {
+			t.Fatalf("%+v: the layout has %d and %d after %s", c, p.LeaptBeforeMs, p.LeaptMs, outcome)
+		}
 	}
 }

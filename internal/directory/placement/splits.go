@@ -81,7 +81,7 @@ func (r *round) divide(g *group) {
 	r.reserveID(g)
 	upper := &api.Partition{
 		Id: g.SplitInto, Slot: g.SplitAt, SlotEnd: g.SlotEnd, Nodes: slices.Clone(g.Nodes), Placed: g.Placed,
-		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.report.GetBytes(), Recoveries: g.Recoveries,
+		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.report.GetBytes(), Recoveries: g.Recoveries, LeaptMs: g.LeaptMs,
 	}
 	g.SlotEnd, g.OtherHalf, g.BytesAtSplit = upper.Slot, upper.Id, upper.BytesAtSplit
 	g.SplitAt, g.SplitInto, g.Splitting, g.Readied = 0, 0, false, 0

@@ -164,39 +164,45 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 const RecoveryLeap = 1_000_000_000_000
 
 // Leap is for a recovery, which adds by to the log's index. It passes over numbers that lost entries may have given out.
-// The heir of a recovery that this state has missed may have had a fast clock, so its share of by is added to the time.
-func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
+// earlierMs is the time to which the group's earlier heirs have leapt, which matters if this state has missed one of them.
+func (tx *Tx) Leap(by uint64, restoredMs, earlierMs, nowMs int64) {
 	tx.head.SkippedIndexes += by
-	tx.leap(by, by-min(by, RecoveryLeap), restoredMs, nowMs)
+	if by <= RecoveryLeap {
+		earlierMs = 0
+	}
+	tx.leap(by, restoredMs, earlierMs, nowMs)
 }
 
-// leap takes the counter and the shown index to marks that rise with the time, and beyond them by margin. So it also passes
-// the leap of a history of which this state knows nothing. If the clock is behind the state itself, or a mark has
-// been passed already, a clock is or was wrong, and it adds by instead.
+// leap takes the counter and the shown index to marks that rise with the time. So it also passes the leap of a history
+// of which this state knows nothing. A number that is beyond its mark already gains the time since the last entry.
+// If the clock is behind that entry or behind earlierMs, a clock is or was wrong, and it goes beyond those times by by.
 //
 // A restore relies on the counter never being ahead of the time in microseconds. No partition gives out a number
 // in every microsecond, so only a leap could take it there. It therefore stops at nowMs, which by the same rule
 // is past every lost number.
 //
 // If the cluster was restored, the lost entries may include the one that raised the counter to restoredMs.
-func (tx *Tx) leap(by, margin uint64, restoredMs, nowMs int64) {
+func (tx *Tx) leap(by uint64, restoredMs, earlierMs, nowMs int64) {
 	clockIsAhead, atMs := nowMs > tx.head.NowMs, max(nowMs, tx.head.NowMs)
-	now := uint64(atMs) * 1000
+	now, latest := uint64(atMs)*1000, uint64(max(atMs, earlierMs))*1000
 	pass := func(from, mark uint64) uint64 {
-		if clockIsAhead && mark > from {
-			return mark + margin
+		switch {
+		case !clockIsAhead || nowMs <= earlierMs:
+			return max(from, mark) + by
+		case mark > from:
+			return mark
 		}
-		return max(from, mark) + by
+		return from + uint64(nowMs-tx.head.NowMs)*1000
 	}
 	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	from := max(tx.head.Counter, uint64(restoredMs)*1000)
-	tx.head.Counter = pass(from, counterMark(from, now))
+	tx.head.Counter = pass(from, counterMark(from, latest))
 	if clockIsAhead && now > from {
 		tx.head.Counter = min(tx.head.Counter, now)
 	}
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
 	tx.noteLoss(atMs)
-	tx.head.IndexLeap = max(pass(tx.head.IndexLeap, now), tx.head.SkippedIndexes)
+	tx.head.IndexLeap = max(pass(tx.head.IndexLeap, latest), tx.head.SkippedIndexes)
 }
 
 // counterMark is where a counter leaps to at a time in microseconds. Until a restore has taken it to the time,

@@ -36,7 +36,7 @@ func (c *cluster) recoverFrom(p int, s *store.Store) {
 	c.term++
 	part := c.partitions[p]
 	part.store, part.machine = s, view.New(s)
-	part.machine.Leap(1<<40, 0, 0)
+	part.machine.Leap(1<<40, 0, 0, 0)
 }
 
 func (c *cluster) hearOfRecovery() {

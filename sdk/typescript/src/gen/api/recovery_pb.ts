@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/recovery.proto.
  */
 export const file_api_recovery: GenFile = /*@__PURE__*/
-  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iPgoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nItgBCgdIb2xkaW5nEhIKCnJlY292ZXJpZXMYASABKA0SEQoJbGFzdF90ZXJtGAIgASgEEhIKCmxhc3RfaW5kZXgYAyABKAQSEwoLdW5jb25maXJtZWQYBCABKAQSDwoHdGltZV9tcxgFIAEoAxINCgV0YWJsZRgGIAEoDRIOCgZ2b3RlcnMYByADKAQSEgoKb2xkX3ZvdGVycxgIIAMoBBIMCgRsb3N0GBQgASgIEhgKEHRhYmxlX3JlY292ZXJpZXMYFSABKA0SEQoJdGFibGVfZXJhGBYgASgEQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iPgoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nIuoBCgdIb2xkaW5nEhIKCnJlY292ZXJpZXMYASABKA0SEQoJbGFzdF90ZXJtGAIgASgEEhIKCmxhc3RfaW5kZXgYAyABKAQSEwoLdW5jb25maXJtZWQYBCABKAQSDwoHdGltZV9tcxgFIAEoAxINCgV0YWJsZRgGIAEoDRIOCgZ2b3RlcnMYByADKAQSEgoKb2xkX3ZvdGVycxgIIAMoBBIMCgRsb3N0GBQgASgIEhgKEHRhYmxlX3JlY292ZXJpZXMYFSABKA0SEQoJdGFibGVfZXJhGBYgASgEEhAKCGNsb2NrX21zGBcgASgDQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
 
 /**
  * Recover is about the groups that have lost their majority. See docs/operations.md.
@@ -203,6 +203,13 @@ export type Holding = Message<"keelson.v1.Holding"> & {
    * @generated from field: uint64 table_era = 22;
    */
   tableEra: bigint;
+
+  /**
+   * What its node's clock shows.
+   *
+   * @generated from field: int64 clock_ms = 23;
+   */
+  clockMs: bigint;
 };
 
 /**
