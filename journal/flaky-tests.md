@@ -335,3 +335,10 @@ So both are now hunted by stories of the simulator, with all of its checks. `Tes
 
 `roll-of-the-old-table` survived the first 195 seeds once members could be [readmitted](bug-K14-a-leader-readmits-a-rebooted-member.md), which may be why. It is now hunted by `TestOldDiskWhosePeersHaveAllLeft`, and two more tests in `replica` catch it.
 So nothing shows at present that the simulator would.
+
+## A clock that was skipped by a timer
+
+**`stuck-code.test.ts`** has its limit of 20 s again. Two minutes had made it weaker: a run is blocked after 30 s even if no time is skipped, and the test skipped 16 s every 1.1 s without end, so its limit was all that bounded the worker's patience.
+It was slow on a slow disk because the skips went on while requests were under way. By reading, each is over the 10 s that a client's clock may jump, so the next command is first refused and then sent again, and the lease is overdue.
+
+It now skips 16 s after each look that the worker takes at the stuck run, which makes two skips in all, and fails at once if the third look does not block the run. On three idle cores it takes 1.0 s, where it took 2.9 s. With a patience of 40 s in the SDK it fails, and the old test passed.
