@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,13 +42,26 @@ type attemptClock struct {
 	stalled   bool
 }
 
-// Deadline is hidden from context.WithDeadline, which sets no timer if the parent's deadline comes first. This one may yet move past it.
+// Deadline is hidden from context.WithDeadline, http.Client and net.Dialer, which set no timer of their own if the context's
+// deadline comes first. This one may yet move past theirs.
 func (c *attemptClock) Deadline() (time.Time, bool) {
-	if returnsTo(withDeadlineFrame, searchedFrames) {
+	if returnsTo(withDeadlineFrame, searchedFrames) || isAskedByNetwork() {
 		return time.Time{}, false
 	}
 	deadline, _, _ := c.read()
 	return deadline, true
+}
+
+// isAskedByNetwork looks at the caller of Deadline, past the contexts that only hand the question on. It goes by names,
+// since it would take a request to learn these frames.
+func isAskedByNetwork() bool {
+	var callers [8]uintptr // The contexts of the standard library leave no frames of their own.
+	for _, pc := range callers[:runtime.Callers(3, callers[:])] {
+		if name := runtime.FuncForPC(pc - 1).Name(); !strings.HasSuffix(name, ".Deadline") {
+			return name == "net/http.timeBeforeContextDeadline" || name == "net.(*Dialer).dialCtx"
+		}
+	}
+	return false
 }
 
 // withDeadlineFrame is where package context asks a parent for its deadline.

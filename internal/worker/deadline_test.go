@@ -3,6 +3,10 @@ package worker
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
+	"net/url"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,4 +49,38 @@ func TestATimeOutOfTheCodesOwnHoldsThoughTheAttemptsDeadlineMovesPastIt(t *testi
 			t.Errorf("the context ended after %v with %v", took, derived.Err())
 		}
 	})
+}
+
+func TestTheTimeOutsOfAnHTTPClientAndOfADialerHoldThoughTheAttemptsDeadlineMovesPastThem(t *testing.T) {
+	for name, call := range map[string]func(context.Context, func(context.Context) error){
+		"client": func(ctx context.Context, hang func(context.Context) error) {
+			transport := &http.Transport{Proxy: func(r *http.Request) (*url.URL, error) { return nil, hang(r.Context()) }}
+			request, _ := http.NewRequestWithContext(ctx, http.MethodGet, "http://127.0.0.1:1", nil)
+			if response, err := (&http.Client{Transport: transport, Timeout: 70 * time.Second}).Do(request); err == nil {
+				_ = response.Body.Close()
+			}
+		},
+		"dialer": func(ctx context.Context, hang func(context.Context) error) {
+			control := func(ctx context.Context, _, _ string, _ syscall.RawConn) error { return hang(ctx) }
+			_, _ = (&net.Dialer{ControlContext: control, Timeout: 70 * time.Second}).DialContext(ctx, "tcp", "127.0.0.1:1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				clock := &attemptClock{parent: t.Context(), began: time.Now(), timeout: time.Minute}
+				defer clock.end()
+				began := time.Now()
+				call(context.WithValue(clock, t, 1), func(ctx context.Context) error {
+					clock.mu.Lock()
+					clock.began = clock.began.Add(30 * time.Second) // as if the cluster had held it up for so long
+					clock.mu.Unlock()
+					<-ctx.Done()
+					return ctx.Err()
+				})
+				if took := time.Since(began); took < time.Minute || took > 70*time.Second {
+					t.Errorf("the %s gave up after %v", name, took)
+				}
+			})
+		})
+	}
 }
