@@ -67,7 +67,8 @@ func encodeByType[T any](value T) ([]byte, error) {
 	if string(data) == nothing && hidesAllFields(reflect.TypeOf(value)) {
 		return nil, invalidf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
-	if mayLoseFields(reflect.TypeFor[T]()) {
+	lone := loneMethodsOf(reflect.TypeFor[T]())
+	if mayLoseFields(reflect.TypeFor[T]()) || lone.throughNil {
 		if lost := lostField(reflect.ValueOf(&value).Elem(), false); lost != "" {
 			return nil, invalidf("a %T would be stored without %s", value, lost)
 		}
@@ -76,7 +77,7 @@ func encodeByType[T any](value T) ([]byte, error) {
 			return nil, invalidf("a %T could be stored, but never read back: %v", value, err)
 		}
 	}
-	if lone := loneMethodsOf(reflect.TypeFor[T]()); lone.marshaler {
+	if lone.marshaler {
 		if err := checkRoundTrip[T](data); err != nil {
 			return nil, invalidf("a %T has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %v", value, err)
 		}
@@ -99,10 +100,26 @@ func encodeCustom(value CustomEncoding) ([]byte, error) {
 		return nil, invalidf("a %T cannot be stored: %v", value, err)
 	}
 	data = append([]byte{}, data...) // A Tx keeps it, while the value may change it or use it again.
-	if lost := customForm.lostBesideEmbedded(reflect.ValueOf(value).Elem()); lost != "" {
+	v := reflect.ValueOf(value).Elem()
+	if lost := customForm.lostBesideEmbedded(v); lost != "" {
 		return nil, invalidf("a %T would be stored without %s", value, lost)
 	}
+	if embedsCustomPointer(v.Type()) && !customForm.readBack(v).IsValid() {
+		return nil, invalidf("a %T could be stored, but never read back, as if it had its DecodeKeelson from a pointer that it embeds: embed the value", value)
+	}
 	return data, nil
+}
+
+// customPointerTypes remembers the answers of embedsCustomPointer. A program has only so many types.
+var customPointerTypes sync.Map
+
+func embedsCustomPointer(t reflect.Type) bool {
+	known, ok := customPointerTypes.Load(t)
+	if !ok {
+		known = inheritsThroughNil(t, customForm.has)
+		customPointerTypes.Store(t, known)
+	}
+	return known.(bool)
 }
 
 // customTypes remembers the answers of customWithin. A program has only so many types.

@@ -302,26 +302,86 @@ func (r *recorder) marshalDetails(details any) ([]byte, error) {
 		return nil, fmt.Errorf("it would be recorded without %s", lost)
 	}
 	back := reflect.New(reflect.TypeOf(details))
-	if err := unmarshalDetails(data, back.Interface()); err != nil || !loneMethodsOf(reflect.TypeOf(details)).marshaler || writesFromLeftOutFields(details) {
+	if err := unmarshalDetails(data, back.Interface()); err != nil || !loneMethodsOf(reflect.TypeOf(details)).marshaler {
 		return data, err
 	}
-	before, err := marshalWithoutErrors(details)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkWrittenAgain(before, func() ([]byte, error) { return marshalWithoutErrors(back.Elem().Interface()) }); err != nil {
+	// A marshaler may use a field that is left out on purpose, as in a message, so other JSON does not prove a loss.
+	err = checkSameJSON(reflect.ValueOf(details), back.Elem())
+	if err != nil && !sameData(reflect.ValueOf(details), back.Elem(), map[[2]any]bool{}) {
 		return nil, fmt.Errorf("it has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %w", err)
 	}
 	return data, nil
 }
 
-// writesFromLeftOutFields is true of an error whose own marshaler may use a field that is left out on purpose, as in its message.
-// What it writes then rightly differs once it has been read back.
-func writesFromLeftOutFields(details any) bool {
-	t := pointee(reflect.TypeOf(details))
-	_, writesItself := details.(json.Marshaler)
-	return writesItself && t.Kind() == reflect.Struct &&
-		slices.ContainsFunc(reflect.VisibleFields(t), func(f reflect.StructField) bool { return f.Tag.Get("json") == "-" })
+// checkSameJSON fails unless a part of some details and its copy are written alike.
+func checkSameJSON(part, back reflect.Value) error {
+	write := func(v reflect.Value) ([]byte, error) {
+		pointer := reflect.New(v.Type()) // Without one, JSON would skip a method that is declared on it.
+		pointer.Elem().Set(v)
+		return marshalWithoutErrors(pointer.Interface())
+	}
+	before, err := write(part)
+	if err != nil {
+		return err
+	}
+	return checkWrittenAgain(before, func() ([]byte, error) { return write(back) })
+}
+
+// sameData tells whether a part of some details has come back, apart from the fields that are left out on purpose.
+// seen has the pairs of pointers that are being compared, so that a cycle ends.
+func sameData(part, back reflect.Value, seen map[[2]any]bool) bool {
+	t := part.Type()
+	if t == reflect.TypeFor[error]() {
+		return part.IsNil() == back.IsNil() // It comes back as a failure, and is checked by itself.
+	}
+	if part.IsZero() && back.IsZero() {
+		return true
+	}
+	// A time comes back in another zone, say, and a number in an interface with another type.
+	isOpaque := t.Kind() == reflect.Interface || t.Kind() != reflect.Pointer && hasOwnJSON(reflect.PointerTo(t))
+	if isOpaque && part.CanInterface() && checkSameJSON(part, back) == nil {
+		return true
+	}
+	switch t.Kind() {
+	case reflect.Interface:
+		return !part.IsNil() && !back.IsNil() && part.Elem().Type() == back.Elem().Type() && sameData(part.Elem(), back.Elem(), seen)
+	case reflect.Pointer:
+		if part.IsNil() || back.IsNil() {
+			return false
+		}
+		pair := [2]any{t, [2]uintptr{part.Pointer(), back.Pointer()}}
+		if seen[pair] {
+			return true
+		}
+		seen[pair] = true
+		return sameData(part.Elem(), back.Elem(), seen)
+	case reflect.Struct:
+		for field, value := range part.Fields() {
+			isBookkeeping := !field.IsExported() && isMessage(t)
+			if !isNoData(field) && !isBookkeeping && !sameData(value, back.FieldByIndex(field.Index), seen) {
+				return false
+			}
+		}
+		return true
+	case reflect.Slice, reflect.Array, reflect.Map:
+		if part.Len() != back.Len() {
+			return false
+		}
+		for key, element := range part.Seq2() {
+			var other reflect.Value
+			if t.Kind() == reflect.Map {
+				other = back.MapIndex(key)
+			} else {
+				other = back.Index(int(key.Int()))
+			}
+			if !other.IsValid() || !sameData(element, other, seen) {
+				return false
+			}
+		}
+		return true
+	default:
+		return part.Comparable() && part.Equal(back)
+	}
 }
 
 // marshalWithoutErrors leaves out the errors within some details. They come back as failures, and each is checked by itself.

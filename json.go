@@ -44,9 +44,12 @@ func marshalWith(options jsonv2.Options, value any) ([]byte, error) {
 	return jsonv2.Marshal(value, options)
 }
 
-func unmarshalWith(options jsonv2.Options, data []byte, into any) error {
+func unmarshalWith(options jsonv2.Options, data []byte, into any) (err error) {
 	if err := readable.check(reflect.TypeOf(into)); err != nil {
 		return err
+	}
+	if loneMethodsOf(reflect.TypeOf(into)).throughNil {
+		defer explainNil(&err)
 	}
 	return jsonv2.Unmarshal(data, into, options)
 }

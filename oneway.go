@@ -1,16 +1,22 @@
 package keelson
 
 import (
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 )
 
 // loneMethods tells which methods JSON would meet, in a value of some type, that lack their other half.
-type loneMethods struct{ marshaler, unmarshaler bool }
+type loneMethods struct {
+	marshaler, unmarshaler bool
+	// throughNil is set for an unmarshaler that may be inherited through a pointer, which JSON leaves nil when it calls that.
+	throughNil bool
+}
 
 // knownLoneMethods remembers the answers of loneMethodsOf. A program has only so many types.
 var knownLoneMethods sync.Map
@@ -42,6 +48,9 @@ func (l *loneMethods) search(t reflect.Type, seen map[reflect.Type]bool) {
 	if !writesJSON {
 		l.note(isTextMarshaler(pointer), isTextUnmarshaler(t))
 	}
+	l.throughNil = l.throughNil || inheritsThroughNil(t, func(p reflect.Type) bool {
+		return p.Implements(reflect.TypeFor[json.Unmarshaler]()) || p.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+	})
 	switch kind := t.Kind(); {
 	case hasOwnJSON(pointer):
 	case kind == reflect.Pointer, kind == reflect.Slice, kind == reflect.Array:
@@ -56,6 +65,23 @@ func (l *loneMethods) search(t reflect.Type, seen map[reflect.Type]bool) {
 				l.search(member.Type, seen)
 			}
 		}
+	}
+}
+
+// inheritsThroughNil tells whether a struct may have some methods from an embedded pointer or interface, which a new one lacks.
+func inheritsThroughNil(t reflect.Type, has func(reflect.Type) bool) bool {
+	return t.Kind() == reflect.Struct && has(reflect.PointerTo(t)) && slices.ContainsFunc(reflect.VisibleFields(t), func(f reflect.StructField) bool {
+		return f.Anonymous && (f.Type.Kind() == reflect.Pointer || f.Type.Kind() == reflect.Interface) && has(f.Type)
+	})
+}
+
+// explainNil is deferred by the reader of such a struct, and turns the panic into an error.
+func explainNil(err *error) {
+	cause := recover()
+	if _, ok := cause.(runtime.Error); ok {
+		*err = fmt.Errorf("a struct in it seems to be read by a method of a pointer that it embeds, which is nil then: give the embedded field a name (%v)", cause)
+	} else if cause != nil {
+		panic(cause)
 	}
 }
 

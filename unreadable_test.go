@@ -138,31 +138,120 @@ type owingError[T any] struct {
 func (*owingError[T]) Error() string       { return "owing" }
 func (*owingError[T]) FailureCode() string { return "owing" }
 
-func TestAnErrorIsNotRecordedWithAFieldThatWouldComeBackChanged(t *testing.T) {
-	if data, err := new(recorder).marshalDetails(&owingError[writtenCents]{Owed: writtenCents{500}}); err == nil {
-		t.Errorf("it was recorded as %s", data)
+// statusError writes its message, which comes from a field that is left out on purpose.
+type statusError[T any] struct {
+	Status T     `json:"status"`
+	Err    error `json:"-"`
+}
+
+func (e *statusError[T]) Error() string     { return "status: " + e.Err.Error() }
+func (*statusError[T]) FailureCode() string { return "status" }
+
+func (e *statusError[T]) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"status": e.Status, "message": e.Error()})
+}
+
+// partialError writes only its message, and so loses whatever its other fields hold.
+type partialError struct {
+	Shown  int
+	hidden int
+	Cause  error
+	Note   string `json:"-"`
+}
+
+func (e *partialError) Error() string { return fmt.Sprint(e.Shown, e.hidden, e.Cause, e.Note) }
+
+func (e *partialError) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"message": e.Error()})
+}
+
+// ring leads back to itself, also once it has been read.
+type ring struct {
+	Next *ring
+	Note string `json:"-"`
+}
+
+func (r *ring) MarshalJSON() ([]byte, error) { return json.Marshal(r.Note) }
+
+func (r *ring) UnmarshalJSON([]byte) error {
+	r.Next = r
+	return nil
+}
+
+func TestAnErrorIsRecordedOnlyIfItsFieldsComeBack(t *testing.T) {
+	cause, circle := errors.New("declined"), &ring{Note: "a"}
+	circle.Next = circle
+	status := &statusError[int]{402, cause}
+	type ordinary struct {
+		At     time.Time
+		Amount *big.Int
+		Extra  map[string]any
+		Lines  []withTotal
+		None   []int `json:",omitempty"`
 	}
-	for _, cause := range []error{nil, fmt.Errorf("wrapped: %w", ErrTimeout)} {
-		if _, err := new(recorder).marshalDetails(&owingError[withTotal]{withTotal{1, 2}, cause}); err != nil {
-			t.Error(err)
+	for name, c := range map[string]struct {
+		details  any
+		recorded bool
+	}{
+		"a plain field":                   {&owingError[int]{500, cause}, true},
+		"a field that cannot be read":     {&owingError[writtenCents]{Owed: writtenCents{500}}, false},
+		"a derived total":                 {&owingError[withTotal]{Owed: withTotal{1, 2}}, true},
+		"a derived total and a cause":     {&owingError[withTotal]{withTotal{1, 2}, fmt.Errorf("wrapped: %w", ErrTimeout)}, true},
+		"a message from a left-out cause": {status, true},
+		"that within a field":             {&owingError[*statusError[int]]{status, cause}, true},
+		"that within a list and a map":    {&owingError[[]map[int]*statusError[int]]{Owed: []map[int]*statusError[int]{{1: status}}}, true},
+		"that within an interface":        {&owingError[any]{Owed: status}, true},
+		"that with ordinary fields": {&statusError[ordinary]{
+			ordinary{time.Now(), big.NewInt(7), map[string]any{"n": 1, "list": []string{"a"}}, []withTotal{{1, 2}}, []int{}}, cause}, true},
+		"that with a ring":                      {&statusError[*ring]{circle, cause}, true},
+		"that with a field that cannot be read": {&statusError[writtenCents]{writtenCents{500}, cause}, false},
+		"that with such a field in a list":      {&statusError[[]*writtenCents]{[]*writtenCents{{500}}, cause}, false},
+		"that with such a field in a map":       {&statusError[map[int]writtenCents]{map[int]writtenCents{1: {500}}, cause}, false},
+		"that with a field that hides its data": {&statusError[struct{ cents int }]{struct{ cents int }{500}, cause}, false},
+		"a marshaler that drops the left-out":   {&partialError{Note: "a"}, true},
+		"one that drops an exported field":      {&partialError{Shown: 1}, false},
+		"one that drops an unexported field":    {&partialError{hidden: 1}, false},
+		"one that drops a cause":                {&partialError{Cause: cause}, false},
+	} {
+		if data, err := new(recorder).marshalDetails(c.details); (err == nil) != c.recorded {
+			t.Errorf("%s: got %s, with the error %v", name, data, err)
 		}
 	}
 }
 
-type statusError struct {
-	Status int   `json:"status"`
-	Err    error `json:"-"`
+type embeddedFloat struct{ *big.Float }
+
+// allocatedFloat makes what it embeds before it reads into that.
+type allocatedFloat struct{ *big.Float }
+
+func (f *allocatedFloat) UnmarshalText(text []byte) error {
+	f.Float = new(big.Float)
+	return f.Float.UnmarshalText(text)
 }
 
-func (e *statusError) Error() string     { return fmt.Sprint(e.Status, ": ", e.Err) }
-func (*statusError) FailureCode() string { return "status" }
+type customByte struct{ b byte }
 
-func (e *statusError) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string]any{"status": e.Status, "message": e.Error()})
+func (c *customByte) EncodeKeelson() ([]byte, error) { return []byte{c.b}, nil }
+
+func (c *customByte) DecodeKeelson(data []byte) error {
+	c.b = data[0]
+	return nil
 }
 
-func TestAnErrorsOwnMarshalerMayWriteWhatComesFromAFieldThatIsLeftOut(t *testing.T) {
-	if _, err := new(recorder).marshalDetails(&statusError{402, errors.New("declined")}); err != nil {
-		t.Error(err)
+func TestAnUnmarshalerThatIsInheritedThroughAPointerDoesNotPanic(t *testing.T) {
+	half, now := big.NewFloat(0.5), time.Now()
+	isRefusedAtTheWrite(t, embeddedFloat{half})
+	isRefusedAtTheWrite(t, struct{ *customByte }{&customByte{1}})
+	storedAndRead(t, struct{ customByte }{customByte{1}})
+	isRefusedAtTheWrite(t, struct{ Prices []struct{ embeddedFloat } }{[]struct{ embeddedFloat }{{embeddedFloat{half}}}})
+	isRefusedAtTheWrite(t, map[string]struct{ *time.Time }{"at": {&now}})
+	if _, err := new(recorder).marshalDetails(&owingError[embeddedFloat]{Owed: embeddedFloat{half}}); err == nil {
+		t.Error("an error that could not be read was recorded")
+	}
+	if _, err := decodePlain[embeddedFloat]([]byte(`"0.5"`)); err == nil {
+		t.Error("a value was read into nothing")
+	}
+	if got := storedAndRead(t, allocatedFloat{half}); got.Cmp(half) != 0 {
+		t.Errorf("got %v", got)
 	}
 }

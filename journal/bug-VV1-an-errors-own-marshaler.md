@@ -8,6 +8,6 @@ Found by a tester of the fix for [YY1](bug-YY1-more-methods-without-their-other-
 
 **Fix.** An error that has both its own marshaler and a field that is left out on purpose is trusted, as it was before.
 
-**Test.** `TestAnErrorsOwnMarshalerMayWriteWhatComesFromAFieldThatIsLeftOut`.
+**Test.** `TestAnErrorIsRecordedOnlyIfItsFieldsComeBack`.
 
-**Cost.** In such an error, a field that would come back changed is not noticed.
+**Cost.** In such an error, a field that would come back changed was not noticed. That was [XX1](bug-XX1-an-error-that-is-trusted.md), whose fix has replaced this one.

@@ -10,7 +10,7 @@ Found by a tester of the fix for [I3](bug-I3-a-marshaler-without-its-unmarshaler
 **Fix.** Details with a lone marshaler must give the same JSON again, apart from the errors within them, which are checked by themselves. Otherwise the run is blocked, as for any error that cannot be recorded.
 A value with a lone unmarshaler is read back at the write, and need only decode, since such a method often tidies what it reads. A key is also judged by its text methods.
 
-**Test.** `TestAnErrorIsNotRecordedWithAFieldThatWouldComeBackChanged` and `TestAnUnmarshalerWithoutItsMarshalerIsRefusedUnlessItReadsTheValue`.
+**Test.** `TestAnErrorIsRecordedOnlyIfItsFieldsComeBack` and `TestAnUnmarshalerWithoutItsMarshalerIsRefusedUnlessItReadsTheValue`.
 
 **Cost.** One more decoding for each write of a type with a lone unmarshaler, and two more encodings for such an error. Neither was timed.
 

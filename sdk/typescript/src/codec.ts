@@ -180,16 +180,48 @@ function refuseArrayFields(array: unknown[]): void {
  * thought for the subclass, so each field must be in the form that it has given, or be one that it asks for by name or makes use of.
  */
 function refuseOverlookedFields(value: object, toJSON: Function, form: unknown): void {
-  if (Object.hasOwn(value, "toJSON") || Object.hasOwn(Object.getPrototypeOf(value), "toJSON")) return;
+  const isField = Object.hasOwn(value, "toJSON");
+  if (isField ? !isFieldOfABase(value, toJSON) : Object.hasOwn(Object.getPrototypeOf(value), "toJSON")) return;
   const isInForm = (field: string) => typeof form === "object" && form !== null && Object.hasOwn(form, field);
   const absent = Object.keys(value).filter((field) => !isInForm(field) && isData(Reflect.get(value, field)));
   if (absent.length === 0) return;
-  const whole = watch(toJSON, value);
+  const whole = isField ? undefined : watch(toJSON, value);
   for (const field of absent) {
-    if (whole.read.has(field) && (!whole.listsFields || missesField(toJSON, value, field, whole))) continue;
+    const isUsed = whole
+      ? whole.read.has(field) && (!whole.listsFields || missesField(toJSON, value, field, whole))
+      : boundUsesField(toJSON, value, field, form);
+    if (isUsed) continue;
     const name = value.constructor?.name;
-    const verb = whole.failed ? "might" : "would";
+    const verb = whole?.failed || isUsed === undefined ? "might" : "would";
     throw new Error(`a ${name} ${verb} be stored without its field "${field}" by a toJSON that it inherits: give ${name} its own`);
+  }
+}
+
+/** An arrow function, or a bound method, is a field of the object whichever class has made it. Only the classes' texts tell which. */
+function isFieldOfABase(value: object, toJSON: Function): boolean {
+  const textOf = (code: unknown) => (typeof code === "function" ? Function.prototype.toString.call(code) : "");
+  const isBound = toJSON.name.startsWith("bound ");
+  const own: object | null = Object.getPrototypeOf(value);
+  for (let level = own; level && Object.getPrototypeOf(level); level = Object.getPrototypeOf(level)) {
+    if (isBound ? Object.hasOwn(level, "toJSON") : textOf(level.constructor).includes(textOf(toJSON))) return level !== own;
+  }
+  return false;
+}
+
+/**
+ * Such a function sees no proxy and no copy. So for one call the field itself notes a read by name, and is left out of lists.
+ * There is no answer for a frozen object.
+ */
+function boundUsesField(toJSON: Function, value: object, field: string, form: unknown): boolean | undefined {
+  const [original, held, written] = [Object.getOwnPropertyDescriptor(value, field)!, Reflect.get(value, field), JSON.stringify(form)];
+  let read = false;
+  if (!Reflect.defineProperty(value, field, { enumerable: false, get: () => ((read = true), held) })) return undefined;
+  try {
+    return JSON.stringify(toJSON.call(value, "")) !== written || read;
+  } catch {
+    return true; // It cannot do without the field.
+  } finally {
+    Object.defineProperty(value, field, original);
   }
 }
 

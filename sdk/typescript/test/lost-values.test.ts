@@ -63,6 +63,45 @@ test("an inherited toJSON may not overlook a field", () => {
   assert.throws(() => stored(new Admin()), /"rights"/);
 });
 
+test("a toJSON that a base class has made as an arrow function, or has bound, may not overlook a field", () => {
+  const stored = (value: unknown) => Buffer.from(json.encode(value)).toString();
+  class Arrow {
+    cents = 2500;
+    toJSON = (): unknown => `${this.cents} cents`;
+  }
+  class Bound {
+    cents = 2500;
+    constructor() {
+      this.toJSON = this.toJSON.bind(this);
+    }
+    toJSON(): unknown {
+      return `${this.cents} cents`;
+    }
+  }
+  for (const Base of [Arrow, Bound]) {
+    class Refund extends Base {
+      reason = "broken";
+    }
+    const refund = new Refund();
+    const before = Object.entries(Object.getOwnPropertyDescriptors(refund));
+    assert.throws(() => stored(refund), /Refund would be stored without its field "reason"/);
+    assert.deepEqual(Object.entries(Object.getOwnPropertyDescriptors(refund)), before);
+    assert.throws(() => stored(Object.freeze(refund)), /might be stored without/);
+    assert.equal(stored(new (class extends Base {})()), '"2500 cents"');
+    assert.equal(stored(Object.assign(new Base(), { secret: 1 })), '"2500 cents"');
+    assert.equal(stored(Object.assign(new Refund(), { toJSON: () => "own" })), '"own"');
+  }
+  class Discreet extends Arrow {
+    secret = 1;
+    override toJSON = () => "discreet";
+  }
+  assert.equal(stored(new Discreet()), '"discreet"');
+  class Listed {
+    toJSON = () => ({ data: { ...this, toJSON: undefined } });
+  }
+  assert.equal(stored(Object.assign(new (class extends Listed {})(), { id: 1 })), '{"data":{"id":1}}');
+});
+
 test("an inherited toJSON that lists the fields may not drop one", () => {
   class Row {
     rowId = 1;
