@@ -53,6 +53,8 @@ Testers left these later, mostly from reading the fixes.
 | 42 | A halted node that is first in `--addr` answers `cluster status` for the side that was given up. | Real, and [fixed](bug-L42-a-halted-node-is-asked-last.md). |
 | 43 | `cluster wait` ignores a cut link between two followers. | Real, and [fixed](bug-L43-a-wait-tries-the-links.md). |
 | 44 | A node that returns after a vouch causes a false report that states differ. | Reproduced, and [fixed](bug-L44-digests-of-two-histories.md). |
+| 50 | The time-outs of `http.Client` and `net.Dialer` inside a Go step can be overrun. | Both reproduced, and [fixed](bug-L50-the-time-outs-of-the-network.md). |
+| 51 | A `toJSON` that is an arrow function in a base class passes TypeScript's check. `Get` panicked once on a struct that embeds `*big.Float`. | Both reproduced, and [fixed](bug-L51-methods-that-come-from-elsewhere.md). |
 
 These were noted while fixes were made or tested, and have not been tried yet.
 
@@ -63,6 +65,4 @@ These were noted while fixes were made or tested, and have not been tried yet.
 | 47 | A partition that loses its limits' mark in a second vouch has later gaps ignored ([M1](bug-M1-a-vouch-shuts-a-limit.md)). |
 | 48 | Nodes that a recovery gives up keep their keys, and an empty node knows of no revoked key. |
 | 49 | The probe of a disk takes any error but EIO for a working disk ([L36](bug-L36-an-outage-of-reads-is-no-damage.md)). |
-| 50 | The time-outs of `http.Client` and `net.Dialer` inside a Go step can be overrun ([L33](bug-L33-a-time-out-inside-a-step-is-dropped.md)). |
-| 51 | A `toJSON` that is an arrow function in a base class passes TypeScript's check ([Y4](bug-Y4-fields-that-json-drops.md)). `Get` panicked once on a struct that embeds `*big.Float`. |
 | 52 | A clock that was ahead at one vouch lowers the shown index at a later one for older disks. That was seen once, with a set clock. |
