@@ -13,4 +13,4 @@ Handlers and steps start through it, and the answers to the client's writes and 
 
 **Cost.** A `process.nextTick` and a few promises for each handler, step and such answer, which was not timed.
 
-**Relatives.** Handlers that are resumed by something else, such as a file, a timer or an outside request, still block back to back, which is [YY3](bug-YY3-blocks-after-an-outside-await.md). The one line of this fix caused [YY2 and YY4](bug-YY2-YY4-one-line-for-all.md).
+**Relatives.** Handlers that are resumed by something else, such as a file, a timer or an outside request, still block back to back. The fix for [YY3](bug-YY3-blocks-after-an-outside-await.md) keeps their leases. The one line of this fix caused [YY2 and YY4](bug-YY2-YY4-one-line-for-all.md).

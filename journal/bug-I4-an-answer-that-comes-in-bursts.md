@@ -12,4 +12,8 @@ Found by a second reader of the fix for [F8](bug-F7-F8-a-large-answer-on-a-narro
 
 **Cost.** If a node is paused or cut off in the middle of a slow answer, the client leaves that link after about 3 s, and not after 0.8 s.
 
-**Relatives.** A link that stands still for over 3 s is still taken for dead. So is one that stalls before the answer has been arriving for 100 ms.
+**A stall at the first bytes.** An answer was only found to be slow when more of it came, so a link that stalled within its first 100 ms was still closed after 0.8 s. Both SDKs now also look at each beat.
+`TestALargeAnswerArrivesOverALinkThatStallsAtItsFirstBytes` does not end without that. The cost above now holds for a node that stops in the middle of any answer.
+
+**Still open.** A link that stands still for over 3 s is taken for dead, so an answer in which that happens every time never arrives. `TestALargeAnswerArrivesOverALinkThatStallsForSeconds` is expected to fail.
+A longer fixed patience would only move the bound, and slow down each such failover. What is left to try is to double the patience for the next link of a call that has lost one in mid-answer. Links know nothing of calls in either SDK, and no code was tried.

@@ -19,7 +19,8 @@ func (c *Conn) Receive() ([][]byte, error) { return c.receive(false) }
 // for a message of more than LargeBytes, which has its memory to itself. It returns at most borrowedMessages.
 func (c *Conn) Borrow() ([][]byte, error) { return c.receive(true) }
 
-// OnSlowMessage has f called whenever more has come of a message that is slow to arrive. It is for the goroutine that receives.
+// OnSlowMessage has f called whenever more has come of a message that is slow to arrive, and at each beat until it is whole.
+// It is for the goroutine that receives.
 func (c *Conn) OnSlowMessage(f func()) { c.in.onSlow = f }
 
 // InSlowMessage tells any goroutine whether such a message is still unfinished, on a connection that lives.
@@ -50,11 +51,16 @@ func (c *Conn) receive(borrow bool) ([][]byte, error) {
 		if err != nil {
 			return nil, c.abort(err)
 		}
-		if c.in.onSlow != nil && len(c.in.buf) > 0 && c.in.noteUnfinished() {
-			c.inSlow.Store(true)
-			c.in.onSlow()
-		}
+		c.noteSlowMessage()
 		c.in.err = c.read()
+	}
+}
+
+// noteSlowMessage is called after each read that leaves a message unfinished, or brings nothing.
+func (c *Conn) noteSlowMessage() {
+	if c.in.onSlow != nil && len(c.in.buf) > 0 && c.in.noteUnfinished() {
+		c.inSlow.Store(true)
+		c.in.onSlow()
 	}
 }
 
@@ -76,10 +82,6 @@ func (c *Conn) read() error {
 	if c.in.slow {
 		c.hearPace(true)
 	}
-	patience := c.patience
-	if c.inSlow.Load() {
-		patience = slowMessagePatience
-	}
 	// The first deadline was set earlier, so it ends only part of a beat.
 	for silent := 0; ; silent++ {
 		n, err := c.socket.Read(space)
@@ -90,9 +92,16 @@ func (c *Conn) read() error {
 			return err
 		case n > 0:
 			return nil
+		}
+		c.noteSlowMessage()
+		patience := c.patience
+		if c.inSlow.Load() {
+			patience = slowMessagePatience
+		}
+		switch {
 		case c.nextBeat():
 			silent = 0
-		case silent == patience:
+		case silent >= patience:
 			return ErrSilent
 		}
 	}

@@ -49,6 +49,8 @@ type frontRules struct {
 	narrowBack bool
 	// bursty has each stand still after every burstBytes toward its client.
 	bursty bool
+	// stall has each stand still for so long in the middle of every large write toward its client.
+	stall time.Duration
 	// onAnswer, if set, may change an answer before the client gets it.
 	onAnswer func(*api.Call, *api.Answer) verdict
 }
@@ -74,6 +76,9 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 		}
 		if rules.bursty {
 			server.Listener = burstyListener{server.Listener}
+		}
+		if rules.stall > 0 {
+			server.Listener = stallingListener{server.Listener, rules.stall}
 		}
 		if rules.narrowBack {
 			server.Listener = narrowBackListener{server.Listener}

@@ -139,3 +139,54 @@ func TestALargeAnswerArrivesOverALinkThatStalls(t *testing.T) {
 		}
 	})
 }
+
+type stallingListener struct {
+	net.Listener
+	stall time.Duration
+}
+
+func (l stallingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return stallingConn{conn, l.stall}, err
+}
+
+type stallingConn struct {
+	net.Conn
+	stall time.Duration
+}
+
+func (c stallingConn) Write(p []byte) (int, error) {
+	if len(p) < burstBytes {
+		return c.Conn.Write(p)
+	}
+	const head = 1000
+	if n, err := c.Conn.Write(p[:head]); err != nil {
+		return n, err
+	}
+	time.Sleep(c.stall)
+	n, err := c.Conn.Write(p[head:])
+	return head + n, err
+}
+
+func readOverALinkThatStalls(t *testing.T, stall, patience time.Duration) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const size = 2 * burstBytes
+		f := startFronts(t, c, frontRules{stall: stall})
+		writer := client{startSubject(t, sdk), t, newPlace(c)}
+		writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", size)).value()
+		select {
+		case read := <-(client{writer.subject, t, with(writer.options, "addr", f.first)}).begin(`read {"name": "s"}`).answer:
+			if got := strings.Count(fmt.Sprint(read.Value), "x"); got != size {
+				t.Errorf("read %d bytes, with the error %v", got, read.Error)
+			}
+		case <-time.After(patience):
+			t.Error("the answer has not arrived")
+		}
+	})
+}
+
+func TestALargeAnswerArrivesOverALinkThatStallsAtItsFirstBytes(t *testing.T) {
+	readOverALinkThatStalls(t, 1500*time.Millisecond, giveUp)
+}

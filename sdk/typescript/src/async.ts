@@ -194,12 +194,17 @@ const STOP_GRACE_MS = 1000;
  * Is `within` for a report that is worth making even while shutting down, but must not hold the shutdown up while the cluster is
  * away. The signal of `work` aborts after `ms`, or a short while after `stop` has.
  */
-export async function withGrace<T>(ms: number, stop: AbortSignal, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+export function withGrace<T>(ms: number, stop: AbortSignal, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  return afterGrace(stop, (grace) => within(ms, grace, work));
+}
+
+/** Is `withGrace` for work that has a limit of its own. */
+export async function afterGrace<T>(stop: AbortSignal, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
   const grace = new AbortController();
   let timer: NodeJS.Timeout | undefined;
   const forget = onAbort(stop, () => (timer = setTimeout(() => grace.abort(stop.reason), STOP_GRACE_MS)));
   try {
-    return await within(ms, grace.signal, work);
+    return await work(grace.signal);
   } finally {
     forget();
     clearTimeout(timer);

@@ -115,7 +115,7 @@ async function credentialsOf(options: ConnectOptions): Promise<Credentials> {
   const path = options.ca || KEELSON_CA || (KEELSON_CERTS && join(KEELSON_CERTS, "ca.crt"));
   if (!path) return { token };
   const ca = () => readFile(path).catch((cause: unknown) => Promise.reject(invalid(`read the CA file: ${messageOf(cause)}`, { cause })));
-  return { token, ca };
+  return { token, ca, caFile: path };
 }
 
 /**

@@ -1,6 +1,7 @@
-import { Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, startDue, withGrace, within } from "./async.js";
+import { afterGrace, Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, startDue } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
+import { noteProgress, prepareRelay, renewInLongTurns, until } from "./driver/relay.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Job as JobMessage } from "./gen/api/queues_pb.js";
@@ -33,6 +34,7 @@ interface Consumer<T> extends Omit<PopRequest, "limit">, Pick<ConsumeOptions, "c
 export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): Promise<void> {
   const { client, queue, leaseMs, route, concurrency = DEFAULT_CONCURRENCY } = consumer;
   if (!Number.isSafeInteger(concurrency) || concurrency < 1) throw invalid(`the concurrency is ${concurrency}, and must be 1 or more`);
+  await prepareRelay(Number(leaseMs), stop);
   const [popping, freed] = [childOf(stop), new Bell()];
   const warn = sparingly(consumer.logger ?? console);
   let free = concurrency;
@@ -76,10 +78,20 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   const [handling, holding] = [childOf(stop), new AbortController()];
   const extended = new Bell();
   let confirmed = since;
+  const leaseEnd = () => since + leaseMs;
+  const stopRelaying = renewInLongTurns({
+    driver: client.driver,
+    leaseMs,
+    since: () => since,
+    renewal: () => ({
+      effect: { case: "extend", value: { lease: job.lease, leaseMs: consumer.leaseMs } },
+      granted: (sent) => void (since = Math.max(since, sent)),
+    }),
+  });
   const hold = async () => {
     for (let sent = leaseClock(); !holding.signal.aborted; sent = leaseClock()) {
-      await within(since + leaseMs - sent, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
-      [since, confirmed] = [sent, leaseClock()];
+      await until(leaseEnd, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
+      [since, confirmed] = [Math.max(since, sent), leaseClock()];
       extended.ring();
       await sleep(sent + leaseMs / 3 - leaseClock(), holding.signal);
     }
@@ -89,10 +101,11 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
   const letGo = () => (clearTimeout(timer), holding.abort(OVER), handling.abort(OVER));
 
   // The handlers of the jobs in front may have blocked the event loop for much of the lease, or for all of it.
-  const isDoubtful = () => leaseClock() >= Math.min(confirmed + leaseMs / 3, since + leaseMs);
+  const isDoubtful = () => leaseClock() >= Math.min(confirmed + leaseMs / 3, leaseEnd());
   for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : startDue());) await wait;
   if (handling.signal.aborted) {
     letGo();
+    stopRelaying();
     return client.driver.giveBack([job]);
   }
 
@@ -104,11 +117,17 @@ async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: numbe
     report = (signal) => source.release(client, job, { error, delayMs: stop.aborted ? 0 : undefined, signal });
   }
   letGo();
+  noteProgress();
+  // The report leaves only when the event loop turns, so the job may need its lease for a while yet.
+  const ended = leaseClock();
+  const reportEnd = () => Math.max(ended, since) + leaseMs;
   try {
-    await withGrace(leaseMs, stop, report);
+    await afterGrace(stop, (grace) => until(reportEnd, grace, report));
   } catch (error) {
     // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
     if (codeOf(error) === Code.LEASE_LOST) return;
     warn(`the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`);
+  } finally {
+    stopRelaying();
   }
 }

@@ -4,6 +4,7 @@ import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
+import { collect, noteProgress, prepareRelay, renewInLongTurns, until, type Renewal } from "./driver/relay.js";
 import { codeOf, invalid, KeelsonError } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";
@@ -57,9 +58,14 @@ interface Reader {
   done?: Promise<void>;
 }
 
+function positionOf(stream: string, { next, epoch, begun }: Reader) {
+  return { stream, offset: BigInt(next), epoch, begun };
+}
+
 /** @internal */
 export async function consumeInGroup<R extends { offset: number }>(membership: Membership<R>, stop: AbortSignal): Promise<void> {
   await checkGroup(membership, stop).catch((error: unknown) => stop.aborted || Promise.reject(error));
+  await prepareRelay(membership.leaseMs || DEFAULT_GROUP_LEASE_MS, stop);
   while (!stop.aborted) {
     const reason = await new Member(membership, stop).live();
     if (reason !== LAPSED && !stop.aborted) throw reason;
@@ -114,6 +120,12 @@ class Member<R extends { offset: number }> {
   /** Resolves to why the life has ended. */
   async live(): Promise<unknown> {
     const { signal } = this.#life;
+    const stopRelaying = renewInLongTurns({
+      driver: this.#of.client.driver,
+      leaseMs: this.#leaseMs,
+      since: () => this.#leaseEnd - this.#leaseMs,
+      renewal: () => (this.#readers.size > 0 ? this.#relayedSync() : undefined),
+    });
     for (let joining = this.#of.streams; !signal.aborted; joining = undefined) {
       const pause = (this.#syncSoon = childOf(signal));
       await this.#renew({ addStreams: [...(joining ?? [])] }, signal)
@@ -123,6 +135,7 @@ class Member<R extends { offset: number }> {
       pause.abort(OVER);
     }
     await this.#windDown();
+    stopRelaying();
     // If this fails, the lease ends the membership, and the last records are handled again.
     const left = within(this.#leaseMs, undefined, (inTime) => this.#sync({ leave: true }, inTime)).catch(ignore);
     // A caller who has stopped waits only briefly, but the attempt goes on, so that the streams need not wait for the lease.
@@ -147,8 +160,22 @@ class Member<R extends { offset: number }> {
   async #renew(change: Change, signal: AbortSignal): Promise<Position[]> {
     const sent = leaseClock();
     const assigned = await this.#sync(change, signal).finally(() => this.#checkLease());
-    this.#leaseEnd = sent + this.#leaseMs;
+    this.#leaseEnd = Math.max(this.#leaseEnd, sent + this.#leaseMs);
     return assigned;
+  }
+
+  /** A sync that gives up no stream. What it is assigned, the member's own next sync is told again. */
+  #relayedSync(): Renewal {
+    const holding = [...this.#readers].map(([stream, reader]) => positionOf(stream, reader));
+    const stopping = this.#life.signal.aborted;
+    const value = { group: this.#of.group, member: this.#name, leaseMs: BigInt(this.#leaseMs), holding, stopping };
+    return {
+      effect: { case: "syncGroup", value },
+      granted: (sent) => {
+        // A sync that came too late has joined anew.
+        if (leaseClock() < this.#leaseEnd) this.#leaseEnd = Math.max(this.#leaseEnd, sent + this.#leaseMs);
+      },
+    };
   }
 
   /** Starts a reader for each newly assigned stream, and stops those that are no longer assigned. */
@@ -160,15 +187,14 @@ class Member<R extends { offset: number }> {
   }
 
   #checkLease(): void {
+    collect();
     if (leaseClock() >= this.#leaseEnd) throw LAPSED;
   }
 
   /** Reports every reader's position, and gives up the streams of those that have stopped. */
   async #sync(change: Change, signal?: AbortSignal): Promise<Position[]> {
     const positions = (stopped: boolean) =>
-      [...this.#readers]
-        .filter(([, reader]) => reader.stopped === stopped)
-        .map(([stream, { next, epoch, begun }]) => ({ stream, offset: BigInt(next), epoch, begun }));
+      [...this.#readers].filter(([, reader]) => reader.stopped === stopped).map(([stream, reader]) => positionOf(stream, reader));
     const { client, group } = this.#of;
     const value = {
       ...change,
@@ -178,9 +204,8 @@ class Member<R extends { offset: number }> {
       holding: positions(false),
       releasing: positions(true),
     };
-    // A timer may fire a millisecond or two before the clock says so.
-    const leftMs = this.#leaseEnd - leaseClock() + 3;
-    const result = await within(leftMs, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
+    const leaseEnd = () => this.#leaseEnd;
+    const result = await until(leaseEnd, signal, (inTime) => client.driver.applyOne({ case: "syncGroup", value }, {}, inTime));
     for (const { stream, begun } of value.holding) if (begun) this.#readers.get(stream)!.saved = true;
     this.#synced.ring();
     for (const { stream } of value.releasing) this.#readers.delete(stream);
@@ -220,6 +245,7 @@ class Member<R extends { offset: number }> {
           handling = true;
           await this.#of.handle(record, { signal });
           [handling, reader.next, reader.epoch] = [false, record.offset + 1, seen.epoch];
+          noteProgress();
         }
       } catch (error) {
         const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";

@@ -6,7 +6,7 @@ import { Code } from "../gen/api/errors_pb.js";
 import { fromBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
 import { ClusterClock } from "./clock.js";
-import { race } from "./dial.js";
+import { candidates, race } from "./dial.js";
 import type { Call } from "./frames.js";
 import { BadToken, type Link } from "./link.js";
 import { Links, PARTITION_PATIENCE_MS, SWEEP_MS, type Owner, type Reach } from "./links.js";
@@ -70,12 +70,12 @@ export class Connection implements Owner {
   /** For how long each failing partition has not worked. */
   readonly #troubleMs = new Map<number, number>();
 
-  /** Keeps trying until the signal aborts, unless every node has refused for good. */
-  static async open(reach: Reach, signal?: AbortSignal): Promise<Connection> {
-    if (!signal) return within(CONNECT_TIMEOUT_MS, undefined, (limit) => Connection.open(reach, limit));
+  /** Keeps trying until the signal aborts, unless every node has refused for good. With `ours`, only that cluster will do. */
+  static async open(reach: Reach, signal?: AbortSignal, ours?: Layout): Promise<Connection> {
+    if (!signal) return within(CONNECT_TIMEOUT_MS, undefined, (limit) => Connection.open(reach, limit, ours));
     let reason: unknown;
     for (const pause = new Backoff(); !signal.aborted; await pause.wait(signal)) {
-      const outcome = await race(reach.addrs, reach.credentials, undefined, signal);
+      const outcome = await race(reach.addrs, reach.credentials, ours, signal);
       if (!Array.isArray(outcome)) return new Connection(outcome, reach);
       const badToken = outcome.find((error) => error instanceof BadToken);
       if (badToken) throw refuse(Code.UNAUTHENTICATED, badToken.message);
@@ -85,7 +85,10 @@ export class Connection implements Owner {
     throw refuse(Code.UNAVAILABLE, `no node could be reached: ${messageOf(reason ?? signal.reason)}`, { cause: signal.reason });
   }
 
-  private constructor(link: Link, reach: Reach) {
+  private constructor(
+    link: Link,
+    private readonly reach: Reach,
+  ) {
     this.layout = link.greeting.layout!;
     this.sessionPrefix = link.greeting.sessionPrefix;
     this.clock = new ClusterClock(link.greeting.timeMs);
@@ -102,6 +105,13 @@ export class Connection implements Owner {
   /** Why the last dialing was refused, if that is something for a person to mend. */
   get barred(): KeelsonError | undefined {
     return this.#links.barred;
+  }
+
+  /** How another thread can reach the cluster. The main link's address comes first. */
+  get directions(): { addrs: string[]; token?: string; caFile?: string } {
+    const [{ addrs, credentials, zone }, main] = [this.reach, this.#links.main?.addr];
+    const others = candidates(addrs, this.layout, main ?? addrs[0]!, zone);
+    return { addrs: main ? [main, ...others.slice(0, -1)] : others, token: credentials.token, caFile: credentials.caFile };
   }
 
   /** Whether the node that last answered for a partition is in this client's zone. */

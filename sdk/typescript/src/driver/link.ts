@@ -34,6 +34,8 @@ export interface Credentials {
   token?: string;
   /** Gives the certificates of the cluster's CAs, as they are now. It turns TLS on. */
   ca?: () => Promise<Buffer>;
+  /** The file that those come from. */
+  caFile?: string;
 }
 
 /** How far a node's clock may be ahead of the client's before its word on a token is doubted. */
@@ -86,7 +88,6 @@ export class Link {
   #flushing = false;
   #beats = 0;
   #silentBeats = 0;
-  #inSlowMessage = false;
 
   /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
   static open(addr: string, credentials: Credentials, signal: AbortSignal): Promise<Link> {
@@ -128,6 +129,10 @@ export class Link {
 
   get isOpen(): boolean {
     return !this.#socket.destroyed;
+  }
+
+  get #inSlowMessage(): boolean {
+    return this.#reader.unfinishedMs >= SLOW_MESSAGE_MS;
   }
 
   #greeted(): Promise<void> {
@@ -184,7 +189,6 @@ export class Link {
     this.#silentBeats = 0;
     try {
       for (const message of this.#reader.read(chunk)) this.#onAnswer(fromBinary(AnswerSchema, message));
-      this.#inSlowMessage = this.#reader.unfinishedMs >= SLOW_MESSAGE_MS;
       if (this.#inSlowMessage) this.onSlowMessage();
     } catch {
       this.#socket.destroy(); // whatever was asked is asked again on the next link

@@ -1,6 +1,7 @@
 import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
+import { noteProgress } from "../driver/relay.js";
 import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
 import { isMisuse, isPermanent, recordOf } from "../failure.js";
@@ -118,6 +119,7 @@ export class Attempt extends Halt {
       const settle = (product: Product) => {
         if (settled) return;
         settled = true;
+        noteProgress();
         if (abandoned) workload.countAbandoned(name, -1);
         else end(product);
       };

@@ -1,6 +1,7 @@
 import { Bell, childOf, ignore, leaseClock, onAbort, sleep, within } from "../async.js";
 import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
+import { collect, renewInLongTurns, type Renewal } from "../driver/relay.js";
 import { isRetryable, KeelsonError } from "../errors.js";
 import { refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
@@ -67,6 +68,8 @@ export class Lease {
   #slot: number;
   #slotEnd = 0;
   #sureUntil = 0;
+  /** When the last renewal of a long turn that was granted was sent. No step starts on the strength of that. */
+  #relayedMs = -Infinity;
   /**
    * How many more runs it may take in. Each lease has its own, so that a partition that is down cannot use up the others'. A run
    * lends its credit back during an outside call, and takes it again without asking.
@@ -101,9 +104,14 @@ export class Lease {
     return leaseClock() < this.#sureUntil;
   }
 
-  /** For how long it has not been sure. */
+  /** For how long it may have been over. */
   get overdueMs(): number {
-    return leaseClock() - this.#sureUntil;
+    collect();
+    return leaseClock() - (this.#renewedMs + LEASE_MS - LEASE_SLACK_MS);
+  }
+
+  get #renewedMs(): number {
+    return Math.max(this.#sureUntil - LEASE_MS + LEASE_SLACK_MS, this.#relayedMs);
   }
 
   /** Whether runs can idle in memory without keeping new ones out. */
@@ -119,7 +127,10 @@ export class Lease {
     onAbort(this.claiming, () => void this.#keepHalfAlive(this.#slot, this.#slotEnd));
     for (let i = 0; i < PARKED_CLAIMS; i++) void this.#addClaimLoop(false);
     void this.#stayAwakeForSlowAnswers();
+    const renewal = () => (this.#runs.size > 0 && !signal.aborted ? this.#relayedRenewal() : undefined);
+    const stopRelaying = renewInLongTurns({ driver: this.config.driver, leaseMs: LEASE_MS, since: () => this.#renewedMs, renewal });
     await this.#keepRenewing().catch(end);
+    stopRelaying();
     forget();
     // If this fails, the runs are freed when the lease expires.
     await within(STOP_GRACE_MS, undefined, (limit) => this.#tellAll({ giveUp: true }, limit)).catch(ignore);
@@ -202,6 +213,17 @@ export class Lease {
     this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
     this.changed.ring();
     return result;
+  }
+
+  /** It reaches only the first half of a lease that has been split, and then does not count. */
+  #relayedRenewal(): Renewal {
+    return {
+      effect: { case: "renew", value: { lease: this.#id, leaseMs: BigInt(LEASE_MS) } },
+      slot: this.#slot,
+      granted: (sent, { value }) => {
+        if ((value as RenewResult).slotEnd >= this.#slotEnd) this.#relayedMs = Math.max(this.#relayedMs, sent);
+      },
+    };
   }
 
   /** Sends a Renew to each partition that has some of the lease's slots. */

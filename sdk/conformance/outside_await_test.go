@@ -1,0 +1,126 @@
+package conformance
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/cluster/process"
+)
+
+// Each block is a fifth of the lease, but the timers of all the handlers end in one turn of the event loop.
+func TestTypeScriptKeepsItsLeasesWhileHandlersBlockAfterAnOutsideAwait(t *testing.T) {
+	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
+		import { setTimeout } from "node:timers/promises";
+		import { connect, queue } from "keelson";
+		const [client, jobs] = [await connect(), queue("jobs")];
+		for (let n = 0; n < 16; n++) await jobs.push(client, n, { route: "r", maxAttempts: 1 });
+		void jobs.consume(client, async () => {
+			await setTimeout(50);
+			Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 400);
+		}, { route: "r", leaseMs: 2000 });
+		let info;
+		do await setTimeout(100), (info = await jobs.describe(client));
+		while (info.ready + info.leased + info.waiting > 0);
+		console.log("dead letters:", info.dead);
+		process.exit();`)
+	if !strings.Contains(said, "dead letters: 0\n") {
+		t.Errorf("every handler succeeded, but: %s", said)
+	}
+}
+
+// blockingPrelude has work that blocks 16 handlers back to back for 8 s in all, none of which ends or calls the SDK meanwhile.
+const blockingPrelude = `
+	import { setTimeout } from "node:timers/promises";
+	import { connect, queue, runWorker, streams, workflow } from "keelson";
+	const client = await connect({ ca: process.argv[1], token: process.argv[2] });
+	const numbers = [...Array(16).keys()];
+	let [begun, aborted, gathered] = [0, 0];
+	const all = new Promise((resolve) => (gathered = resolve));
+	async function work(signal) {
+		if (++begun === numbers.length) gathered();
+		await all;
+		await setTimeout(50);
+		Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 500);
+		await setTimeout(50);
+		aborted += signal.aborted;
+	}
+	async function finish(isDone) {
+		while (begun <= numbers.length && !(await isDone())) await setTimeout(100);
+		console.log("begun:", begun, "aborted:", aborted);
+		process.exit();
+	}`
+
+// Under TLS, a second write does not leave before the event loop has turned.
+func TestTypeScriptKeepsEachKindOfLeaseThroughALongTurnOfTheEventLoop(t *testing.T) {
+	t.Parallel()
+	sdk, err := process.TypeScript()
+	check(t, err)
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1, Secure: true})
+	for kind, program := range map[string]string{
+		"jobs": `
+			const jobs = queue("jobs");
+			for (const n of numbers) await jobs.push(client, n);
+			void jobs.consume(client, (_, { signal }) => work(signal), { leaseMs: 7000 });
+			await finish(() => jobs.describe(client).then((info) => info.ready + info.leased + info.waiting === 0));`,
+		"a group": `
+			const events = streams("events/");
+			for (const n of numbers) await events.appendAll(client, "s" + n, [n]);
+			let handled = 0;
+			const options = { streams: numbers.map((n) => "s" + n), leaseMs: 7000 };
+			void events.consume(client, "g", (_, { signal }) => work(signal).then(() => handled++), options);
+			await finish(() => handled === numbers.length);`,
+		// A worker's lease cannot be made longer. So that a crowded machine is not too slow, a short lease has the thread started first.
+		"a worker": `
+			await queue("first").push(client, 0);
+			await new Promise((resolve) => queue("first").consume(client, resolve, { leaseMs: 2000 }));
+			const busy = workflow("busy", (run) => run.call("work", ({ signal }) => work(signal)));
+			let ended = false;
+			void runWorker(client, [busy]);
+			void Promise.all(numbers.map((n) => busy.execute(client, "r" + n))).then(() => (ended = true));
+			await finish(() => ended);`,
+	} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			said := node{t, sdk, c.Nodes[0].Addr}.run("node", "--input-type=module", "--eval", blockingPrelude+program, c.Credentials.CA, c.Credentials.Token)
+			if !strings.Contains(said, "begun: 16 aborted: 0\n") {
+				t.Errorf("16 handlers were to run once each, but: %s", said)
+			}
+		})
+	}
+}
+
+// The process has begun to renew from its thread when it hangs. Its job must still go to another.
+func TestATypeScriptProcessThatHangsAfterALongTurnLosesItsLeases(t *testing.T) {
+	sdk := inTypeScript(t, cluster.Options{Nodes: 1})
+	for i, hang := range []string{"block(Infinity)", "for (;;) await block(10)", "for (;;) await new Promise(process.nextTick), block(10)"} {
+		t.Run(hang, func(t *testing.T) {
+			t.Parallel()
+			node{t, sdk.dir, sdk.addr}.run("node", "--input-type=module", "--eval", `
+				import { spawn } from "node:child_process";
+				import { once } from "node:events";
+				import { setTimeout } from "node:timers/promises";
+				import { connect, queue } from "keelson";
+				const [client, jobs] = [await connect(), queue("jobs`+strconv.Itoa(i)+`")];
+				const block = (ms) => void Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+				if (process.argv[1]) {
+					await jobs.consume(client, async () => {
+						console.log("holding");
+						await Promise.all(Array.from({ length: 15 }, () => setTimeout(1).then(() => block(40))));
+						`+hang+`;
+					}, { leaseMs: 300 });
+				}
+				await jobs.push(client, 0, { maxAttempts: 100 });
+				const holder = spawn(process.execPath, [...process.execArgv, "holder"], { stdio: ["ignore", "pipe", "ignore"] });
+				try {
+					await once(holder.stdout, "data");
+					await jobs.pop(client, { signal: AbortSignal.timeout(120_000) });
+				} finally {
+					holder.kill("SIGKILL");
+				}
+				process.exit();`)
+		})
+	}
+}

@@ -1,0 +1,180 @@
+// Renewals while the event loop is held up.
+//
+// Handlers that are resumed by their own files, timers or requests can block back to back, within one turn of the event loop. No
+// socket is served meanwhile, and under TLS not even a second write would leave. So between two such callbacks, the renewals that
+// are due are handed to a thread, which sends them on a connection of its own. The thread does nothing unasked, so a process that
+// hangs renews nothing. It is started only when a turn has taken long, or for a lease that is too short to wait for that.
+
+import { promiseHooks } from "node:v8";
+import { MessageChannel, receiveMessageOnPort, Worker, type MessagePort } from "node:worker_threads";
+import { Bell, childOf, ignore, leaseClock, MAX_TIMER_MS, OVER } from "../async.js";
+import { unreplayed } from "../enclosing.js";
+import { LayoutSchema } from "../gen/api/cluster_pb.js";
+import { CommandSchema, ResultSchema, type Result } from "../gen/api/command_pb.js";
+import { create, fromBinary, toBinary } from "../protobuf.js";
+import { YoungMap } from "../young.js";
+import type { Driver, EffectInit } from "./driver.js";
+
+/** The holders are looked at no more often than this, and not at all in a shorter turn. */
+const LOOK_EVERY_MS = 20;
+/** A turn counts as long once it has taken this share of a lease. */
+const LONG_TURN_SHARE = 0.1;
+/** A turn that has taken so many leases is taken for an endless one, such as a loop through `process.nextTick`. */
+const MAX_TURN_LEASES = 20;
+/** The thread needs about 0.3 s of a processor to start. On a busy machine, a lease shorter than this could be over by then. */
+const SHORT_LEASE_MS = 3000;
+
+/** What the thread is asked to send for one driver. */
+export interface Errand {
+  addrs: string[];
+  token?: string;
+  caFile?: string;
+  namespace: string;
+  layout: Uint8Array;
+  renewals: { id: number; command: Uint8Array; leaseMs: number }[];
+}
+
+/** What the thread says of a renewal. It has a result only if that was granted. The first, which is of none, says that the thread runs. */
+export interface Report {
+  id: number;
+  result?: Uint8Array;
+}
+
+/** One renewal for the thread to send. */
+export interface Renewal {
+  effect: EffectInit;
+  slot?: number;
+  /** Is given a time on the lease clock before which no copy was sent. A failure is left for the holder's own renewals to find. */
+  granted(sent: number, result: Result["kind"]): void;
+}
+
+export interface Holder {
+  driver: Driver;
+  leaseMs: number;
+  /** When the last renewal that was granted was sent. */
+  since(): number;
+  /** Gives nothing if the lease needs none. */
+  renewal(): Renewal | undefined;
+}
+
+/** Has when the thread was last asked for each. */
+const holders = new YoungMap<Holder, { askedMs: number }>();
+const underWay = new Map<number, (result: Uint8Array) => void>();
+let lastId = 0;
+/** It is null if there can be no thread, as in a bundle that lacks its file. Leases are then renewed by the event loop alone. */
+let thread: MessagePort | null | undefined;
+let isStarting = false;
+const started = new Bell();
+let stopWatching: Function = ignore;
+let turnBeganMs: number | undefined;
+let lookedMs = 0;
+let willLook = false;
+
+/** Is awaited before leases of this length are taken. */
+export async function prepareRelay(leaseMs: number, signal: AbortSignal): Promise<void> {
+  if (leaseMs < SHORT_LEASE_MS && startThread() && isStarting) await started.next(signal);
+}
+
+/** Has a lease renewed during long turns, until what this gives is called. */
+export function renewInLongTurns(holder: Holder): () => void {
+  if (holders.size === 0) stopWatching = promiseHooks.onBefore(beforeContinuation);
+  holders.set(holder, { askedMs: -Infinity });
+  return () => void (holders.delete(holder) && holders.size === 0 && stopWatching());
+}
+
+/** The tick comes once the microtasks have drained, and so never in an endless loop of them. */
+function beforeContinuation(): void {
+  if (willLook) return;
+  willLook = true;
+  process.nextTick(() => ((willLook = false), noteProgress()));
+  if (turnBeganMs !== undefined) return;
+  turnBeganMs = performance.now();
+  setImmediate(() => (turnBeganMs = undefined));
+}
+
+/** Is called when a piece of the user's code has ended. */
+export function noteProgress(): void {
+  if (turnBeganMs === undefined) return;
+  const now = performance.now();
+  if (now - Math.max(turnBeganMs, lookedMs) < LOOK_EVERY_MS) return;
+  relayDue(now - turnBeganMs);
+  lookedMs = performance.now();
+}
+
+function relayDue(turnMs: number): void {
+  collect();
+  const [now, errands] = [leaseClock(), new Map<Driver, Errand["renewals"]>()];
+  for (const [holder, last] of holders) {
+    const { driver, leaseMs } = holder;
+    if (turnMs < LONG_TURN_SHARE * leaseMs || turnMs > MAX_TURN_LEASES * leaseMs || driver.connection.life.aborted) continue;
+    if (now >= holder.since() + leaseMs || !startThread() || now < Math.max(holder.since(), last.askedMs) + leaseMs / 3) continue;
+    const renewal = holder.renewal();
+    if (!renewal) continue;
+    last.askedMs = now;
+    const { recovered } = driver.connection.layout;
+    underWay.set(++lastId, (result) => {
+      // After a recovery, the grant may be that of nodes which were given up.
+      if (driver.connection.layout.recovered === recovered) renewal.granted(now, fromBinary(ResultSchema, result).kind);
+    });
+    const command = toBinary(CommandSchema, create(CommandSchema, { slot: renewal.slot, effects: [{ kind: renewal.effect }] }));
+    if (!errands.has(driver)) errands.set(driver, []);
+    errands.get(driver)!.push({ id: lastId, command: new Uint8Array(command), leaseMs });
+  }
+  for (const [{ connection, namespace }, renewals] of errands) {
+    const layout = new Uint8Array(toBinary(LayoutSchema, connection.layout));
+    thread!.postMessage({ ...connection.directions, namespace, layout, renewals } satisfies Errand);
+  }
+}
+
+function startThread(): boolean {
+  if (thread !== undefined) return thread !== null;
+  thread = null;
+  try {
+    unreplayed(() => {
+      const { port1, port2 } = new MessageChannel();
+      const options = { workerData: port2, transferList: [port2], execArgv: [] };
+      new Worker(new URL("./relay-thread.js", import.meta.url), options).on("error", ignore).on("exit", threadEnded).unref();
+      (thread = port1).on("message", hear).unref();
+      isStarting = true;
+    });
+  } catch {
+    // The process may be forbidden to have threads.
+  }
+  return thread !== null;
+}
+
+function threadEnded(): void {
+  thread = null;
+  underWay.clear();
+  started.ring();
+}
+
+function hear({ id, result }: Report): void {
+  isStarting = false;
+  started.ring();
+  if (result) underWay.get(id)?.(result);
+  underWay.delete(id);
+}
+
+/** Takes in the outcomes that have come, without a turn of the event loop. */
+export function collect(): void {
+  for (let next; underWay.size > 0 && thread && (next = receiveMessageOnPort(thread));) hear(next.message as Report);
+}
+
+/** Is `within` up to a time on the lease clock, which the thread's renewals may move. */
+export async function until<T>(end: () => number, parent: AbortSignal | undefined, work: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  const limit = childOf(parent);
+  const wait = () => setTimeout(check, Math.min(Math.max(end() - leaseClock(), 0), MAX_TIMER_MS));
+  const check = () => {
+    collect();
+    if (leaseClock() < end()) timer = wait();
+    else limit.abort(new Error("no answer came in time"));
+  };
+  let timer = wait();
+  try {
+    return await work(limit.signal);
+  } finally {
+    clearTimeout(timer);
+    limit.abort(OVER);
+  }
+}
