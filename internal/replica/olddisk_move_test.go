@@ -20,6 +20,12 @@ func newRollCallGroup(t *testing.T, seed uint64, size int, tune ...func(*replica
 	return g
 }
 
+// bothWays plays a story as nodes run, and again with no readmission that could make up for a flaw in the roll call.
+func bothWays(t *testing.T, size int, story func(t *testing.T, g *group)) {
+	t.Run("with readmission", func(t *testing.T) { story(t, newGroup(t, 1, size)) })
+	t.Run("by the roll call alone", func(t *testing.T) { story(t, newRollCallGroup(t, 1, size)) })
+}
+
 // backup is a node's disk, and the placement that it knew then.
 type backup struct {
 	disk *vfs.MemFS
@@ -54,49 +60,51 @@ func (g *group) staysAside(id uint32) {
 
 // Node 1 is still a member, and none of those that its disk knows is. The newest writes are on node 4 alone.
 func TestOldDiskWhosePeersHaveAllLeft(t *testing.T) {
-	g := newRollCallGroup(t, 1, 3)
-	g.write(5)
-	old := g.backUp(1)
-	g.move(1, 4, 5)
-	g.kill(5)
-	g.write(5)
-	g.kill(4)
-	g.restore(1, old)
-	g.staysAside(1)
-	g.requireWaiting(1, "nodes [2 3]")
-	g.start(5) // which calls the roll, and so tells of the newer table
-	g.staysAside(1)
-	g.requireWaiting(1, "nodes [4]")
-	g.start(4)
-	g.settle()
+	bothWays(t, 3, func(_ *testing.T, g *group) {
+		g.write(5)
+		old := g.backUp(1)
+		g.move(1, 4, 5)
+		g.kill(5)
+		g.write(5)
+		g.kill(4)
+		g.restore(1, old)
+		g.staysAside(1)
+		g.requireWaiting(1, "nodes [2 3]")
+		g.start(5) // which calls the roll, and so tells of the newer table
+		g.staysAside(1)
+		g.requireWaiting(1, "nodes [4]")
+		g.start(4)
+		g.settle()
+	})
 }
 
 // Node 3 slept through the move, and its disk is sound. Node 2 has deleted its folder by right, and
 // has been given the group again. So node 1's old disk gets an answer from all that it knows, and
 // none of them remembers the move. With node 3 it would make a majority.
 func TestOldDiskIsNotMisledByAFolderThatWasDeleted(t *testing.T) {
-	g := newRollCallGroup(t, 1, 3)
-	g.write(5)
-	g.settle()
-	old, asleep := g.backUp(1), g.told[3]
-	g.kill(3)
-	g.place(4, 5, 6)
-	g.placement.Leaving = []uint32{1, 2} // or its disk would go too
-	g.arrive()
-	g.write(5)
-	g.Net.Isolate(1, 2, 3)
-	g.told[3] = asleep
-	g.plan(2, 5, 6)
-	g.tell(2, 4, 5, 6)
-	g.start(2, 3)
-	g.restore(1, old)
-	g.staysAside(1)
-	g.Net.Heal()
-	g.await("both to learn that they are removed", func() bool {
-		return g.status(1).Role == replica.RoleRemoved && g.status(3).Role == replica.RoleRemoved
+	bothWays(t, 3, func(_ *testing.T, g *group) {
+		g.write(5)
+		g.settle()
+		old, asleep := g.backUp(1), g.told[3]
+		g.kill(3)
+		g.place(4, 5, 6)
+		g.placement.Leaving = []uint32{1, 2} // or its disk would go too
+		g.arrive()
+		g.write(5)
+		g.Net.Isolate(1, 2, 3)
+		g.told[3] = asleep
+		g.plan(2, 5, 6)
+		g.tell(2, 4, 5, 6)
+		g.start(2, 3)
+		g.restore(1, old)
+		g.staysAside(1)
+		g.Net.Heal()
+		g.await("both to learn that they are removed", func() bool {
+			return g.status(1).Role == replica.RoleRemoved && g.status(3).Role == replica.RoleRemoved
+		})
+		g.arrive()
+		g.settle()
 	})
-	g.arrive()
-	g.settle()
 }
 
 // Parents that restart at their fork make the child's first folders again, after it has left and is
@@ -188,26 +196,26 @@ func TestOldDiskOfAGroupOfOneDoesNotElectItself(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newRollCallGroup(t, 1, 1)
-			g.write(5)
-			old := g.backUp(1)
-			g.move(1, 2, 3)
-			g.write(5)
-			story(g, old)
-			g.Net.Heal()
-			g.await("node 1 to serve", func() bool { return g.status(1).Serving || g.leading(1) != 0 })
-			if g.procs[1].count < 10 {
-				t.Fatal("node 1 serves from its old disk")
-			}
-			g.write(5)
-			g.settle()
+			bothWays(t, 1, func(t *testing.T, g *group) {
+				g.write(5)
+				old := g.backUp(1)
+				g.move(1, 2, 3)
+				g.write(5)
+				story(g, old)
+				g.Net.Heal()
+				g.await("node 1 to serve", func() bool { return g.status(1).Serving || g.leading(1) != 0 })
+				if g.procs[1].count < 10 {
+					t.Fatal("node 1 serves from its old disk")
+				}
+				g.write(5)
+				g.settle()
+			})
 		})
 	}
 }
 
-// strayed leaves node 1 running alone, with a history of its own in terms that the group has used too.
-func strayed(t *testing.T, restarts, writes int) *group {
-	g := newRollCallGroup(t, 1, 1)
+// stray leaves node 1 running alone, with a history of its own in terms that the group has used too.
+func (g *group) stray(restarts, writes int) {
 	g.write(5)
 	old := g.backUp(1)
 	g.move(1, 2, 3)
@@ -225,81 +233,89 @@ func strayed(t *testing.T, restarts, writes int) *group {
 	}
 	g.write(writes)
 	g.history, g.acked, g.leaders = history, acked, leaders
-	return g
 }
 
 func TestOldDiskOfAGroupOfOneThatHasElectedItselfHarmsNoOther(t *testing.T) {
 	for _, restarts := range []int{0, 1, 4} {
 		for _, writes := range []int{1, 100} {
 			t.Run(fmt.Sprintf("%d restarts, %d writes", restarts, writes), func(t *testing.T) {
-				g := strayed(t, restarts, writes)
-				g.start(2, 3)
-				g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
-				g.tell(1)
-				g.write(5)
-				g.settle()
+				bothWays(t, 1, func(_ *testing.T, g *group) {
+					g.stray(restarts, writes)
+					g.start(2, 3)
+					g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
+					g.tell(1)
+					g.write(5)
+					g.settle()
+				})
 			})
 		}
 	}
 }
 
 func TestWhatAStrayedReplicaAcknowledgedIsKeptForAnOperator(t *testing.T) {
-	g := strayed(t, 0, 1)
-	g.start(2, 3)
-	g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
-	g.tell(1)
-	g.settle()
-	if g.Run(time.Minute); len(g.files(1, "diverged-")) == 0 {
-		t.Fatal("its folder is gone")
-	}
+	bothWays(t, 1, func(t *testing.T, g *group) {
+		g.stray(0, 1)
+		g.start(2, 3)
+		g.await("node 1 to stop leading", func() bool { return g.leading(1) == 0 })
+		g.tell(1)
+		g.settle()
+		if g.Run(time.Minute); len(g.files(1, "diverged-")) == 0 {
+			t.Fatal("its folder is gone")
+		}
+	})
 }
 
 // Its terms put it above the floor.
 func TestOldDiskThatHasElectedItselfDoesNotAgainOnceItHasHeardTheRoll(t *testing.T) {
-	g := strayed(t, 4, 1)
-	g.Run(time.Minute) // it flushes
-	g.powerCut(1)
-	g.watch(func(_, to uint32, m *replicapb.Message) bool { return to == 1 && m.Raft != nil })
-	g.told[1] = g.placement
-	g.start(1, 2, 3)
-	if g.RunUntil(20*time.Second, func() bool { return g.leading(1) != 0 }) {
-		t.Fatal("node 1 leads")
-	}
-	g.Net.Drop = nil
-	g.settle()
+	bothWays(t, 1, func(t *testing.T, g *group) {
+		g.stray(4, 1)
+		g.Run(time.Minute) // it flushes
+		g.powerCut(1)
+		g.watch(func(_, to uint32, m *replicapb.Message) bool { return to == 1 && m.Raft != nil })
+		g.told[1] = g.placement
+		g.start(1, 2, 3)
+		if g.RunUntil(20*time.Second, func() bool { return g.leading(1) != 0 }) {
+			t.Fatal("node 1 leads")
+		}
+		g.Net.Drop = nil
+		g.settle()
+	})
 }
 
 func TestOldDiskOfANodeThatLeftAndReturned(t *testing.T) {
-	g := newRollCallGroup(t, 1, 3)
-	g.write(5)
-	old := g.backUp(3)
-	g.move(1, 2, 4)
-	g.move(1, 2, 3)
-	g.kill(2)
-	g.write(5)
-	g.kill(1)
-	g.restore(3, old)
-	g.start(2)
-	g.staysAside(3)
-	g.start(1)
-	g.settle()
-	if g.isFounder(3) {
-		t.Fatal("a member came back from its removal")
-	}
+	bothWays(t, 3, func(t *testing.T, g *group) {
+		g.write(5)
+		old := g.backUp(3)
+		g.move(1, 2, 4)
+		g.move(1, 2, 3)
+		g.kill(2)
+		g.write(5)
+		g.kill(1)
+		g.restore(3, old)
+		g.start(2)
+		g.staysAside(3)
+		g.start(1)
+		g.settle()
+		if g.isFounder(3) {
+			t.Fatal("a member came back from its removal")
+		}
+	})
 }
 
 func TestOldDiskOfANodeThatWasRemovedStaysOut(t *testing.T) {
-	g := newRollCallGroup(t, 1, 3)
-	g.write(5)
-	old := g.backUp(3)
-	g.move(1, 2, 4)
-	g.restore(3, old)
-	g.staysAside(3)
-	if g.status(3).Role != replica.RoleRemoved || len(g.status(1).Members) != 3 {
-		t.Fatal("an old placement got node 3 back in")
-	}
+	bothWays(t, 3, func(t *testing.T, g *group) {
+		g.write(5)
+		old := g.backUp(3)
+		g.move(1, 2, 4)
+		g.restore(3, old)
+		g.staysAside(3)
+		if g.status(3).Role != replica.RoleRemoved || len(g.status(1).Members) != 3 {
+			t.Fatal("an old placement got node 3 back in")
+		}
+	})
 }
 
+// With readmission there is no such wait: see TestRebootedNodeOfFiveKeepsItsSeatWhileAPeerIsDead.
 func TestWaitForADeadNodeEndsWhenThatIsReplaced(t *testing.T) {
 	g := newRollCallGroup(t, 1, 5)
 	g.write(5)
@@ -313,18 +329,20 @@ func TestWaitForADeadNodeEndsWhenThatIsReplaced(t *testing.T) {
 
 // Node 2 is down while node 3 is replaced, and then there is a power cut. Its table names a node that will never answer.
 func TestPowerCutDoesNotBringBackTheWaitForARemovedNode(t *testing.T) {
-	g := newRollCallGroup(t, 1, 3)
-	g.write(5)
-	g.kill(2)
-	g.place(1, 2, 4)
-	g.arrive()
-	g.powerCut(1, 2, 4)
-	g.start(1, 2, 4)
-	g.settle()
-	g.requireFounder(1, 2)
+	bothWays(t, 3, func(_ *testing.T, g *group) {
+		g.write(5)
+		g.kill(2)
+		g.place(1, 2, 4)
+		g.arrive()
+		g.powerCut(1, 2, 4)
+		g.start(1, 2, 4)
+		g.settle()
+		g.requireFounder(1, 2)
+	})
 }
 
 // Node 3 has the new tables in its log, and is slow to apply them. The table that it reports is not its newest.
+// A readmission would end the wait without that report.
 func TestReportCountsOnlyOnceItsNodeHasAppliedWhatItKnows(t *testing.T) {
 	g := newRollCallGroup(t, 1, 3)
 	g.write(5)
@@ -349,35 +367,37 @@ func TestReportCountsOnlyOnceItsNodeHasAppliedWhatItKnows(t *testing.T) {
 // Whoever has answered a roll call must ignore the members that the caller knows to be removed.
 // They are not on the roll, and one of them might yet count a forgotten acknowledgment.
 func TestRollCallShutsOutRemovedMembers(t *testing.T) {
-	g := newRollCallGroup(t, 1, 3)
-	g.write(5)
-	g.settle()
-	removed := g.status(3).Member
-	g.Net.Isolate(2)
-	g.place(1, 2, 4)
-	g.arrive()
-	g.kill(4)
-	g.powerCut(1)
-	g.Net.Heal()
-	g.watch(func(_, to uint32, m *replicapb.Message) bool { return m.Report != nil && to == 2 })
-	g.start(1)
-	g.Run(time.Second)
-	beat := &replicapb.Raft{Type: uint32(raftpb.MsgHeartbeat), From: removed, To: g.status(2).Member, Term: 99}
-	g.deliver(3, 2, &replicapb.Message{Raft: beat})
-	g.Run(time.Millisecond)
-	if g.status(2).Term == 99 || len(g.voters(2)) != 3 || g.voters(2)[2] != 3 {
-		t.Fatal("node 2 follows a removed member, or has applied the removal, which spoils the story")
-	}
+	bothWays(t, 3, func(t *testing.T, g *group) {
+		g.write(5)
+		g.settle()
+		removed := g.status(3).Member
+		g.Net.Isolate(2)
+		g.place(1, 2, 4)
+		g.arrive()
+		g.kill(4)
+		g.powerCut(1)
+		g.Net.Heal()
+		g.watch(func(_, to uint32, m *replicapb.Message) bool { return m.Report != nil && to == 2 })
+		g.start(1)
+		g.Run(time.Second)
+		beat := &replicapb.Raft{Type: uint32(raftpb.MsgHeartbeat), From: removed, To: g.status(2).Member, Term: 99}
+		g.deliver(3, 2, &replicapb.Message{Raft: beat})
+		g.Run(time.Millisecond)
+		if g.status(2).Term == 99 || len(g.voters(2)) != 3 || g.voters(2)[2] != 3 {
+			t.Fatal("node 2 follows a removed member, or has applied the removal, which spoils the story")
+		}
+	})
 }
 
 // Two learners with clocks an hour ahead would be a majority of three.
 func TestLearnersClocksDoNotCount(t *testing.T) {
-	g := newRollCallGroup(t, 1, 1)
-	g.write(1)
-	g.Node(2).Skew, g.Node(3).Skew = time.Hour, time.Hour
-	g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Offer != nil })
-	g.place(1, 2, 3)
-	g.await("two learners", func() bool { return len(g.status(1).Members) == 3 })
-	g.Run(2 * time.Second)
-	g.write(1)
+	bothWays(t, 1, func(_ *testing.T, g *group) {
+		g.write(1)
+		g.Node(2).Skew, g.Node(3).Skew = time.Hour, time.Hour
+		g.watch(func(_, _ uint32, m *replicapb.Message) bool { return m.Offer != nil })
+		g.place(1, 2, 3)
+		g.await("two learners", func() bool { return len(g.status(1).Members) == 3 })
+		g.Run(2 * time.Second)
+		g.write(1)
+	})
 }

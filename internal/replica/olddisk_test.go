@@ -156,11 +156,30 @@ func TestRebootedNodeOfFiveKeepsItsSeatWhileAPeerIsDead(t *testing.T) {
 	g.write(5)
 	g.powerCut(4, 5)
 	g.start(4)
+	g.Run(time.Second) // It asks to be readmitted after two.
 	g.write(5)
-	g.requireWaiting(4, "5]")
+	g.requireWaiting(4, "nodes [5]")
 	if g.status(4).Serving {
 		t.Fatal("node 4 serves from a disk that is not proven")
 	}
+	g.await("node 4 to serve", func() bool { return g.status(4).Serving })
+	g.requireFounder(4)
+	g.kill(1)
+	g.write(5)
+}
+
+func TestRebootedNodeThatIsNotReadmittedKeepsItsSeatUntilAVouch(t *testing.T) {
+	g := newRollCallGroup(t, 1, 5)
+	g.write(5)
+	g.powerCut(4, 5)
+	g.start(4)
+	g.Run(time.Minute)
+	g.write(5)
+	g.requireWaiting(4, "nodes [5]")
+	if g.status(4).Serving {
+		t.Fatal("node 4 serves from a disk that is not proven")
+	}
+	g.procs[4].Do(g.procs[4].r.Vouch)
 	g.await("node 4 to serve", func() bool { return g.status(4).Serving })
 	g.requireFounder(4)
 	g.kill(1)

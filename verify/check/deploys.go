@@ -64,22 +64,15 @@ func noRunIsBlocked(h *history, f *finding) {
 
 // An operator resumes what it finds paused, so that all work can end. That must hide nothing, so each pause needs a reason.
 func noRunNeedsAnOperator(h *history, f *finding) {
-	controls, vouches := meddlings(h), h.of(record.Vouch, record.Fault)
-	requests := groupBy(h.of("", record.Start, record.Launch, record.Fork), name)
+	controls, vouchesFor := meddlings(h), vouchesInARunsLife(h)
 	forkMayBeHeld, called := reasonsToHoldAFork(h), first(charges(h), name)
 	for id, pauses := range pausesFound(h) {
 		held := 0
 		for i, found := range pauses {
 			switch {
 			case isHeld(found):
-				// A vouch may hold, once, a run that a lost history could have had. A courier's start is not recorded under its id.
 				held++
-				reasons := where(vouches, func(vouch *record.Op) bool {
-					if starts := possible(requests[id]); starts != nil {
-						return vouch.Start < found.Start && slices.ContainsFunc(starts, func(start *record.Op) bool { return sentAt(h, start) < lostAt(h, vouch)+leeway })
-					}
-					return vouch.Start < found.Start && h.at(time.Unix(0, found.Number)) < lostAt(h, vouch)+longestRequest
-				})
+				reasons := where(vouchesFor(id, found.Number), func(vouch *record.Op) bool { return vouch.Start < found.Start })
 				f.require(held <= len(reasons), "%v is hold number %d, and %d vouches came in the run's life", found, held, len(reasons))
 			case isHeldAsAFork(found):
 				beforeItsCall := called[id] == nil || called[id].Start >= found.Start
@@ -92,12 +85,29 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 	if h.restored == nil {
 		return
 	}
-	// The backup may be from between a pause and its resume. The restore may hold each run once more.
+	// The backup may be from between a pause and its resume. The restore may hold each run once more,
+	// and that hold also stands for any vouch that had yet to hold it.
 	for id, pauses := range pausesFound(h.restored) {
-		f.require(len(where(pauses, isHeld)) <= 1+len(vouches) && len(where(pauses, isHeldAsAFork)) <= 1, "the restored cluster held a run again: %v", pauses)
+		inTheBackup := min(len(vouchesFor(id, pauses[0].Number)), 1)
+		f.require(len(where(pauses, isHeld)) <= 1+inTheBackup && len(where(pauses, isHeldAsAFork)) <= 1, "the restored cluster held a run again: %v", pauses)
 		for _, found := range pauses {
 			f.require(isHeld(found) || isHeldAsAFork(found) && forkMayBeHeld(id) || wasAskedFor(found, controls[id], false), "in the restored cluster, %v came after %v", found, controls[id])
 		}
+	}
+}
+
+// vouchesInARunsLife gives the vouches that may each hold a run once, since a lost history could have had it. Those of the
+// drills were for other clusters. A courier's start is not recorded under its id, so the Unix nanosecond at which it began stands in.
+func vouchesInARunsLife(h *history) func(id string, began int64) []*record.Op {
+	vouches := where(h.ops[record.Fault], func(fault *record.Op) bool { return fault.Name == record.Vouch })
+	requests := groupBy(h.of("", record.Start, record.Launch, record.Fork), name)
+	return func(id string, began int64) []*record.Op {
+		return where(vouches, func(vouch *record.Op) bool {
+			if starts := possible(requests[id]); starts != nil {
+				return slices.ContainsFunc(starts, func(start *record.Op) bool { return sentAt(h, start) < lostAt(h, vouch)+leeway })
+			}
+			return h.at(time.Unix(0, began)) < lostAt(h, vouch)+longestRequest
+		})
 	}
 }
 
@@ -169,7 +179,7 @@ func wasAskedFor(found *record.Op, controls []*record.Op, resumesCount bool) boo
 func reasonsToHoldAFork(h *history) func(id string) bool {
 	forks, controls := first(possible(h.ops[record.Fork]), name), meddlings(h)
 	naps := first(where(acked(h.ops[record.Napping]), func(op *record.Op) bool { return op.Number == 1 }), name)
-	orders, executions, vouches := runs(h, record.Order), first(h.ops[record.Executed], value), h.of(record.Vouch, record.Fault)
+	orders, executions, vouchesFor := runs(h, record.Order), first(h.ops[record.Executed], value), vouchesInARunsLife(h)
 	asleep := func(stop *record.Op) bool {
 		nap, order := naps[stop.Name], orders[stop.Name]
 		if nap == nil || order == nil || stop.Outcome != record.OK || nap.End > stop.Start {
@@ -183,8 +193,9 @@ func reasonsToHoldAFork(h *history) func(id string) bool {
 		if fork == nil {
 			return false
 		}
-		// A vouch may have paused the source too.
-		return vouches != nil && vouches[0].Start < fork.End || slices.ContainsFunc(controls[fork.Key], func(stop *record.Op) bool {
+		// A vouch in the source's life may have paused it too. An order's start is always recorded.
+		mayBeHeld := slices.ContainsFunc(vouchesFor(fork.Key, 0), func(vouch *record.Op) bool { return vouch.Start < fork.End })
+		return mayBeHeld || slices.ContainsFunc(controls[fork.Key], func(stop *record.Op) bool {
 			return (stop.Value == "pause" || stop.Value == "terminate") && stop.Start < fork.End && !asleep(stop)
 		})
 	}

@@ -34,6 +34,13 @@ func (s *story) found(reason string, resumed record.Outcome) {
 	s.then(record.Op{Kind: record.Control, Client: record.Auditor, Name: "r", Value: "resume", Outcome: resumed})
 }
 
+func (s *story) heldAfterARestore(times int) {
+	s.restored = &story{}
+	for range times {
+		s.restored.found(record.KeyInDoubt, record.OK)
+	}
+}
+
 var deployForgeries = []forgery{
 	{"a call is repeated under a new key", callsKeepTheirKeysThroughDeploys, func(s *story) {
 		s.step(record.Called, "r", record.Pay, "k")
@@ -147,6 +154,30 @@ var deployForgeries = []forgery{
 		s.stopAndFork(either(s, "terminate", "cancel"), "r")
 		s.restored = &story{}
 		s.restored.found(record.CallInDoubt, record.OK)
+	}},
+	{"the fork of a run that began after a vouch, and that nobody stopped, is held", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.now += either(s, 0, time.Second)
+		s.then(record.Op{Kind: record.Start, Name: "source"})
+		s.stopAndFork("cancel", "r")
+		s.found(record.CallInDoubt, record.OK)
+	}},
+	{"a restore holds a run twice, after a drill's vouch for another cluster", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.VouchForOldDisk)})
+		s.heldAfterARestore(2)
+	}},
+	{"a restore holds a run twice that began after the vouch", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.now += either(s, 0, time.Second)
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.heldAfterARestore(2)
+	}},
+	{"a restore holds a run once for each earlier vouch", noRunNeedsAnOperator, func(s *story) {
+		s.then(record.Op{Kind: record.Start, Name: "r"})
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
+		s.heldAfterARestore(either(s, 2, 3))
 	}},
 	{"a restore holds a run twice", noRunNeedsAnOperator, func(s *story) {
 		s.restored = &story{}

@@ -34,6 +34,8 @@ type world struct {
 	unsaved map[uint32]bool
 	// full nodes answer, but their replicas are stopped.
 	full map[uint32]bool
+	// uselessMs is, by node and partition, for how long in all a status has shown no voter or a layout that is too old.
+	uselessMs map[[2]uint32]int64
 	// rate and size give what the slots [from, to) carry.
 	rate, size func(from, to uint32) uint64
 	// Statuses are renewed with this chance in each round.
@@ -76,7 +78,7 @@ func newWorld(t tester, partitions, replicas int, zones ...string) *world {
 	}
 	w := &world{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), layout: layout, groups: map[uint32]*group{}, down: map[uint32]bool{}, unheard: map[uint32]bool{},
-		full: map[uint32]bool{},
+		full: map[uint32]bool{}, uselessMs: map[[2]uint32]int64{},
 		rate: nothing, size: nothing, freshness: 1, statuses: placement.Statuses{}, lastNode: uint32(len(zones)),
 	}
 	w.found()
@@ -220,6 +222,9 @@ func (w *world) report() {
 			if status, g := fresh[id], w.groups[p.Id]; status != nil && status.Error == "" && g != nil {
 				status.Replicas = append(status.Replicas, w.replica(p.Id, g, id))
 			}
+			if !w.saysItVotes(id, p.Id) || w.statuses[id].GetSavedLayoutVersion() < p.Readied {
+				w.uselessMs[[2]uint32{id, p.Id}] += second
+			}
 		}
 	}
 }
@@ -297,10 +302,18 @@ func (w *world) check(next *api.Layout) {
 			unwell := slices.DeleteFunc(slices.Clone(old.Nodes), func(id uint32) bool { return w.saysItVotes(id, p.Id) })
 			mends := slices.ContainsFunc(unwell, func(id uint32) bool { return !slices.Contains(p.Nodes, id) })
 			require(mends || len(unwell) == 0, "%v moves while %v are not well", p, unwell)
-			require(p.OtherHalf == 0 || slices.Contains(unwell, p.Leaving[len(p.Leaving)-1]), "%v moves while it is split", p)
+			require(p.OtherHalf == 0 || w.isOutOfOrder(p.Leaving[len(p.Leaving)-1], p.Id), "%v moves while it is split", p)
 		}
 	}
 	require(slot == api.DirectorySlot+1, "the slots end at %d", slot)
+}
+
+// isOutOfOrder is true of a node that is silent. One that answers must have a replica that does not vote, and
+// must be unwanted, or have been of no use for as long as a dead node is waited for.
+func (w *world) isOutOfOrder(node, partition uint32) bool {
+	n, patience := w.layout.Node(node), w.layout.Settings.ReplaceAfterMs
+	stalled := patience > 0 && w.uselessMs[[2]uint32{node, partition}] >= patience
+	return w.statuses[node].Error != "" || !w.saysItVotes(node, partition) && (n.Duty != api.Duty_DUTY_HOST || n.Lost || stalled)
 }
 
 func (w *world) saysItVotes(node, partition uint32) bool {

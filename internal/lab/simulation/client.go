@@ -28,6 +28,8 @@ type client struct {
 	known map[uint32]bool
 	// highest is the version of each key, and the end of each stream, that it has heard of.
 	highest map[string]uint64
+	// pages has the last answer to a read of each stream.
+	pages map[string]*api.ReadResult
 }
 
 type session struct {
@@ -40,7 +42,7 @@ func (c *cluster) startClient(id uint32) *client {
 	c.Node(id).Start(func(p *virtual.Process) virtual.Program {
 		cl := &client{
 			Process: p, c: c, id: id, known: map[uint32]bool{},
-			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, highest: map[string]uint64{},
+			sessions: map[uint32]*session{}, seen: map[uint32]uint64{}, highest: map[string]uint64{}, pages: map[string]*api.ReadResult{},
 		}
 		cl.link, c.clients[id] = newLink(c, id, p, c.layout, cl.beginDuties), cl
 		return cl

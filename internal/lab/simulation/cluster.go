@@ -50,6 +50,9 @@ type cluster struct {
 	down map[uint32]bool
 	// stray is a server that runs from a folder with another history, and so runs no replica here. The others know it.
 	stray uint32
+	// overrides counts recoveries, and vouches for a node. Only a run that was planned before doubtEnds may be held for one.
+	overrides int
+	doubtEnds time.Duration
 
 	servers map[uint32]*server // those that are up
 	clients map[uint32]*client

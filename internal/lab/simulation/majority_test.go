@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"testing"
 	"testing/cryptotest"
@@ -11,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/replica"
 )
 
 var recoveries = flag.Uint64("recoveries", 6, "how many seeds, from the first, TestARecoveryThatLosesNothingBreaksNoPromise plays")
@@ -41,15 +43,55 @@ func TestARecoveryThatLosesNothingBreaksNoPromise(t *testing.T) {
 	}
 }
 
+// override notes a recovery, or the vouch for one node, which do carries out. The doubt that it casts ends once every
+// partition has proven replicas, a leader in their highest term, and then a commit.
+func (c *cluster) override(do func()) {
+	c.overrides++
+	c.doubtEnds = math.MaxInt64
+	do()
+	number, before := c.overrides, map[uint32]uint64{}
+	var look func()
+	look = func() {
+		over := true
+		for _, p := range c.layout.DataPartitions() {
+			committed := c.groups[p.Id].committed
+			if _, noted := before[p.Id]; !noted && c.hasSettled(p) {
+				before[p.Id] = committed
+			}
+			then, noted := before[p.Id]
+			over = over && noted && committed > then
+		}
+		if !over {
+			c.After(replica.TickInterval, look)
+		} else if number == c.overrides {
+			c.doubtEnds = c.Now()
+		}
+	}
+	look()
+}
+
+func (c *cluster) hasSettled(p *api.Partition) bool {
+	leader := c.leader(p.Id)
+	return leader != nil && !slices.ContainsFunc(p.Nodes, func(id uint32) bool {
+		h := c.replica(id, p.Id)
+		return h != nil && (h.partition.Status().Role == replica.RoleUnproven || h.partition.Status().Term > leader.partition.Status().Term)
+	})
+}
+
 // keepReleasing is an operator who resumes the runs whose idempotency keys a recovery or a vouch has put in doubt.
+// That must hide nothing, so each of those may hold a run only once, and none that began after it.
 func (t *task) keepReleasing() {
+	c, holds := t.c, map[*run]int{}
 	for ended := map[*run]bool{}; ; t.sleep(100 * time.Millisecond) {
-		for _, r := range t.c.runs.all {
+		for _, r := range c.runs.all {
 			if ended[r] {
 				continue
 			}
 			info := t.ask(&api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.id}}}, api.Code_CODE_NOT_FOUND).GetRun()
 			if ended[r] = info.GetStatus().Ended(); info.HasKeyInDoubt() {
+				holds[r]++
+				c.require(holds[r] <= c.overrides, progress, "%s is held %d times for %d vouches or recoveries", r.id, holds[r], c.overrides)
+				c.require(r.planned <= c.doubtEnds, progress, "%s is held, and began %v after the last vouch or recovery", r.id, r.planned-c.doubtEnds)
 				t.control(r, api.Control_ACTION_RESUME)
 			}
 		}
@@ -87,15 +129,17 @@ func (n *nemesis) loseMajority(nodes []uint32) {
 			q.Nodes, q.Recoveries, q.Placed = []uint32{heir}, 1, l.Version
 		}
 	}, "nodes %d and %d are given up", first, second)
-	for _, p := range stricken {
-		n.runWhile(func() string {
-			over := false
-			n.replica(heir, p.Id).touch(func(p *partition.Partition) { over = p.Refound(1, false) })
-			if !over {
-				return fmt.Sprint("the heir of partition ", p.Id)
-			}
-			return ""
-		})
-		n.place(n.layout.Partition(p.Id), append(without(n.candidates(), heir)[:2], heir))
-	}
+	n.override(func() {
+		for _, p := range stricken {
+			n.runWhile(func() string {
+				over := false
+				n.replica(heir, p.Id).touch(func(p *partition.Partition) { over = p.Refound(1, false) })
+				if !over {
+					return fmt.Sprint("the heir of partition ", p.Id)
+				}
+				return ""
+			})
+			n.place(n.layout.Partition(p.Id), append(without(n.candidates(), heir)[:2], heir))
+		}
+	})
 }

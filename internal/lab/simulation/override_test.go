@@ -52,6 +52,12 @@ func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
 	}
 }
 
+func (n *nemesis) vouchFor(nodes ...uint32) {
+	for _, id := range nodes {
+		n.override(func() { n.onReplicas(id, (*partition.Partition).Vouch) })
+	}
+}
+
 // putUnrecorded writes to partition 1.
 func (t *task) putUnrecorded() {
 	t.do(command(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: within(t.c.routes[0], "given-up")}}}))
@@ -107,7 +113,7 @@ func playVouchForAnOldDisk(t *testing.T, twice bool) {
 		n.down[silent] = true
 		for _, id := range []uint32{old, lagging} {
 			n.Run(n.upTo(3 * time.Second))
-			n.onReplicas(id, (*partition.Partition).Vouch)
+			n.vouchFor(id)
 		}
 		return func() {
 			n.clients[firstUserID].spawn((*task).keepReleasing)
@@ -191,9 +197,7 @@ func TestAVouchThatLosesNothingBreaksNoPromise(t *testing.T) {
 				}
 				n.start(others...)
 				n.Run(time.Second)
-				for _, id := range others {
-					n.onReplicas(id, (*partition.Partition).Vouch)
-				}
+				n.vouchFor(others...)
 				n.Run(n.upTo(6 * time.Second))
 				n.start(silent)
 				c.runWhile(c.unwell)
@@ -242,9 +246,7 @@ func TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone(t *testing.T) {
 		}
 		n.start(old...)
 		n.Run(3 * time.Second)
-		for _, id := range old {
-			n.onReplicas(id, (*partition.Partition).Vouch)
-		}
+		n.vouchFor(old...)
 		return func() {
 			n.clients[firstUserID].spawn((*task).keepReleasing)
 			n.awaitCommits(1, 2)
@@ -254,6 +256,42 @@ func TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone(t *testing.T) {
 			n.Run(n.upTo(3 * time.Second))
 			n.revive(silent)
 			n.awaitCommits(child)
+		}
+	})
+}
+
+// The disks are from before a move. The node that has joined in it is silent at the vouch, and no table that is left has it as a member.
+func TestANodeThatJoinedInAMoveWhichAVouchGaveUpBreaksNoPromise(t *testing.T) {
+	playOverride(t, func(n *nemesis) func() {
+		order := n.candidates()
+		old := order[1:]
+		backups := []*vfs.MemFS{n.Node(old[0]).CopyDisk(), n.Node(old[1]).CopyDisk()}
+		n.runController()
+		n.join()
+		silent := without(n.serverIDs(), order...)[0]
+		for _, p := range n.layout.DataPartitions() {
+			n.place(p, []uint32{old[0], old[1], silent})
+		}
+		n.awaitWishes()
+		n.asAuditor((*task).putUnrecorded)
+		for _, p := range n.layout.DataPartitions() {
+			n.groups[p.Id] = newGroup()
+		}
+		n.down[silent] = true
+		n.Node(silent).PowerCut()
+		for i, id := range old {
+			n.Node(id).SwapDisk(backups[i])
+			n.Node(id).PowerCut()
+		}
+		n.start(old...)
+		n.Run(3 * time.Second)
+		n.vouchFor(old...)
+		return func() {
+			n.clients[firstUserID].spawn((*task).keepReleasing)
+			n.awaitCommits(1, 2)
+			n.Run(n.upTo(time.Second))
+			n.revive(silent)
+			n.runWhile(n.unwell)
 		}
 	})
 }

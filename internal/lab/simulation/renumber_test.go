@@ -52,7 +52,7 @@ func TestARecoveryJustAfterASplitBreaksNoPromise(t *testing.T) {
 			n.Run(time.Second)
 			n.awaitCommits(all...)
 			n.keepDown(second)
-			n.recoverFrom(heir, first, second)
+			n.override(func() { n.recoverFrom(heir, first, second) })
 			n.clients[firstUserID].spawn((*task).keepReleasing)
 		})
 	}

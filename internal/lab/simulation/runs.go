@@ -34,6 +34,8 @@ type run struct {
 	// queue is empty unless it is started from one.
 	queue, key string
 
+	// planned is a time before which nobody can have asked for its start.
+	planned time.Duration
 	// started is set once the run is sure to exist.
 	started      bool
 	incarnations map[string]string // by input
@@ -94,7 +96,7 @@ type execution struct {
 func newRuns() runs { return runs{byID: map[string]*run{}} }
 
 func (c *cluster) newRun(home string, steps ...*step) *run {
-	r := &run{id: within(home, c.token("run")), steps: steps, incarnations: map[string]string{}, undo: c.reserveAt(pick(c, c.routes))}
+	r := &run{id: within(home, c.token("run")), steps: steps, planned: c.Now(), incarnations: map[string]string{}, undo: c.reserveAt(pick(c, c.routes))}
 	c.runs.byID[r.id], c.runs.all = r, append(c.runs.all, r)
 	return r
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"strings"
 
 	"keelson.dev/keelson/api"
@@ -79,9 +78,8 @@ func (t *task) readStream(stream string, from uint64, consistency api.Consistenc
 	if consistency == api.Consistency_CONSISTENCY_LINEARIZABLE {
 		floor = c.streams.ends[stream]
 	}
-	// No record that a client has seen is ever given up here, so its offsets must be good in every epoch. sawRecord checks that.
-	read := &api.Read{Stream: stream, From: &api.Read_Offset{Offset: from}, Epoch: new(uint64(math.MaxUint64)), Limit: 1 + c.Rand.Uint32N(30)}
-	page := t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Read{Read: read}}).GetRead()
+	read := &api.Read{Stream: stream, From: &api.Read_Offset{Offset: from}, Limit: 1 + c.Rand.Uint32N(30)}
+	page := t.askForPage(read, consistency, waitMs)
 	c.require(page.End >= floor, streamOrder, "client %d found that %s ends at %d, after it had reached %d", t.id, stream, page.End, floor)
 	c.require(page.NextOffset == from+uint64(len(page.Records)) && (len(page.Records) > 0 || from >= page.End), streamOrder,
 		"a read of %s from %d to %d has %d records", stream, from, page.NextOffset, len(page.Records))
@@ -90,6 +88,25 @@ func (t *task) readStream(stream string, from uint64, consistency api.Consistenc
 		t.sawRecord(stream, record.Offset, tokenOf(record))
 	}
 	return page
+}
+
+// askForPage sends every other offset that an earlier page has covered with that page's epoch. No record that a client has seen
+// is ever given up here. So only an offset without an epoch may be refused, and only after a vouch or a recovery.
+func (t *task) askForPage(read *api.Read, consistency api.Consistency, waitMs uint32) *api.ReadResult {
+	ask := func(expected ...api.Code) *api.Reply {
+		return t.ask(&api.Query{Consistency: consistency, WaitMs: waitMs, Kind: &api.Query_Read{Read: read}}, expected...)
+	}
+	var reply *api.Reply
+	if last := t.pages[read.Stream]; last != nil && read.GetOffset() <= last.End && read.GetOffset()%2 == 0 {
+		read.Epoch = new(last.Epoch)
+		reply = ask()
+	} else if reply = ask(api.Code_CODE_TRUNCATED); reply.Error != nil {
+		t.c.require(t.c.overrides > 0 && reply.Error.Epoch != 0, streamOrder, "client %d was refused a record that is kept: %v", t.id, reply.Error)
+		read.Epoch = new(reply.Error.Epoch)
+		reply = ask()
+	}
+	t.pages[read.Stream] = reply.GetRead()
+	return reply.GetRead()
 }
 
 func tokenOf(record *api.Record) string { return strings.TrimRight(string(record.Data), " ") }

@@ -99,6 +99,9 @@ var bugs = []bug{
 		{"internal/replica/fence.go", "if diverged || past.LastTerm < below && below <= r.applied.term {", "if below < 0 {"},
 		{"internal/replica/fence.go", " && !r.contradicts(w.Past)", ""},
 	}},
+	{"void-member-is-not-judged", []edit{
+		{"internal/replica/rollcall.go", "r.judgeCaller(call)", "r.judge(call.Member, call.Past)"},
+	}},
 	{"higher-era-wins", []edit{
 		{"internal/replica/replica.go", "case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):", "case false:"},
 	}},
@@ -230,7 +233,8 @@ type pointedTest struct{ pkg, name string }
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
 	"child-is-founded-twice":          {simulator, "TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone"},
-	"roll-of-the-old-table":           {"./internal/replica", "TestOldDiskWhosePeersHaveAllLeft"},
+	"roll-of-the-old-table":           {simulator, "TestAnOldDiskFromBeforeAMoveBreaksNoPromise"},
+	"void-member-is-not-judged":       {simulator, "TestANodeThatJoinedInAMoveWhichAVouchGaveUpBreaksNoPromise"},
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
