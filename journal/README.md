@@ -133,6 +133,7 @@ In about the order of the work.
 | [Bugs](bugs.md) | Each bug: how it was found, its cause, its fix and its test. |
 | [Leads](leads.md) | What was suspected from reading, and the verdict on each. |
 | [The simulator](simulator.md) | The real node code in virtual time, where one seed decides everything; and the planted bugs that it must catch. |
+| [A review of every changed test](review-of-changed-tests.md) | Most changes follow from a fix. The excuses after a vouch were too wide, and are now bounded. |
 | [Tests that fail now and then](flaky-tests.md) | `make stress` crowds the suite. Most of what it finds is a wait for many syncs in a row, so those that need no order are made side by side. |
 | [Chaos](chaos.md) | Real processes under random faults, judged by what clients sent and got back. |
 | [The check from outside](verify.md) | A third checker, written from the documents alone. |

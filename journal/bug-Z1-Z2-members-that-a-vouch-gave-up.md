@@ -20,7 +20,7 @@ A table now ranks by the latest era in which its holder has applied anything. So
 
 ## Test
 
-`TestAGroupThatALayoutTakesAVouchedVoterFromCanBeRecovered` and `TestANodeThatJoinedInAMoveWhichAVouchGaveUpIsRebuilt`. The simulator has no story for these.
+`TestAGroupThatALayoutTakesAVouchedVoterFromCanBeRecovered` and `TestANodeThatJoinedInAMoveWhichAVouchGaveUpIsRebuilt`. The simulator has `TestANodeThatJoinedInAMoveWhichAVouchGaveUpBreaksNoPromise` for Z2, which catches the mutant `void-member-is-not-judged`. It has no story for Z1.
 
 ## Cost
 

@@ -334,7 +334,7 @@ So both are now hunted by stories of the simulator, with all of its checks. `Tes
 ## A planted bug that the seeds no longer catch
 
 `roll-of-the-old-table` survived the first 195 seeds once members could be [readmitted](bug-K14-a-leader-readmits-a-rebooted-member.md), which may be why. It is now hunted by `TestOldDiskWhosePeersHaveAllLeft`, and two more tests in `replica` catch it.
-So nothing shows at present that the simulator would.
+It has since got [a story in the simulator](review-of-changed-tests.md).
 
 ## A clock that was skipped by a timer
 
