@@ -12,4 +12,4 @@ Found by a tester, by reading.
 
 **Cost.** A replica whose disk never reads again stays down, like one whose disk never writes.
 
-**Relatives.** The new file may be read from the page cache. So a disk that syncs writes but fails every read still counts as damaged, and so does one whose outage ends between the failed read and the probe.
+**Relatives.** The probe still took three kinds of failing disk for a working one: see [L49](bug-L49-a-probe-that-proved-too-little.md).

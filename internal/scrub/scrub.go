@@ -99,8 +99,7 @@ func (f *pacedFile) ReadAt(p []byte, offset int64) (n int, err error) {
 func (f *pacedFile) fill(offset int64) error {
 	fs := f.fs
 	if fs.window == nil {
-		buf := make([]byte, windowBytes+blockSize)
-		fs.window = buf[-uintptr(unsafe.Pointer(&buf[0]))%blockSize:]
+		fs.window = aligned(windowBytes)
 	}
 	info, err := f.Stat()
 	if err != nil {
@@ -121,4 +120,16 @@ func (f *pacedFile) fill(offset int64) error {
 	}
 	fs.window, fs.owner, fs.offset = fs.window[:want], f, start
 	return nil
+}
+
+func aligned(size int) []byte {
+	buf := make([]byte, size+blockSize)
+	return buf[-uintptr(unsafe.Pointer(&buf[0]))%blockSize:][:size]
+}
+
+// Touch reads the start of a file that was just opened, from the disk itself.
+func Touch(file vfs.File) error {
+	bypassCache(file)
+	_, err := file.Read(aligned(blockSize))
+	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"keelson.dev/keelson/internal/scrub"
 	"keelson.dev/keelson/internal/store"
 )
 
@@ -31,8 +32,8 @@ func (b *BadSectors) Reopen() {
 	b.before, b.now = b.now, map[string]bool{}
 }
 
-// judge takes the outcome of a read.
-func (b *BadSectors) judge(path string, err error) error {
+// judge takes the outcome of a read. It repeats that after the probe, since an outage may have ended in between.
+func (b *BadSectors) judge(path string, err error, again func() (int, error)) error {
 	if err == nil || !errors.Is(err, syscall.EIO) {
 		return err
 	}
@@ -40,7 +41,10 @@ func (b *BadSectors) judge(path string, err error) error {
 	defer b.mu.Unlock()
 	name := b.PathBase(path)
 	b.now[name] = true
-	if b.before[name] && !errors.Is(b.probe(), syscall.EIO) {
+	if !b.before[name] || b.probe() != nil {
+		return err
+	}
+	if _, second := again(); errors.Is(second, syscall.EIO) {
 		return fmt.Errorf("%w: %s cannot be read, again: %w", store.ErrDamaged, name, err)
 	}
 	return err
@@ -61,8 +65,7 @@ func (b *BadSectors) probe() error {
 	if f, err = b.FS.Open(path); err != nil {
 		return err
 	}
-	_, err = f.Read(make([]byte, 1))
-	return errors.Join(err, f.Close())
+	return errors.Join(scrub.Touch(f), f.Close())
 }
 
 func (b *BadSectors) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -81,10 +84,10 @@ type judgedFile struct {
 
 func (f judgedFile) Read(p []byte) (int, error) {
 	n, err := f.File.Read(p)
-	return n, f.fs.judge(f.path, err)
+	return n, f.fs.judge(f.path, err, func() (int, error) { return f.File.Read(p[n:]) })
 }
 
 func (f judgedFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
-	return n, f.fs.judge(f.path, err)
+	return n, f.fs.judge(f.path, err, func() (int, error) { return f.File.ReadAt(p[n:], offset+int64(n)) })
 }

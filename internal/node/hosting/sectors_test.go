@@ -66,3 +66,47 @@ func TestAnOutageOfAllReadsIsNoDamage(t *testing.T) {
 		file.Close()
 	}
 }
+
+// wantNoDamage reads the file "a" in two openings, in each of which that must fail.
+func wantNoDamage(t *testing.T, disk *BadSectors) {
+	t.Helper()
+	path := disk.PathJoin(disk.Dir, "a")
+	if err := durable.WriteFile(disk.FS, path, []byte("a")); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		disk.Reopen()
+		file, err := disk.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := io.ReadAll(file); err == nil || replica.IsDamage(err) {
+			t.Errorf("reading gave %v", err)
+		}
+		file.Close()
+	}
+}
+
+func TestAProbeThatFailsInAnyWayProvesNoDamage(t *testing.T) {
+	for _, failure := range []error{syscall.EROFS, syscall.ENOSPC, syscall.ESTALE} {
+		wantNoDamage(t, &BadSectors{Dir: "/", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			switch {
+			case op.Path == "/probe":
+				return failure
+			case op.Kind == errorfs.OpFileRead:
+				return syscall.EIO
+			}
+			return nil
+		}))})
+	}
+}
+
+func TestAnOutageThatEndsJustBeforeTheProbeIsNoDamage(t *testing.T) {
+	away := true
+	wantNoDamage(t, &BadSectors{Dir: "/", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if away = away && op.Path != "/probe"; away && op.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	}))})
+}
