@@ -12,19 +12,25 @@ An item's turn is fixed when it is added. The fix of Q7 moves the place of servi
 
 ## Fix
 
-There is none yet, and none was tried in code. No job is lost, and the unfairness ends when the emptied turns have been served.
-
-Giving a's next jobs its last turn again would keep it from running ahead, but a newcomer would then wait for all of those, and a job that is already far ahead would stay there.
-A full fix needs turns that belong to keys, with an index of each key's items. That changes every line of jobs and runs, and adds writes to each pop.
+Once a level has had a removal, an item that is added passes over the turns that are empty, to the next that has an item. So no key fills them. A newcomer also passes those that lie directly behind its first turn.
 
 ## Test
 
-`TestANewcomerDoesNotGetEmptiedTurnsBehindAnItemThatStays`, which is expected to fail.
+`TestANewcomerDoesNotGetEmptiedTurnsBehindAnItemThatStays` and `TestAKeyThatWaitsDoesNotGetEmptiedTurnsEither`.
 
 ## Cost
 
-None.
+In such a level, an item that joins other keys' items costs a scan of one row, which was not timed. A newcomer may wait one round longer. Rows keep their shape, but entries give other turns than before.
+While the rows of a split are being swept out, no turns are passed over.
+
+## What is still open
+
+The turns are not empty if another key had a backlog in them before the removals. The next job of the key that was popped by route then waits for that backlog to reach its turn.
+No job is lost, and the other key gets no more jobs ahead of it than were popped by route. `TestAKeyWhoseItemsWereRemovedDoesNotWaitBehindABacklog` shows it, and is expected to fail.
+
+That job would have to move forward, and an item's turn is part of the ticket that its owner keeps. A full fix needs turns that belong to keys, with an index of each key's items.
+That changes every line of jobs and runs, and adds writes to each pop. It was not tried in code.
 
 ## Relatives
 
-Runs that leave a line at a pause or a terminate empty turns in the same way.
+Runs that leave a line at a pause or a terminate empty turns in the same way, and have the same fix.

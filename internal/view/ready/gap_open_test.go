@@ -9,18 +9,16 @@ import (
 	"keelson.dev/keelson/internal/view/state/statetest"
 )
 
-// c1 stays at the front, so the place of service cannot move past the turns that a's removals have emptied.
-func TestANewcomerDoesNotGetEmptiedTurnsBehindAnItemThatStays(t *testing.T) {
+// The turns that a's removals have left still hold b's items, and a1 keeps the turn that it was given behind them.
+func TestAKeyWhoseItemsWereRemovedDoesNotWaitBehindABacklog(t *testing.T) {
 	tx := statetest.New(t)
-	add(tx, "c1")
 	var tickets []ready.Ticket
 	for range 5 {
 		tickets = append(tickets, line.Add(tx, 0, "a", ready.Item{Subject: []byte("a0")}))
 	}
-	add(tx, "a1")
+	add(tx, "a1 b1 b2 b3 b4 b5")
 	for _, ticket := range tickets {
 		line.Remove(tx, ticket)
 	}
-	add(tx, "b1 b2 b3 b4")
-	expect(t, line.TakeWhile(tx, 10, all), "c1 a1 b1 b2 b3 b4")
+	expect(t, line.TakeWhile(tx, 10, all), "a1 b1 b2 b3 b4 b5")
 }

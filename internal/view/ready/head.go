@@ -18,7 +18,7 @@ type level struct {
 	served place
 	// unkeyed is the share of the empty fairness key, which is too common to be given a row.
 	unkeyed share
-	// removed is 1 if an item has left out of turn since served was last brought up to the front, and otherwise 0.
+	// removed is 1 once an item has left out of turn, and until then 0.
 	// It is stored as the lowest bit of unkeyed.count.
 	removed uint64
 }

@@ -69,8 +69,8 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	if share.count == 0 && level.removed > 0 {
 		l.catchUp(tx, level)
 	}
+	share.lastTurn = l.nextTurn(tx, level, share)
 	share.count++
-	share.lastTurn = max(share.lastTurn, level.served.turn) + 1
 	l.setShare(tx, level, fairnessKey, share, share.count > 1)
 	level.count++
 	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), existed)
@@ -81,11 +81,34 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	return Ticket(ticket)
 }
 
+// nextTurn is the turn for a key's next item. It passes over the turns that removals have emptied, since a key
+// that filled those would go ahead of the items behind them, as often as there are such turns.
+func (l Line) nextTurn(tx *state.Tx, level *level, s share) uint64 {
+	turn := max(s.lastTurn, level.served.turn) + 1
+	if level.removed == 0 || level.count == s.count || tx.Sweeping() { // After a split, the scan could be a long one.
+		return turn
+	}
+	// The turn behind emptied ones counts as one with the turn before them, and a newcomer comes last in its first turn.
+	from := turn
+	if s.count == 0 {
+		from++
+	}
+	prefix := l.key(tx, items).Bytes(byte(level.priority))
+	end := prefix.End()
+	tx.ScanAcross(prefix.Uint(from), end, func(key state.Key, _ []byte) bool {
+		if filled := ticketOf(key).place().turn; filled > from {
+			turn = filled
+		}
+		return false
+	})
+	return turn
+}
+
 // catchUp moves served past the turns that removals have emptied. A newcomer would otherwise get all of those, ahead of every other key.
 func (l Line) catchUp(tx *state.Tx, level *level) {
 	rows, _, next := l.front(tx, level, 1, func(Item) bool { return true })
 	if len(rows) > 0 {
-		next, level.removed = rows[0].key, 0
+		next = rows[0].key
 	}
 	if next != nil && ticketOf(next).place().turn > level.served.turn+1 {
 		level.served = place{turn: ticketOf(next).place().turn - 1}
