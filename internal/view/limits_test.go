@@ -489,3 +489,49 @@ func TestAPopAfterMuchOtherWorkHasARecalledJobAskAgain(t *testing.T) {
 		t.Fatal("two transactions have not got the job, though its limit is free")
 	}
 }
+
+func TestABacklogThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 3})
+	f.settle()
+	for range 300 {
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: "away", FairnessKey: "away"})
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: "at work", FairnessKey: "at work"})
+	}
+	done := 0
+	for range 900 {
+		f.settle()
+		for _, job := range f.must(f.parts[0], &api.Pop{Queue: "q", Route: "at work", Limit: 3}).GetPop().GetJobs() {
+			f.must(f.parts[0], &api.Ack{Lease: job.Lease})
+			done++
+		}
+		f.pass(100)
+	}
+	if done < 300 {
+		t.Fatalf("%d jobs of 300 are done after 90 s", done)
+	}
+}
+
+// A route's patience begins anew at a pop, so a consumer that comes back finds its next jobs with their permits.
+func TestARouteThatIsPoppedAgainKeepsItsPermitsForAWholeTurn(t *testing.T) {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+	f.settle()
+	pop := func(route string) []*api.Job {
+		f.settle()
+		return f.must(f.parts[0], &api.Pop{Queue: "q", Route: route}).GetPop().GetJobs()
+	}
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "back"})
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "other"})
+	f.settle()
+	f.pass(5001)
+	f.must(f.parts[0], &api.Ack{Lease: pop("other")[0].Lease})
+	f.pass(100_000)
+	pop("back") // This has the recalled job ask again.
+	f.must(f.parts[0], &api.Push{Queue: "q", Route: "other"})
+	f.settle()
+	f.pass(4000)
+	if len(pop("back")) != 1 {
+		t.Fatalf("the job has lost its permit within its turn: %v", f.usages())
+	}
+}

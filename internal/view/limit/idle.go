@@ -17,16 +17,16 @@ import (
 const (
 	firstIdleMs      = 5000
 	maxIdleDoublings = 7
-	// A gate that has been recalling for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
+	// A gate or a route that has had recalls for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
 	patientTurns = 6
 )
 
 // IdleAt is when the permits of a job that becomes ready now are idle. That doubles with each recall, or a consumer that
-// seldom pops might never find the job with its permits.
-func IdleAt(tx *state.Tx, permits []*viewpb.Permit, recalls uint32) int64 {
+// seldom pops might never find the job with its permits. unpoppedMs is for how long recalled jobs of its route have waited for a pop.
+func IdleAt(tx *state.Tx, permits []*viewpb.Permit, recalls uint32, unpoppedMs int64) int64 {
 	turn := int64(firstIdleMs) << min(recalls, maxIdleDoublings)
 	for _, p := range permits {
-		if p.RecallingForMs >= patientTurns*turn {
+		if max(p.RecallingForMs, unpoppedMs) >= patientTurns*turn {
 			return tx.Now
 		}
 	}

@@ -82,7 +82,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
 		if len(j.Permits) > 0 {
-			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
+			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls, j.unpoppedMs(tx))
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.IdleAtMs)
 		}
 		wake(tx, j.Queue)
@@ -108,6 +108,9 @@ func (j *job) leave(tx *state.Tx) {
 		if j.IdleAtMs != 0 {
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)
 		}
+		if j.Recalled {
+			j.forgetUnpopped(tx)
+		}
 		j.State, j.Ticket, j.RouteTicket, j.IdleAtMs, j.Recalled = stateNone, nil, nil, 0, false
 		return
 	case stateDelayed, stateLeased:
@@ -125,6 +128,34 @@ func (j *job) line(route string) ready.Line {
 		return recalledLine(j.Queue, route)
 	}
 	return line(j.Queue, route)
+}
+
+// A route has a row in unpopped from the recall of one of its jobs until any of its recalled jobs leaves that state, as
+// they do at a pop. So the row cannot outlast them. It has the steady time of that recall.
+func (j *job) unpoppedKey(tx *state.Tx) state.Key {
+	return tx.Key(unpopped).Name(j.Queue).Name(j.Route).In(j.slot)
+}
+
+func (j *job) noteUnpopped(tx *state.Tx) {
+	key := j.unpoppedKey(tx)
+	if _, ok := tx.Get(key); !ok {
+		tx.Insert(key, binary.BigEndian.AppendUint64(nil, uint64(tx.Steady)))
+	}
+}
+
+func (j *job) forgetUnpopped(tx *state.Tx) {
+	key := j.unpoppedKey(tx)
+	if _, ok := tx.Get(key); ok {
+		tx.Delete(key)
+	}
+}
+
+func (j *job) unpoppedMs(tx *state.Tx) int64 {
+	since, ok := tx.Get(j.unpoppedKey(tx))
+	if !ok {
+		return 0
+	}
+	return tx.Steady - int64(binary.BigEndian.Uint64(since))
 }
 
 // flow keeps the delays and leases of one queue from waiting behind those of another.

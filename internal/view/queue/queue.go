@@ -31,6 +31,9 @@ const (
 // recalledLines have the ready jobs that have given their permits back, so that no pop has to pass them.
 const recalledLines = lines + ready.Tables
 
+// unpopped has the routes whose recalled jobs wait for a pop.
+const unpopped = recalledLines + ready.Tables
+
 // line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
 func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
 
@@ -219,6 +222,7 @@ func Recall(tx *state.Tx, job *viewpb.Asker) {
 		j.Permits = limit.Return(tx, j.Permits)
 		j.Recalls++
 		j.Recalled = true
+		j.noteUnpopped(tx)
 		j.enter(tx, stateReady)
 		j.save(tx)
 	}

@@ -12,5 +12,6 @@ var Schemas = ready.WithLines(recalledLines, "recalled-job", ready.WithLines(lin
 	payloads:    {Name: "payloads", Parts: "nu"},
 	Counts:      {Name: "queues", Parts: "nn", Value: new(viewpb.QueueCounts)},
 	orders:      {Name: "order-keys", Parts: "nnn"},
+	unpopped:    {Name: "unpopped-routes", Parts: "nnn"},
 	deadLetters: {Name: "dead-letters", Parts: "nnu"},
 }))
