@@ -10,7 +10,7 @@ One node with 128 partitions grew by 4.0 GiB in 12 s under `flood -kind spread-r
 
 - Each leader could queue 64 MiB, however many the node had.
 - The batched protocol charged a client for a command's size on the wire. Decoded, a command of many fields takes up to sixteen times that.
-- Each replica keeps up to 64 MiB of changes, as much again while it flushes, and 8 MiB of its log. That is most of the growth, and is **still open**.
+- Each replica keeps up to 64 MiB of changes, as much again while it flushes, and 8 MiB of its log. That is most of the growth, and was [fixed later](bug-L25-write-buffers-of-many-partitions.md).
 
 ## Fix
 
@@ -27,7 +27,7 @@ The gateway walks the fields of a command of over 512 bytes twice, where it walk
 
 ## Relatives
 
-The replicas' buffers are the known issue L25, and `TestWritesThatAreSpreadOverManyPartitionsKeepToOneBudget` shows it. With the first fix alone, `spread-puts` still passed 5,000 MiB, and `spread-records` took 2.6 GiB.
+The replicas' buffers were left as L25. With the first fix alone, `spread-puts` still passed 5,000 MiB, and `spread-records` took 2.6 GiB.
 A budget of 384 MiB for all replicas was tried: each flushed once its changes came to what was left of that, but at least 1 MiB, and cached a quarter as much of its log.
 The node still grew by 2.8 GiB under `spread-puts` and 2.6 GiB under `spread-records`. A heap profile showed why: each replica holds whole entries several times over, in the log, the store and
 the batch of its flush, and 128 flushes run at once. It would also have made every node with many busy partitions flush more often, so it was taken out.

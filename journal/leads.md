@@ -28,7 +28,7 @@ These were suspected at `83aab9c`, from reading or from one sighting. This is th
 | 22 | A large group on a slow link never saves its positions. | Real for the check alone, and [fixed](bug-lead22-large-group-slow-link.md). |
 | 23 | A node that restarts often is never fully scrubbed. | Real, and fixed. |
 | 24 | TypeScript's watch can throw a `TypeError`. | Real, and fixed. |
-| 25 | Leaders' queues are not bounded for the node. | Real. The queues are [bounded now](bug-lead25-queues-of-many-partitions.md). The replicas' write buffers are not, which is the known issue L25. |
+| 25 | Leaders' queues are not bounded for the node. | Real. The queues are [bounded now](bug-lead25-queues-of-many-partitions.md). So are the replicas' [write buffers](bug-L25-write-buffers-of-many-partitions.md). |
 | 26 | A removed node's certificate, stalled scrapes, an unkeyed hash of flows, and raw control characters. | All four are real. [The last three are fixed](bug-lead26-scrapes-flows-and-terminals.md), and so is [the certificate](bug-L26-a-removed-nodes-key-is-revoked.md). |
 | 27 | A quota counts as a failed disk, and an idle store keeps dead blob files. | Both are real. The first is fixed, and so is [the second](bug-L27-an-idle-table-is-compacted.md). |
 | 28 | A client whose clock is nearly ten minutes slow has a short window for retries. | Real, and [fixed with W3](bug-W3-slow-client-clock.md). |
@@ -42,7 +42,7 @@ Testers left these later, mostly from reading the fixes.
 |---|---|---|
 | 32 | After a vouch, a site applies a request that it has already answered. No test has a roll call after a vouch. | Real, and [fixed](bug-L32-a-vouched-site-repeats-a-request.md). The roll call worked, and has its test. |
 | 33 | A time-out inside a Go step can be overrun. | Real, and [fixed](bug-L33-a-time-out-inside-a-step-is-dropped.md). |
-| 34 | All chores stop while the directory is down, so disks grow. | True by reading, and not changed. It is a recorded cost of [C2](bug-C2-lifted-retention.md). All chores share one agenda and one clock, so a fix needs a second agenda. |
+| 34 | All chores stop while the directory is down, so disks grow. | Reproduced, and [open](bug-L34-chores-wait-for-the-directory.md). |
 | 35 | A member that takes the name of a stopping one never gets streams. | Real, and [fixed](bug-L35-a-stopping-members-name.md). |
 | 36 | A passing outage of reads counts as damage. | Real, and [fixed](bug-L36-an-outage-of-reads-is-no-damage.md) unless the disk goes on syncing writes. |
 | 37 | A group's majority is judged by a table that was given up. | Real, and [fixed](bug-L37-a-table-that-was-given-up.md). |
@@ -53,6 +53,7 @@ Testers left these later, mostly from reading the fixes.
 | 42 | A halted node that is first in `--addr` answers `cluster status` for the side that was given up. | Real, and [fixed](bug-L42-a-halted-node-is-asked-last.md). |
 | 43 | `cluster wait` ignores a cut link between two followers. | Real, and [fixed](bug-L43-a-wait-tries-the-links.md). |
 | 44 | A node that returns after a vouch causes a false report that states differ. | Reproduced, and [fixed](bug-L44-digests-of-two-histories.md). |
+| 49 | The probe of a disk takes any error but EIO for a working disk. | Reproduced, and [fixed](bug-L49-a-probe-that-proved-too-little.md). |
 | 50 | The time-outs of `http.Client` and `net.Dialer` inside a Go step can be overrun. | Both reproduced, and [fixed](bug-L50-the-time-outs-of-the-network.md). |
 | 51 | A `toJSON` that is an arrow function in a base class passes TypeScript's check. `Get` panicked once on a struct that embeds `*big.Float`. | Both reproduced, and [fixed](bug-L51-methods-that-come-from-elsewhere.md). |
 
@@ -64,5 +65,4 @@ These were noted while fixes were made or tested, and have not been tried yet.
 | 46 | A node that is killed between a vouch for the directory and its new timeline never begins one ([E2](bug-E2-a-vouch-that-gives-up-a-move.md)). |
 | 47 | A partition that loses its limits' mark in a second vouch has later gaps ignored ([M1](bug-M1-a-vouch-shuts-a-limit.md)). |
 | 48 | Nodes that a recovery gives up keep their keys, and an empty node knows of no revoked key. |
-| 49 | The probe of a disk takes any error but EIO for a working disk ([L36](bug-L36-an-outage-of-reads-is-no-damage.md)). |
 | 52 | A clock that was ahead at one vouch lowers the shown index at a later one for older disks. That was seen once, with a set clock. |

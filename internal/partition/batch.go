@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
@@ -18,6 +19,7 @@ type batch struct {
 	cut                      *Request // the order, if it is a backup's cut
 	relayed, commands, polls []*Request
 	riders                   []*Request
+	bytes                    int // the weight of relayed and commands
 	// arrivedAt is when the oldest of its commands was queued. A split or a cut has none.
 	arrivedAt, proposedAt time.Duration
 }
@@ -49,6 +51,8 @@ func (l *leader) gather() (*batch, time.Duration) {
 		if wait := l.untilDue(); wait > 0 && l.lastIndex != 0 && entry.Config == nil && len(l.riders) == 0 {
 			if len(l.unseen) > 0 {
 				wait = 0
+			} else if l.queue.len > 0 { // They have not been admitted.
+				wait = min(wait, replica.TickInterval)
 			}
 			return nil, wait
 		}
@@ -78,7 +82,8 @@ func (l *leader) hasRoomInFlight() bool {
 func (l *leader) takeQueued(b *batch) (fed []state.Topic) {
 	var crews []state.Topic
 	b.arrivedAt = b.proposedAt
-	for _, r := range l.queue.take() {
+	for _, r := range l.takeAdmitted() {
+		b.bytes += r.weight
 		b.arrivedAt = min(b.arrivedAt, r.since)
 		if r.isRelay {
 			b.relayed = append(b.relayed, r)
@@ -97,6 +102,44 @@ func (l *leader) takeQueued(b *batch) (fed []state.Topic) {
 	}
 	b.entry.Claiming = l.claiming(crews)
 	return fed
+}
+
+// takeAdmitted leaves large requests in the queue while the node has no room for them. Small ones of other lines go on.
+func (l *leader) takeAdmitted() []*Request {
+	if l.queue.bytes > smallEntryBytes && l.admission != nil && !l.admission.Admit(min(l.queue.bytes, api.MaxCommandBytes)) {
+		return l.queue.takeUpTo(smallEntryBytes)
+	}
+	return l.queue.take()
+}
+
+// Admission keeps the writes of all of a node's leaders within its memory. It is asked on the loop.
+type Admission interface {
+	// Admit is asked before a large entry is made, of about so many bytes. After a refusal it is asked again at
+	// each Advance, and within a tick.
+	Admit(bytes int) bool
+	// MayQueue is asked before a heavy command of the namespace is queued.
+	MayQueue(namespace string) bool
+}
+
+// AdmitWith sets the Admission. Without one, everything is admitted.
+func (p *Partition) AdmitWith(a Admission) { p.admission = a }
+
+// HeavyQueued has the bytes of the heavy commands that wait for an entry, by namespace. The caller must not change or keep it.
+func (p *Partition) HeavyQueued() map[string]int {
+	if p.leader == nil {
+		return nil
+	}
+	return p.leader.queue.heavy
+}
+
+// ProposedBytes is the size of the entries that this replica has made as leader, and has not applied.
+func (p *Partition) ProposedBytes() (bytes int) {
+	if p.leader != nil {
+		for _, b := range p.leader.inFlight {
+			bytes += b.bytes
+		}
+	}
+	return bytes
 }
 
 // newConfig is what the layout says about this partition, if the views don't know that yet.

@@ -98,7 +98,8 @@ func (l *leader) submit(r *Request) {
 }
 
 func (l *leader) enqueueWithinLimit(r *Request) {
-	if l.queue.hasRoom(r, l.host.Mono(), l.queueLimit) {
+	admitted := l.admission == nil || !r.isHeavy() || l.admission.MayQueue(r.command.GetNamespace())
+	if admitted && l.queue.hasRoom(r, l.host.Mono(), l.queueLimit) {
 		l.enqueue(r)
 	} else {
 		l.refuse(r, errOverloaded)

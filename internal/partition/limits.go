@@ -13,6 +13,8 @@ const (
 	entryBytes    = 1 << 20
 	// A request of up to lightBytes still goes into an entry that has its bytes.
 	lightBytes = 1 << 10
+	// An entry of more than smallEntryBytes needs room in its node's memory. See Admission.
+	smallEntryBytes = 64 << 10
 	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands. The entry's budget does not, since
 	// it counts a run at the size that it had then, and a later command may make it grow after any number of copies of its claim.
 	claimRepliesWork = 2 * state.PhaseWork

@@ -35,6 +35,8 @@ type Partition struct {
 	supervisor supervisor
 	// fetchLayout may be nil.
 	fetchLayout func(done func(error))
+	// admission may be nil.
+	admission Admission
 
 	reads  reads
 	leader *leader // nil on a follower

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type queue struct {
 
 	len, bytes int
 	added      uint64
+	// heavy has the bytes of the commands that are not light, by namespace.
+	heavy map[string]int
 
 	// entries counts those that were taken, and lastExhausted is that count when one last used up its budget.
 	entries, lastExhausted uint64
@@ -121,6 +124,24 @@ func (q *queue) add(r *Request) {
 	l.bytes += r.weight
 	q.len++
 	q.bytes += r.weight
+	q.countHeavy(r, +1)
+}
+
+func (r *Request) isHeavy() bool {
+	return r.weight > lightBytes && r.line != relayLine && r.line != renewalsLine
+}
+
+func (q *queue) countHeavy(r *Request, sign int) {
+	if !r.isHeavy() {
+		return
+	}
+	if q.heavy == nil {
+		q.heavy = map[string]int{}
+	}
+	namespace := r.command.GetNamespace()
+	if q.heavy[namespace] += sign * r.weight; q.heavy[namespace] == 0 {
+		delete(q.heavy, namespace)
+	}
 }
 
 // noteCostly is given the commands of an entry that has used up its budget, and the work of those that it reached. One that
@@ -163,6 +184,7 @@ func (q *queue) putBack(requests []*Request, costly lineName) {
 		l.bytes += r.weight
 		q.len++
 		q.bytes += r.weight
+		q.countHeavy(r, +1)
 	}
 	for name, requests := range back {
 		q.lines[name].requests = append(requests, q.lines[name].requests...)
@@ -173,7 +195,10 @@ func (q *queue) fillsEntry() bool { return q.len >= entryRequests || q.bytes >= 
 
 // take removes one entry's requests. They are in the order in which they came, which turns count on.
 // Light requests still go into an entry that heavy ones have filled, or each would wait for a whole round of those.
-func (q *queue) take() []*Request {
+func (q *queue) take() []*Request { return q.takeUpTo(math.MaxInt) }
+
+// takeUpTo is take for an entry that must not pass a size. Renewals may, or leases could lapse.
+func (q *queue) takeUpTo(bytes int) []*Request {
 	if q.len == 0 {
 		return nil
 	}
@@ -182,7 +207,8 @@ func (q *queue) take() []*Request {
 	// While entries run out of budget, more of the costly clients' commands would only take the places of others'.
 	rationed, costly := deferring && q.fillsEntry() && q.entries-q.lastExhausted <= undeferredEvery, 0
 	fits := func(r *Request) bool {
-		return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.isCostly(r))
+		return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.isCostly(r)) &&
+			(size+r.weight <= bytes || r.line == renewalsLine)
 	}
 	var passed []*line // They keep their places.
 	for len(taken) < cap(taken) && len(q.order) > 0 {
@@ -205,6 +231,7 @@ func (q *queue) take() []*Request {
 			}
 			taken = append(taken, r)
 			size += r.weight
+			q.countHeavy(r, -1)
 			if rationed && q.isCostly(r) {
 				costly++
 			}

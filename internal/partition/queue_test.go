@@ -194,3 +194,23 @@ func TestAQueueKeepsToWhatItsNodeHasLeft(t *testing.T) {
 	want(t, "another namespace is refused", d.overloaded(largePut(201, "other")), false)
 	want(t, "a renewal is refused", d.overloaded(d.send(renewal())), false)
 }
+
+type door struct{ open bool }
+
+func (d *door) Admit(int) bool       { return d.open }
+func (d *door) MayQueue(string) bool { return true }
+
+func TestSmallCommandsGoOnWhileALargeOneWaitsForAdmission(t *testing.T) {
+	d, node := newDesk(t), new(door)
+	d.p.AdmitWith(node)
+	large := d.send(d.from(2, only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "large", Value: make([]byte, 100<<10)}}})))
+	small := d.send(push())
+	d.commit()
+	want(t, "the small one is answered", d.answers[small] != nil, true)
+	want(t, "the large one is answered", d.answers[large] != nil, false)
+	want(t, "namespaces with heavy commands", len(d.p.HeavyQueued()), 1)
+	node.open = true
+	d.commit()
+	want(t, "the large one is answered once admitted", d.answers[large] != nil, true)
+	want(t, "namespaces with heavy commands at the end", len(d.p.HeavyQueued()), 0)
+}

@@ -167,6 +167,20 @@ func (l *Log) Done(w *Write) {
 	}
 }
 
+// CachedBytes is what the entries in memory take.
+func (l *Log) CachedBytes() int { return l.tailBytes }
+
+// Shed drops written entries from memory, up to index at most, until no more than so many bytes are left there.
+func (l *Log) Shed(index uint64, bytes int) {
+	unwritten := l.untaken
+	if l.running != nil {
+		unwritten = min(unwritten, l.running.first)
+	}
+	for l.tailBytes > bytes && l.tailStart() < min(unwritten, index+1) {
+		l.evict()
+	}
+}
+
 func (l *Log) tailStart() uint64 { return l.last + 1 - uint64(len(l.tail)) }
 
 // cut drops the entries from index on.

@@ -55,6 +55,7 @@ func (r *Replica) mayApplyEntry(e *raftpb.Entry) bool {
 
 // apply works through the committed entries, until its time is up or a flush must come first.
 func (r *Replica) apply() {
+	r.unadmitted = false
 	if !r.mayApply() {
 		return
 	}
@@ -67,7 +68,7 @@ func (r *Replica) apply() {
 	if r.soft.RaftState == raft.StateFollower {
 		deadline = began + followerApplyTime
 	}
-	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() && r.mayApplyEntry(batch.Entries[0]) {
+	for len(batch.Entries) > 0 && r.err == nil && !r.awaitsFlush() && r.mayApplyEntry(batch.Entries[0]) && r.isAdmitted(batch.Entries[0]) {
 		e := batch.Entries[0]
 		batch.Entries = batch.Entries[1:]
 		if err := r.applyEntry(e); err != nil {

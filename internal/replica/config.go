@@ -125,8 +125,9 @@ const (
 	maxAppendBytes    = 1 << 20 // in one message, unless one entry is larger
 	maxInflightBytes  = 8 << 20 // to one follower
 	maxInflightMsgs   = 512
-	maxUnappliedBytes = 64 << 20 // past it, Propose returns ErrBusy
-	maxBarriers       = 1 << 16  // past it, Barrier returns ErrBusy
+	maxUnappliedBytes = 64 << 20  // past it, Propose returns ErrBusy
+	maxBarriers       = 1 << 16   // past it, Barrier returns ErrBusy
+	maxScratchBytes   = 256 << 10 // kept from one proposal to the next
 	// While more of its log than this is not on its own disk, a leader applies only what is.
 	maxUnsyncedBytes = 16 << 20
 

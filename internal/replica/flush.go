@@ -30,7 +30,9 @@ func (r *Replica) scheduleFlush() {
 }
 
 // flushIsBehind is the back-pressure that bounds the store's memory.
-func (r *Replica) flushIsBehind() bool { return r.store.Dirty() > 2*r.cfg.FlushBytes }
+func (r *Replica) flushIsBehind() bool {
+	return r.store.Dirty() > 2*r.cfg.FlushBytes || r.flusher.running && r.store.Dirty() > r.limits.HoldAt
+}
 
 // awaitsFlush is true while nothing may be applied.
 func (r *Replica) awaitsFlush() bool {
@@ -43,7 +45,7 @@ func (r *Replica) startFlush() {
 	if f.running || r.forks.unsettled || r.err != nil { // A restart must come by the fork again until its child is durable.
 		return
 	}
-	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > f.dueBytes
+	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
 	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
 	if !due && wanted.isEmpty() {
 		return

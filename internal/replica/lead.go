@@ -57,6 +57,9 @@ func (r *Replica) propose(k kind, body []byte) (uint64, error) {
 	}
 	r.wake()
 	r.catchUp.proposed(len(l.scratch))
+	if cap(l.scratch) > maxScratchBytes {
+		l.scratch = nil
+	}
 	return l.proposed, nil
 }
 

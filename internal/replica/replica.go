@@ -64,8 +64,12 @@ type Replica struct {
 	// accepted is true once a leader has counted this replica's log, or replaced its state, since Open. Before, it may be fenced and not know.
 	accepted bool
 
+	admitApply func() bool // may be nil
+	unadmitted bool        // it has refused the next entry in the last Advance
+
 	writer   writer
 	flusher  flusher
+	limits   BufferLimits
 	leader   leader
 	catchUp  catchUp
 	election election
@@ -181,6 +185,7 @@ func (r *Replica) advance() {
 		r.followLeadership()
 		r.serveBarriers()
 		r.drain()
+		r.shedLog()
 		r.checkIndexes()
 	}
 	r.timing.acks = r.timing.acks[:0]
@@ -204,7 +209,7 @@ func (r *Replica) Pending() bool {
 	if r.err != nil || r.raft == nil {
 		return false
 	}
-	return r.mayApply() && !r.awaitsFlush() || len(r.leader.unsent) > 0 || r.raft.HasReady()
+	return r.mayApply() && !r.awaitsFlush() && !r.unadmitted || len(r.leader.unsent) > 0 || r.raft.HasReady()
 }
 
 // background runs work off the loop. If it fails the replica stops; if not, done runs on the loop.

@@ -26,6 +26,9 @@ var stampKey = []byte{ownTable, 's', 0xFF, 0xFF}
 // manifest for one that a crash cut short, and opens an older state; the marker gives that away.
 const flushMarker = "flushes"
 
+// A batch of more than maxKeptBatchBytes is worth one more sync to be rid of.
+const maxKeptBatchBytes = 256 << 10
+
 // disk is the Pebble database under a Store. It has no write-ahead log: a flush is one batch, which
 // reaches the manifest in one edit. Only the goroutine that holds the Flush writes to it.
 type disk struct {
@@ -164,16 +167,14 @@ func (d *disk) write(f *Flush) error {
 		return err
 	}
 	d.awaitOwnFlush()
-	flushed, err := d.db.AsyncFlush()
-	if err != nil {
+	if err := d.flushMemtables(); err != nil {
 		return err
 	}
-	select {
-	case <-flushed:
-	case <-d.guard.working.Done(): // Pebble would try for ever
-	}
-	if err := d.guard.err(); err != nil {
-		return err
+	// Pebble's queue of memtables keeps a flushed batch from the garbage collector until the queue next grows.
+	if f.size > maxKeptBatchBytes {
+		if err := d.flushMemtables(); err != nil {
+			return err
+		}
 	}
 	if err := d.compactIfDue(); err != nil {
 		return err
@@ -184,6 +185,18 @@ func (d *disk) write(f *Flush) error {
 	}
 	d.awaitCleaning()
 	return d.writeMarker(d.dir)
+}
+
+func (d *disk) flushMemtables() error {
+	flushed, err := d.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-d.guard.working.Done(): // Pebble would try for ever
+	}
+	return d.guard.err()
 }
 
 // measure updates bytes, and returns the metrics that it took for that.

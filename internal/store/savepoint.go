@@ -9,6 +9,9 @@ type Savepoint struct {
 	digest uint64
 }
 
+// maxKeptUndos bounds the room for undos that is kept from one command to the next.
+const maxKeptUndos = 4096
+
 // undo is a key's row in the active layer before a write and after it. One of them may be nil.
 type undo struct{ before, after *row }
 
@@ -39,4 +42,7 @@ func (s *Store) Forget() {
 	}
 	clear(s.undos)
 	s.undos, s.saving = s.undos[:0], false
+	if cap(s.undos) > maxKeptUndos {
+		s.undos = nil
+	}
 }

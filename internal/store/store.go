@@ -225,3 +225,11 @@ func (s *Store) closeIterators() {
 
 // Dirty returns about how much memory is held by writes that are not yet frozen.
 func (s *Store) Dirty() int { return s.dirty }
+
+// Flushing returns about how much memory the running flush holds: its rows, and their copy in its batch.
+func (s *Store) Flushing() int {
+	if s.flush == nil {
+		return 0
+	}
+	return 2 * s.flush.size
+}

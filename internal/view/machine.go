@@ -200,6 +200,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	out.Woken, out.Tally = tx.End(), tx.Tally
 	out.Work, out.ItemWork = tx.EntryWork()
 	out.checkWork()
+	tx.Enter("") // What the last command has borrowed would otherwise keep the whole entry in memory.
 	return out, nil
 }
 

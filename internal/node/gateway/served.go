@@ -75,7 +75,7 @@ func (s *served) await(ctx context.Context, cost int) error {
 // introduce tells OnNamespace of the first call that names one.
 func (s *served) introduce(calls []*api.Call) {
 	for i := 0; i < len(calls) && s.OnNamespace != nil; i++ {
-		if namespace := namespaceOf(calls[i]); namespace != "" {
+		if namespace := NamespaceOf(calls[i]); namespace != "" {
 			s.OnNamespace(namespace)
 			s.OnNamespace = nil
 		}
@@ -87,8 +87,8 @@ var (
 	queryNamespace   = new(api.Query).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
 )
 
-// namespaceOf decodes nothing else of a call, and gives "" for one that is malformed.
-func namespaceOf(call *api.Call) string {
+// NamespaceOf decodes nothing else of a call, and gives "" for one that is malformed.
+func NamespaceOf(call *api.Call) string {
 	body, field := call.Command, commandNamespace
 	if len(body) == 0 {
 		body, field = call.Query, queryNamespace

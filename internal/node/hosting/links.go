@@ -123,7 +123,7 @@ func (l *loop) serveLink(link gateway.ReplicaEnd, granted uint64) {
 		}
 		requests := make([]*partition.Request, 0, len(calls))
 		for _, call := range calls {
-			if r := partition.Decode(link, call); !l.holdForPositions(r) {
+			if r := l.decode(link, call); !l.holdForPositions(r) {
 				requests = append(requests, r)
 			}
 		}

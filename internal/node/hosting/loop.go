@@ -47,6 +47,7 @@ type loop struct {
 	layoutInUse     *api.Layout
 	failure         error    // why the replica has stopped
 	holdings        holdings // what this replica has of Config.Waiting
+	writer          writer
 
 	stopwatch stopwatch
 	scrubs    scrubs
@@ -78,6 +79,7 @@ func newLoop(ctx context.Context, h *Hosted) *loop {
 		nudged: make(chan struct{}, 1), alarm: time.NewTimer(0), layoutInUse: h.layout.Load(),
 		peers: map[uint32]*peer{}, relays: map[uint64]func(*api.Error){}, links: map[gateway.ReplicaEnd]gateway.Target{},
 	}
+	l.writer.wake = l.nudge
 	l.scrubs.wanted = make(chan struct{}, 1)
 	l.ctx, l.cancel = context.WithCancel(ctx)
 	return l
@@ -88,6 +90,8 @@ func (l *loop) run() (err error) {
 	l.partition, err = partition.Open(l.cfg.Replica, l, l.layoutInUse)
 	if err == nil {
 		l.partition.Track(l.cfg.Progress)
+		l.partition.AdmitWith(l)
+		l.partition.AdmitAppliesWith(l.admitApply)
 		if l.cfg.FetchLayout != nil {
 			l.partition.FetchLayoutWith(l.fetchLayout)
 		}
@@ -101,6 +105,7 @@ func (l *loop) run() (err error) {
 	l.change(func() { l.loop, l.problem = nil, err })
 	l.working.Wait()
 	l.countHoldings(holdings{})
+	l.cfg.Waiting.writes.leave(&l.writer)
 	if l.partition != nil {
 		err = errors.Join(err, l.partition.Close())
 	}
@@ -158,7 +163,8 @@ func (l *loop) turn() (again bool) {
 	}
 	l.limitHoldings()
 	wait, err := l.partition.Advance()
-	l.countHoldings(holdings{l.partition.WaitingBytes(), l.partition.QueuedBytes()})
+	l.countHoldings(holdings{l.partition.WaitingBytes(), l.partition.QueuedBytes(), l.partition.ProposedBytes(), l.partition.Buffers()})
+	l.cfg.Waiting.writes.countQueued(&l.writer, l.partition.HeavyQueued())
 	l.failure = cmp.Or(err, l.ctx.Err())
 	if l.failure != nil {
 		return false

@@ -1,6 +1,10 @@
 package hosting
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"keelson.dev/keelson/internal/replica"
+)
 
 // These bound what all of a node's partitions hold together. Requests come through other nodes' gateways too,
 // so this node's budget for its own clients does not cover them.
@@ -9,13 +13,26 @@ const (
 	nodeWaitingBytes = 256 << 20
 	// nodeQueuedBytes is for the commands that wait for an entry.
 	nodeQueuedBytes = 256 << 20
+	// nodeChangedBytes is for the changes that wait for a flush. A replica flushes early to keep to it.
+	nodeChangedBytes = 96 << 20
+	// nodeUnflushedBytes is for those and the running flushes. A replica stops applying to keep to it.
+	nodeUnflushedBytes = 320 << 20
+	// nodeLogBytes is for the newest entries of the logs.
+	nodeLogBytes = 64 << 20
 )
 
 // WaitingBudget counts them. The zero value is ready.
-type WaitingBudget struct{ parked, queued atomic.Int64 }
+type WaitingBudget struct {
+	parked, queued         atomic.Int64
+	changed, flushing, log atomic.Int64
+	writes                 admission
+}
 
 // holdings are what one replica has of a WaitingBudget.
-type holdings struct{ parked, queued int }
+type holdings struct {
+	parked, queued, proposed int
+	buffers                  replica.Buffers
+}
 
 // limitHoldings comes before a turn's work. A replica may queue as much as all of them have left. So
 // a few busy ones have what they would have alone, and many get equal shares.
@@ -23,6 +40,12 @@ func (l *loop) limitHoldings() {
 	b := l.cfg.Waiting
 	l.partition.LimitWaiting(nodeWaitingBytes - int(b.parked.Load()) + l.holdings.parked)
 	l.partition.LimitQueue(nodeQueuedBytes - int(b.queued.Load()))
+	changed := int(b.changed.Load())
+	l.partition.LimitBuffers(replica.BufferLimits{
+		FlushAt: nodeChangedBytes - changed,
+		HoldAt:  nodeUnflushedBytes - changed - int(b.flushing.Load()),
+		Log:     nodeLogBytes - int(b.log.Load()),
+	})
 }
 
 // countHoldings tells the budget what this replica now has of it.
@@ -34,5 +57,12 @@ func (l *loop) countHoldings(now holdings) {
 	}
 	count(&l.cfg.Waiting.parked, now.parked-l.holdings.parked)
 	count(&l.cfg.Waiting.queued, now.queued-l.holdings.queued)
+	count(&l.cfg.Waiting.changed, now.buffers.Changed-l.holdings.buffers.Changed)
+	count(&l.cfg.Waiting.flushing, now.buffers.Flushing-l.holdings.buffers.Flushing)
+	count(&l.cfg.Waiting.log, now.buffers.Log-l.holdings.buffers.Log)
+	if now.buffers.Flushing < l.holdings.buffers.Flushing {
+		l.cfg.Waiting.writes.noteFlushEnd(l.Mono())
+	}
+	l.cfg.Waiting.writes.count(&l.writer, entryCopies*now.proposed+now.buffers.Flushing)
 	l.holdings = now
 }

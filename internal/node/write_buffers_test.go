@@ -1,5 +1,3 @@
-//go:build open
-
 package node_test
 
 import (
@@ -12,7 +10,7 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
-// Each replica keeps its changes until they come to 32 MiB, and 8 MiB of its log, however many replicas the node has.
+// A replica by itself would keep its changes until they come to 32 MiB, and 8 MiB of its log.
 func TestWritesThatAreSpreadOverManyPartitionsKeepToOneBudget(t *testing.T) {
 	const partitions, rounds, writers, each = 128, 12, 16, 8
 	c := connect(t, nodetest.Start(t, nodetest.Options{Partitions: partitions}).Addrs...)

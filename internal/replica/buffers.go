@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// However short its node is, a replica may have this many bytes of changes. A smaller flush would free little for its syncs.
+const minFlushBytes = 256 << 10
+
+// A follower needs room in its node's memory to apply an entry of more than smallEntryBytes.
+const smallEntryBytes = 64 << 10
+
+// Buffers are the bytes of memory that a replica holds because of writes.
+type Buffers struct {
+	// Changed is for the changes that no flush has taken yet, and Flushing for those that one has.
+	Changed, Flushing int
+	// Log is for the newest entries.
+	Log int
+}
+
+// BufferLimits lower those of the Config, for a replica that shares a node's memory with many. None of them
+// makes it wait for anything but its own disk.
+type BufferLimits struct {
+	// With more changes than FlushAt, a flush begins. With more than HoldAt, nothing is applied until the running flush has ended.
+	FlushAt, HoldAt int
+	// Log is how much of the applied log stays in memory.
+	Log int
+}
+
+var noBufferLimits = BufferLimits{math.MaxInt, math.MaxInt, math.MaxInt}
+
+// LimitBuffers holds from the next Advance on.
+func (r *Replica) LimitBuffers(limits BufferLimits) {
+	limits.FlushAt, limits.HoldAt = max(limits.FlushAt, minFlushBytes), max(limits.HoldAt, minFlushBytes)
+	r.limits = limits
+}
+
+// Buffers tells what the replica holds now.
+func (r *Replica) Buffers() Buffers {
+	if r.raft == nil || r.err != nil {
+		return Buffers{}
+	}
+	return Buffers{Changed: r.store.Dirty(), Flushing: r.store.Flushing(), Log: r.log.CachedBytes()}
+}
+
+// AdmitAppliesWith has a follower ask before it applies a large entry. After a refusal it asks again at each Advance.
+func (r *Replica) AdmitAppliesWith(admit func() bool) { r.admitApply = admit }
+
+// isAdmitted holds back only a replica that follows a leader, so that no election waits for it.
+func (r *Replica) isAdmitted(e *raftpb.Entry) bool {
+	follows := r.soft.RaftState == raft.StateFollower && r.soft.Lead != raft.None
+	r.unadmitted = follows && len(e.GetData()) > smallEntryBytes && r.admitApply != nil && !r.admitApply()
+	return !r.unadmitted
+}
+
+// shedLog keeps the entries that are about to be applied, which would only have to be read again.
+func (r *Replica) shedLog() {
+	upTo := r.applied.index
+	if r.flushIsBehind() || r.unadmitted {
+		upTo = r.commit
+	}
+	r.log.Shed(upTo, max(r.limits.Log, 0))
+}

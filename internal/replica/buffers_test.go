@@ -1,0 +1,27 @@
+package replica_test
+
+import "testing"
+
+func TestFollowersThatMayNotApplyStillCommitAndElect(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	g.settle()
+	leader := g.awaitLeader(g.running()...)
+	followers, before, room := g.others(leader), len(g.history), false
+	for _, id := range followers {
+		p := g.procs[id]
+		p.Do(func() { p.r.AdmitAppliesWith(func() bool { return room }) })
+	}
+	g.padding = 100 << 10
+	g.write(5)
+	for _, id := range followers {
+		if applied := g.procs[id].count; applied != before {
+			t.Fatalf("node %d has applied %d large entries without room", id, applied-before)
+		}
+	}
+	g.kill(leader)
+	g.write(1)
+	room = true
+	g.start(leader)
+	g.settle()
+}
