@@ -151,11 +151,3 @@ func TestAMistakeAfterTheReadOfABusyKeyIsReported(t *testing.T) {
 		}
 	}
 }
-
-func (f fixture) endedOrBlocked(id string) (info keelson.RunInfo) {
-	f.cluster.Await("the run to end or be blocked", func() bool {
-		info, _ = f.client.DescribeRun(f.ctx, id)
-		return info.Err != nil || !info.EndedAt.IsZero()
-	})
-	return info
-}

@@ -163,3 +163,11 @@ func TestResultsThatAreKeptApartComeBackAtAReplay(t *testing.T) {
 		t.Errorf("a replay without those results gives %v", err)
 	}
 }
+
+func (f fixture) endedOrBlocked(id string) (info keelson.RunInfo) {
+	f.cluster.Await("the run to end or be blocked", func() bool {
+		info, _ = f.client.DescribeRun(f.ctx, id)
+		return info.Err != nil || !info.EndedAt.IsZero()
+	})
+	return info
+}

@@ -14,9 +14,9 @@ import (
 
 const (
 	// Oldest is the first that this program knows, and the one in which every group begins.
-	Oldest = 3
+	Oldest = 4
 	// Newest is the last that this program knows.
-	Newest = 3
+	Newest = 4
 )
 
 // EraBits is how many of a Raft term's low bits count elections. The others are its era, and each vouch begins a new one.
