@@ -114,19 +114,23 @@ type member[T any] struct {
 
 // reader handles one stream. The member holds the stream until the reader has stopped.
 type reader struct {
-	// next is set before its epoch, and read after it. An offset with too early an epoch can only repeat records.
-	next, epoch atomic.Uint64
-	stop        context.CancelFunc
-	stopped     atomic.Bool
+	next    atomic.Pointer[streamPlace]
+	stop    context.CancelFunc
+	stopped atomic.Bool
 	// begun is set once next is a place that the group has to read from, and saved is closed once the group knows that.
 	begun     atomic.Bool
 	saved     chan struct{}
 	markSaved func()
 }
 
-func (r *reader) moveTo(offset, epoch uint64) {
-	r.next.Store(offset)
-	r.epoch.Store(epoch)
+// streamPlace is an offset, with the epoch and the provenance of the answer that it comes from.
+type streamPlace struct {
+	offset, epoch uint64
+	provenance    string
+}
+
+func (r *reader) moveTo(offset, epoch uint64, provenance string) {
+	r.next.Store(&streamPlace{offset, epoch, provenance})
 }
 
 // serve joins the group, reads the streams that it is given until ctx or the lease ends, and leaves.
@@ -216,8 +220,9 @@ func (m *member[T]) sync(ctx context.Context, request *api.SyncGroup) ([]*api.Po
 		if r.stopped.Load() {
 			list = &request.Releasing
 		}
-		begun, epoch := r.begun.Load(), r.epoch.Load() // before next, which is set first
-		*list = append(*list, &api.Position{Stream: stream, Offset: r.next.Load(), Begun: begun, Epoch: &epoch})
+		begun := r.begun.Load() // before next, which is set first
+		next := r.next.Load()
+		*list = append(*list, &api.Position{Stream: stream, Offset: next.offset, Begun: begun, Epoch: new(next.epoch), Provenance: next.provenance})
 	}
 	reply, err := m.client.do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: request}}}})
 	if err != nil {
@@ -245,7 +250,7 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 		ctx, stop := context.WithCancel(life)
 		r := &reader{stop: stop, saved: make(chan struct{})}
 		r.markSaved = sync.OnceFunc(func() { close(r.saved) })
-		r.moveTo(position.Offset, position.GetEpoch())
+		r.moveTo(position.Offset, position.GetEpoch(), position.Provenance)
 		if position.Begun || position.Offset > 0 {
 			r.begun.Store(true)
 			r.markSaved()
@@ -277,7 +282,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		if err != nil {
 			return err
 		}
-		r.moveTo(reply.GetStream().GetFirstOffset(), reply.GetStream().GetEpoch())
+		r.moveTo(reply.GetStream().GetFirstOffset(), reply.GetStream().GetEpoch(), reply.GetStream().GetProvenance())
 		r.begun.Store(true)
 		fromFirst = reply.GetStream().GetFirstOffset() < reply.GetStream().GetEnd()
 		select {
@@ -286,19 +291,20 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		}
 	}
 	for {
-		from := ReadOptions{Epoch: new(r.epoch.Load()), Offset: new(r.next.Load())}
+		next := r.next.Load()
+		from := ReadOptions{Offset: new(next.offset), Epoch: new(next.epoch), Provenance: next.provenance}
 		if fromFirst {
 			from = ReadOptions{}
 		}
 		for record, err := range unprefixed.Follow(ctx, m.client, stream, from) {
 			// To go back, as after a recovery, skips nothing.
-			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || gone.Offset < r.next.Load()) {
-				fromFirst = gone.Offset > r.next.Load()
-				r.moveTo(gone.Offset, gone.Epoch)
+			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || gone.Offset < r.next.Load().offset) {
+				fromFirst = gone.Offset > r.next.Load().offset
+				r.moveTo(gone.Offset, gone.Epoch, "")
 				break
 			}
 			if err == nil {
-				r.moveTo(record.Offset, record.Epoch)
+				r.moveTo(record.Offset, record.Epoch, record.Provenance)
 				select {
 				case <-r.saved: // Otherwise a handler that kills its process would let the stream begin anew each time.
 				case <-ctx.Done():
@@ -314,7 +320,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 			if err := m.handle(ctx, record); err != nil {
 				return err
 			}
-			r.moveTo(record.Offset+1, record.Epoch)
+			r.moveTo(record.Offset+1, record.Epoch, record.Provenance)
 		}
 	}
 }

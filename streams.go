@@ -24,8 +24,10 @@ type Record[T any] struct {
 	Offset uint64
 	// Epoch rises when offsets may be given out again, as after a recovery. Keep it with the offset, for [ReadOptions].
 	Epoch uint64
-	Time  time.Time
-	Value T
+	// Provenance is opaque, and is kept in the same way. Two reads of one record need not give the same.
+	Provenance string
+	Time       time.Time
+	Value      T
 }
 
 // Append adds all of the values or none, and returns the offset of the first.
@@ -82,6 +84,9 @@ type ReadOptions struct {
 	// give their offsets out again. An Offset that may then skip new records fails with ErrTruncated. Without its epoch,
 	// that is any beyond where the stream ended at the time.
 	Epoch *uint64
+	// Provenance is that of the same Record or StreamInfo. An Error's offset has none. Without it, a read may skip the
+	// last records of a deposed leader, if a recovery or a vouch has brought them back.
+	Provenance string
 	// Since begins at the first record that is not older. Set this or Offset, and not both.
 	Since time.Time
 	// Stale is as in [GetOptions].
@@ -109,7 +114,7 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 	if !opts.Since.IsZero() && opts.Offset != nil {
 		return failing[Record[T]](invalidf("a read can begin at an offset or at a time, but both are given"))
 	}
-	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage}
+	read := &api.Read{Stream: st.prefix + stream, Limit: api.MaxPage, Provenance: opts.Provenance}
 	if opts.Epoch != nil {
 		read.Epoch = new(*opts.Epoch)
 	}
@@ -125,7 +130,7 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 				return
 			}
 			for _, raw := range page.Records {
-				record := Record[T]{Stream: stream, Offset: raw.Offset, Epoch: page.Epoch, Time: timeOf(raw.TimeMs)}
+				record := Record[T]{Stream: stream, Offset: raw.Offset, Epoch: page.Epoch, Provenance: page.Provenance, Time: timeOf(raw.TimeMs)}
 				if record.Value, err = decode[T](c.sealer, raw.Data); err != nil {
 					err = fmt.Errorf("stream %q, offset %d: %w", read.Stream, raw.Offset, err)
 				}
@@ -153,8 +158,9 @@ func (st Streams[T]) Retain(ctx context.Context, c *Client, stream string, keep 
 type StreamInfo struct {
 	// End is the offset that the next record will get.
 	First, End uint64
-	// Epoch goes with those offsets: see [ReadOptions].
-	Epoch uint64
+	// Epoch and Provenance go with those offsets: see [ReadOptions].
+	Epoch      uint64
+	Provenance string
 	// Bytes is the size of the records that are kept.
 	Bytes     uint64
 	Retention Retention
@@ -164,6 +170,6 @@ type StreamInfo struct {
 func (st Streams[T]) Describe(ctx context.Context, c *Client, stream string) (StreamInfo, error) {
 	reply, err := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeStream{DescribeStream: &api.DescribeStream{Stream: st.prefix + stream}}})
 	info := reply.GetStream()
-	return StreamInfo{First: info.GetFirstOffset(), End: info.GetEnd(), Epoch: info.GetEpoch(), Bytes: info.GetBytes(),
+	return StreamInfo{First: info.GetFirstOffset(), End: info.GetEnd(), Epoch: info.GetEpoch(), Provenance: info.GetProvenance(), Bytes: info.GetBytes(),
 		Retention: Retention{time.Duration(info.GetMaxAgeMs()) * time.Millisecond, info.GetMaxBytes()}}, err
 }

@@ -101,6 +101,8 @@ func (k *checker) queryKind(q *Query) {
 	case *Query_ListGroups:
 		k.names(kind.ListGroups.Prefix, kind.ListGroups.After)
 		k.optionalName("stream", kind.ListGroups.Stream)
+	case *Query_Read:
+		k.provenance(kind.Read.Provenance)
 	case *Query_Changes:
 		k.optionalName("prefix", kind.Changes.Key)
 	case *Query_DescribeQueue:

@@ -210,6 +210,7 @@ func (k *checker) syncGroup(s *SyncGroup) {
 	for _, positions := range [][]*Position{s.Holding, s.Releasing} {
 		for _, position := range positions {
 			k.name("stream", position.Stream)
+			k.provenance(position.Provenance)
 		}
 	}
 }

@@ -110,6 +110,12 @@ func (k *checker) lease(lease string) {
 	k.optionalName("lease's route", route)
 }
 
+func (k *checker) provenance(text string) {
+	if _, ok := ParseProvenance(text); !ok {
+		k.fail(Code_CODE_INVALID, "%.80q is not a provenance: pass on the one that came with the offset", text)
+	}
+}
+
 func (k *checker) optionalJobID(id string) {
 	_, route, ok := ParseJobID(id)
 	if !ok && id != "" || len(id)-len(route) > maxNumberBytes {

@@ -162,6 +162,7 @@ type ReadRequest struct {
 	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in Read.
 	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Provenance    string  `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +248,13 @@ func (x *ReadRequest) GetEpoch() uint64 {
 		return *x.Epoch
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetProvenance() string {
+	if x != nil {
+		return x.Provenance
+	}
+	return ""
 }
 
 type isReadRequest_From interface {
@@ -574,7 +582,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\"U\n" +
 	"\rWatchResponse\x12,\n" +
 	"\achanges\x18\x01 \x03(\v2\x12.keelson.v1.ChangeR\achanges\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xb6\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xd6\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x12\x19\n" +
@@ -582,7 +590,10 @@ const file_api_service_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x19\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04H\x01R\x05epoch\x88\x01\x01B\x06\n" +
+	" \x01(\x04H\x01R\x05epoch\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\tR\n" +
+	"provenanceB\x06\n" +
 	"\x04fromB\b\n" +
 	"\x06_epoch\"\x82\x01\n" +
 	"\n" +

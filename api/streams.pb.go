@@ -324,7 +324,9 @@ type Read struct {
 	// the read is refused as TRUNCATED, with the lower offset at which the new records begin.
 	// Without an epoch, so is a read from beyond any offset at which records may have been lost.
 	// One that the stream never had is sent back to the first record kept. Only 2^64-1 is never refused.
-	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Epoch *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	// With an epoch: the provenance of the same answer. Without it, a read may skip records that a recovery has brought back from a deposed leader.
+	Provenance    string `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *Read) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Read) GetProvenance() string {
+	if x != nil {
+		return x.Provenance
+	}
+	return ""
+}
+
 type isRead_From interface {
 	isRead_From()
 }
@@ -429,7 +438,9 @@ type ReadResult struct {
 	NextOffset uint64 `protobuf:"varint,2,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	End        uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Rises whenever the stream's partition may have lost entries, and so may give out offsets again.
-	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Names the leaders that appended the records so far. It is opaque, may be empty, and can change with any append.
+	Provenance    string `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +503,13 @@ func (x *ReadResult) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetProvenance() string {
+	if x != nil {
+		return x.Provenance
+	}
+	return ""
+}
+
 type DescribeStream struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -546,6 +564,7 @@ type StreamInfo struct {
 	MaxBytes    uint64                 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// As in ReadResult.
 	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Provenance    string `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +646,13 @@ func (x *StreamInfo) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *StreamInfo) GetProvenance() string {
+	if x != nil {
+		return x.Provenance
+	}
+	return ""
 }
 
 // ListStreams lists one slot range's streams by name.
@@ -761,7 +787,9 @@ type Position struct {
 	// above 0 implies it. A stream that has not begun is read from its first record kept.
 	Begun bool `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`
 	// That of the answer which the offset comes from. A position of a later epoch replaces any of an earlier one. Left out, it is the saved one.
-	Epoch         *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Epoch *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	// That of the same answer. It is saved with the offset.
+	Provenance    string `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +850,13 @@ func (x *Position) GetEpoch() uint64 {
 		return *x.Epoch
 	}
 	return 0
+}
+
+func (x *Position) GetProvenance() string {
+	if x != nil {
+		return x.Provenance
+	}
+	return ""
 }
 
 // SyncGroup is all that a member of a consumer group ever says: it joins or stays, saves its
@@ -1308,16 +1343,19 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\x96\x01\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\xb6\x01\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x19\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04H\x01R\x05epoch\x88\x01\x01B\x06\n" +
+	" \x01(\x04H\x01R\x05epoch\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\tR\n" +
+	"provenanceB\x06\n" +
 	"\x04fromB\b\n" +
-	"\x06_epoch\"\x83\x01\n" +
+	"\x06_epoch\"\xa3\x01\n" +
 	"\n" +
 	"ReadResult\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.keelson.v1.RecordR\arecords\x12\x1f\n" +
@@ -1325,9 +1363,12 @@ const file_api_streams_proto_rawDesc = "" +
 	"nextOffset\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"(\n" +
+	" \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\tR\n" +
+	"provenance\"(\n" +
 	"\x0eDescribeStream\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xc0\x01\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\"\xe0\x01\n" +
 	"\n" +
 	"StreamInfo\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
@@ -1338,7 +1379,10 @@ const file_api_streams_proto_rawDesc = "" +
 	"max_age_ms\x18\x05 \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epoch\"Q\n" +
+	" \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\tR\n" +
+	"provenance\"Q\n" +
 	"\vListStreams\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -1346,13 +1390,16 @@ const file_api_streams_proto_rawDesc = "" +
 	"\x11ListStreamsResult\x120\n" +
 	"\astreams\x18\x01 \x03(\v2\x16.keelson.v1.StreamInfoR\astreams\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"u\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\x95\x01\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05begun\x18\x05 \x01(\bR\x05begun\x12\x19\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04H\x00R\x05epoch\x88\x01\x01B\b\n" +
+	" \x01(\x04H\x00R\x05epoch\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\tR\n" +
+	"provenanceB\b\n" +
 	"\x06_epoch\"\x8b\x02\n" +
 	"\tSyncGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x16\n" +

@@ -1,21 +1,46 @@
 # W5: after a recovery from a deposed leader, a reader skipped records
 
-Found by the check of the promises from outside, on real processes. This bug is open.
+Found by the check of the promises from outside, on real processes. A part of it [is left](#what-is-left).
 
 **How it showed.** A leader logged an append that it could not commit. The majority put another record at that offset, which a reader read, and was then lost. The old leader became the heir,
-and its record came back. The reader went on with its offset and its epoch, never saw that record, and got no error.
+and its record came back. The reader went on with its offset and its epoch, never saw that record, and got no error. In the same way two jobs had one id.
 
-**Cause.** The old epoch ended where the stream did after the heir had applied its unconfirmed entries. A later leader may have replaced those.
+**Cause.** The heir applies its unconfirmed entries, since they may have been acknowledged. A later leader may have replaced them, and nothing told the offsets and numbers of the two apart.
 
-**A fix that was undone.** In `457e723` the heir gave the records of its unconfirmed entries to the new epoch, unless it was a follower in a group of up to three. The case that first showed the bug then held.
-But a leader that has restarted cannot tell committed last entries from replaced ones. So a recovery that lost nothing sent readers back too, and stopped a group for good if retention had removed those records, as a tester found.
-The two fault tests of [K6](bug-K6-a-group-skips-records-after-a-recovery.md) passed only with one more write in their workload. They were right as they stood, so the fix was taken out, and they are as before.
+**A fix that was undone.** In `457e723` the heir gave the records of its unconfirmed entries to the new epoch. But a leader that has restarted cannot tell committed last entries from replaced ones.
+So a recovery that lost nothing sent readers back too, and stopped a group for good if retention had removed those records. The two fault tests of [K6](bug-K6-a-group-skips-records-after-a-recovery.md) rightly forbid that, and are unchanged.
+
+## The argument
+
+A leader proposes nothing until its first entry is committed. So if the heir's last proposal is of term *t*, all of its proposals of earlier terms are committed. The lost history has some first ones of term *t* too,
+and after those only entries of later terms. The two part within the heir's *tail*: the entries that its leader had in flight, of which there are about 16 at most. Raft is unchanged.
+
+**Records.** Only the reader knows which leader it has heard. So answers now have a *provenance* beside the epoch, and reads and saved positions send it back. It is opaque to clients, and holds three numbers from the stream's head:
+the term of the last append, the offset at which that term's records begin, and the term of the append before those. A recovery or a vouch notes *t* for the epoch that it ends. For a reader of that epoch:
+
+| its provenance has | so the histories part | and it is sent back, if it is beyond |
+|---|---|---|
+| no term above *t* | not before the heir's end | the end of the epoch, as before |
+| one term above *t* | where that term's records begin | that offset |
+| two terms above *t* | somewhere in the tail, if at all | the first record that may be of the tail |
+
+For the last row, each entry says up to which log time its leader had applied, and the loss notes the last such time. Records have their times, so a search finds the offset.
+A reader is never sent back to a record that retention has removed: what a deposed leader brings back was never acknowledged, so nobody misses it.
+A recovery that has lost no record of a stream sends none of its readers back, since none has seen a later term there. Terms are compared only within one epoch, as a restore begins them anew. The new half of a split goes on from its parent's term.
+
+The epoch itself could not name the term. Programs may take a change of epoch for a loss, or know a record by its epoch and offset. And the term alone does not say where to go back to.
+
+**Numbers.** A term's first entry adds ten million to the counter for each term since the last entry's. That is more than a tail gives out, so the heir's numbers stay below all those of later leaders.
+A watch with a position from a later leader then lies in the range that the loss leaps over, and is refused. The step stops at the [mark](bug-ZZ1-a-disk-from-before-a-recovery.md) of the entry's log time, so any later leap or restore passes it.
+
+**Test.** `TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem` has records, versions and watches, after a recovery and after a vouch. `TestReadersSkipNoRecordThatADeposedLeaderBringsBack` has real processes, with groups in both SDKs and the command line.
+`TestAReaderIsNotSentBackOverRecordsThatWereKept` and `TestElectionsTakeTheCounterPastNoLaterLeap` guard the other side. The mutants are `reader-names-no-leader` and `terms-share-numbers`.
+
+**Cost.** The format changes: there are new fields in entries, positions, and the rows of streams, groups and the partition's head, and an entry that begins a term gives other numbers. Versions, tokens and job numbers jump at each election, and at each restart of a lone node.
+A reader that has seen two later leaders' records may get the heir's last few again, even if they were committed. Soon after a leap or a restore, elections can bring the counter up to its mark, so the next one has less room for a slow clock.
 
 ## What is left
 
-`TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem` is expected to fail. The options below were worked through against the code and its tests, and none was built.
-
-- **Records**, after a recovery or a vouch. Each entry could say how far its leader had applied, and a vouch could end the old epoch there. But a leader's last entries look the same on its disk whether or not they were committed.
-  So a vouch under load that loses nothing would fail its followers, which `internal/lab/trials` rightly forbids. Only the reader knows which leader it has heard. The fix left to try is an epoch that names the term, as Kafka's does.
-- **Versions and job numbers** that the unconfirmed entries give out may have been given by the lost majority too, and a watch from such a position misses their changes. To drop the entries loses acknowledged writes. To leap before them changes
-  numbers that may have been acknowledged, and so the outcome of later conditions. The fix left to try is a leap of the counter at every new term, by more than a deposed leader's entries can use. It must not take the counter past the time, on which restores and vouches rely.
+- **An offset that a program keeps with its epoch, but without its provenance,** can still skip a deposed leader's records. `TestAnOffsetWithoutItsProvenanceSkipsNoRecordOfADeposedLeader` is expected to fail.
+  The heir's disk and the request are the same as when the record was committed, and the tests of K6 demand that such a reader is not sent back over it. So no rule can serve both. The offset in a `truncated` error has no provenance either, until the next answer.
+- **Numbers,** by reading, are not kept apart where the counter cannot step: while it is beyond its mark after a leap with a wrong clock, or if a partition's very first entry was in the tail. Nor are they if a tail gives out more than the step.

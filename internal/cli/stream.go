@@ -43,15 +43,15 @@ func (g *globals) streamAppend() *cobra.Command {
 
 func (g *globals) streamRead() *cobra.Command {
 	var (
-		offset, epoch uint64
-		since         string
-		follow, stale bool
-		limit         int
+		offset, epoch     uint64
+		since, provenance string
+		follow, stale     bool
+		limit             int
 	)
 	cmd := g.verb("read STREAM", cobra.ExactArgs(1), "Print records in order: offset, time and data", `  keelson stream read events --offset 100 --limit 10
   keelson stream read events --since 5m --follow`,
 		func(s *session, args []string) error {
-			read := &api.Read{Stream: args[0], Limit: api.MaxPage}
+			read := &api.Read{Stream: args[0], Limit: api.MaxPage, Provenance: provenance}
 			ms, err := parseTime(since)
 			if err != nil {
 				return err
@@ -71,6 +71,7 @@ func (g *globals) streamRead() *cobra.Command {
 		})
 	cmd.Flags().Uint64Var(&offset, "offset", 0, "begin here (default: at the first record kept)")
 	cmd.Flags().Uint64Var(&epoch, "epoch", 0, "the epoch that --offset is from, which it may need after a recovery, a restore or a vouch")
+	cmd.Flags().StringVar(&provenance, "provenance", "", "the provenance that stream info gave with that epoch, by which a deposed leader's records are not skipped")
 	cmd.Flags().StringVar(&since, "since", "", "begin at a time (2027-01-04T16:00:00Z) or an age (10m)")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "wait for new records")
 	cmd.Flags().BoolVar(&stale, "stale", false, "let a follower answer")
@@ -182,7 +183,7 @@ func (g *globals) streamInfo() *cobra.Command {
 			info := reply.GetStream()
 			return s.printFields(info, field{"first offset", info.FirstOffset}, field{"end", info.End}, field{"bytes", info.Bytes},
 				field{"max age", unlessZero(time.Duration(info.MaxAgeMs) * time.Millisecond)}, field{"max bytes", unlessZero(info.MaxBytes)},
-				field{"epoch", unlessZero(info.Epoch)})
+				field{"epoch", unlessZero(info.Epoch)}, field{"provenance", unlessZero(info.Provenance)})
 		})
 }
 

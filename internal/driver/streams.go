@@ -13,7 +13,7 @@ func (d *Driver) Records(
 	ctx context.Context, namespace string, consistency api.Consistency, from *api.Read, follow bool,
 ) iter.Seq2[*api.ReadResult, error] {
 	return func(yield func(*api.ReadResult, error) bool) {
-		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit, Epoch: from.Epoch}
+		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit, Epoch: from.Epoch, Provenance: from.Provenance}
 		q := &api.Query{Namespace: namespace, Consistency: consistency, Kind: &api.Query_Read{Read: read}}
 		for {
 			// It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
@@ -26,7 +26,7 @@ func (d *Driver) Records(
 			if !tellsNothing && !yield(page, err) || err != nil {
 				return
 			}
-			read.Epoch = new(page.Epoch)
+			read.Epoch, read.Provenance = new(page.Epoch), page.Provenance
 			if !follow && page.NextOffset >= page.End {
 				return
 			}

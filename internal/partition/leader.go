@@ -145,7 +145,7 @@ func (l *leader) propose() time.Duration {
 }
 
 func (l *leader) proposeBatch(b *batch) (index uint64, err error) {
-	b.entry.Refused = l.views.Refused()
+	b.entry.Refused, b.entry.ConfirmedMs = l.views.Refused(), l.views.Now()
 	if b.child != 0 {
 		return l.ProposeFork(b.child, api.Encode(b.entry))
 	}

@@ -68,6 +68,7 @@ func resumeAfter(q *api.Query, reply *api.Reply) {
 		q.GetChanges().After = new(kind.Changes.Position)
 	case *api.Reply_Read:
 		q.GetRead().From, q.GetRead().Epoch = &api.Read_Offset{Offset: kind.Read.NextOffset}, new(kind.Read.Epoch)
+		q.GetRead().Provenance = kind.Read.Provenance
 	case *api.Reply_ListDead:
 		q.GetListDead().After = kind.ListDead.After
 	case *api.Reply_ListLeased:

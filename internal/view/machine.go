@@ -144,6 +144,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		tx.Enter("")
 		workflow.NoteVouch(tx)
 	}
+	tx.Confirm(entry.ConfirmedMs)
 	tx.HoldRetention(entry.SettingsKnownUntilMs)
 	tx.Claiming = entry.Claiming
 	out.Split = entry.Split != nil

@@ -84,6 +84,7 @@ func (r *run) entry() {
 		r.settings.StreamRetentionMs = pick(r, int64(0), 100, 3000)
 		entry.Config, r.model.defaultRetention = r.config(), r.settings.StreamRetentionMs
 	}
+	r.model.term = r.term
 	r.model.begin(r.at)
 	var commands, polls []*api.Command
 	for range pick(r, 0, 1, 2, 4, 8) {
@@ -266,7 +267,7 @@ func (r *run) checkStreams() {
 	first := s.end - uint64(len(s.records))
 	info := r.answer(&api.DescribeStream{Stream: name}).GetStream()
 	info.MaxAgeMs, info.MaxBytes = 0, 0
-	r.same(info, &api.StreamInfo{Stream: name, FirstOffset: first, End: s.end, Bytes: s.bytes()})
+	r.same(info, &api.StreamInfo{Stream: name, FirstOffset: first, End: s.end, Bytes: s.bytes(), Provenance: s.provenance.String()})
 
 	read, from := &api.Read{Stream: name, Limit: pick(r, uint32(0), 2)}, first
 	switch pick(r, "start", "offset", "time") {
@@ -285,7 +286,7 @@ func (r *run) checkStreams() {
 		return
 	}
 	to := min(s.end, from+uint64(api.PageLimit(read.Limit)))
-	r.same(reply.GetRead(), &api.ReadResult{Records: s.records[from-first : to-first], NextOffset: to, End: s.end})
+	r.same(reply.GetRead(), &api.ReadResult{Records: s.records[from-first : to-first], NextOffset: to, End: s.end, Provenance: s.provenance.String()})
 }
 
 func (r *run) checkQueues() {

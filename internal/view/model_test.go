@@ -18,6 +18,7 @@ import (
 type model struct {
 	state.Time
 	t       tester
+	term    uint64
 	keys    map[string]modelKey
 	changes []modelChange
 	streams map[string]modelStream
@@ -44,9 +45,10 @@ type modelChange struct {
 }
 
 type modelStream struct {
-	records []*api.Record
-	end     uint64
-	own     *api.Retain
+	records    []*api.Record
+	end        uint64
+	own        *api.Retain
+	provenance api.Provenance
 }
 
 type modelJob struct {
@@ -289,6 +291,9 @@ func (m *model) append(a *api.Append, result *api.Result) api.Code {
 		return api.Code_CODE_CONFLICT
 	}
 	m.expect(result, result.GetAppend().GetFirstOffset() == s.end)
+	if s.provenance.Term != m.term {
+		s.provenance = api.Provenance{Term: m.term, From: s.end, Before: s.provenance.Term}
+	}
 	for _, data := range a.Records {
 		s.records = append(slices.Clip(s.records), &api.Record{Offset: s.end, TimeMs: m.Now, Data: data})
 		s.end++

@@ -37,7 +37,7 @@ func (streams) Follow(ctx context.Context, r *api.ReadRequest, out *connect.Serv
 }
 
 func readOf(r *api.ReadRequest) *api.Read {
-	read := &api.Read{Stream: r.Stream, Limit: r.Limit, Epoch: r.Epoch}
+	read := &api.Read{Stream: r.Stream, Limit: r.Limit, Epoch: r.Epoch, Provenance: r.Provenance}
 	switch from := r.From.(type) {
 	case *api.ReadRequest_Offset:
 		read.From = &api.Read_Offset{Offset: from.Offset}

@@ -82,6 +82,8 @@ func (tx *Tx) Begin(at Time, term uint64) {
 		// even if they include the leap of an earlier vouch.
 		now := at.Now + at.Lag
 		tx.leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, 0, now)
+	} else if tx.head.Term != 0 && term > tx.head.Term {
+		tx.passDeposedLeaders(term-tx.head.Term, at.Now)
 	}
 	tx.noteAgreement(at)
 	tx.age(at)
@@ -90,6 +92,16 @@ func (tx *Tx) Begin(at Time, term uint64) {
 	if tx.head.Term != term {
 		tx.head.Term, tx.head.TermBeganMs = term, at.Steady
 	}
+}
+
+// termLeap is more numbers than the entries that a leader has in flight give out.
+const termLeap = 10_000_000
+
+// passDeposedLeaders passes over the numbers of entries that the leaders of earlier terms have logged in vain, since a recovery or
+// a vouch may yet bring those back. It stops at the mark that a leap would go to now, so that any later leap or restore passes it.
+func (tx *Tx) passDeposedLeaders(terms uint64, nowMs int64) {
+	counter := tx.head.Counter
+	tx.head.Counter = max(counter, min(counter+terms*termLeap, counterMark(counter, uint64(nowMs)*1000)))
 }
 
 // End finishes an entry, and returns the topics that it woke.
@@ -201,6 +213,7 @@ func (tx *Tx) leap(by uint64, restoredMs, earlierMs, nowMs int64) {
 		tx.head.Counter = min(tx.head.Counter, now)
 	}
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
+	tx.head.Tails = append(tx.head.Tails, &viewpb.Tail{Epoch: tx.head.LastLoss, Term: tx.head.Term, FromMs: tx.head.ConfirmedMs})
 	tx.noteLoss(atMs)
 	tx.head.IndexLeap = max(pass(tx.head.IndexLeap, latest), tx.head.SkippedIndexes)
 }
@@ -230,6 +243,19 @@ func (tx *Tx) IndexLeap() uint64 { return tx.head.IndexLeap - tx.head.SkippedInd
 
 // HadLoss tells whether LastLoss has ever had a value in this history. Other values are from one that was given up.
 func (tx *Tx) HadLoss(loss uint64) bool { return loss == 0 || slices.Contains(tx.head.Losses, loss) }
+
+// Confirm notes that all entries from before a log time are committed.
+func (tx *Tx) Confirm(ms int64) { tx.head.ConfirmedMs = max(tx.head.ConfirmedMs, ms) }
+
+// TailOf is nil unless a recovery or a vouch has ended the time in which LastLoss had this value.
+func (tx *Tx) TailOf(loss uint64) *viewpb.Tail {
+	for _, tail := range tx.head.Tails {
+		if tail.Epoch == loss {
+			return tail
+		}
+	}
+	return nil
+}
 
 // LastLoss rises with each restore, and each recovery of this partition or vouch for it. It is 0 if there has been none.
 // Numbers that Next gave before the loss are not above it, and all later ones are.

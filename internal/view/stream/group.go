@@ -122,9 +122,9 @@ func (g *group) advance(member string, position *api.Position) *viewpb.Group_Str
 	}
 	s := g.Streams[i]
 	if position.GetEpoch() > s.Epoch {
-		s.Epoch, s.Offset = position.GetEpoch(), position.Offset
-	} else if position.Epoch == nil || *position.Epoch == s.Epoch {
-		s.Offset = max(s.Offset, position.Offset)
+		s.Epoch, s.Offset, s.Provenance = position.GetEpoch(), position.Offset, position.Provenance
+	} else if (position.Epoch == nil || *position.Epoch == s.Epoch) && position.Offset > s.Offset {
+		s.Offset, s.Provenance = position.Offset, position.Provenance
 	}
 	s.Begun = s.Begun || position.Begun
 	return s
@@ -179,7 +179,7 @@ func (g *group) assign(member string, holding map[*viewpb.Group_Stream]bool) (as
 		if holding[s] && excess > 0 {
 			excess--
 		} else if s.Owner == member {
-			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset, Begun: s.Begun, Epoch: new(s.Epoch)})
+			assigned = append(assigned, &api.Position{Stream: s.Name, Offset: s.Offset, Begun: s.Begun, Epoch: new(s.Epoch), Provenance: s.Provenance})
 		}
 	}
 	return assigned

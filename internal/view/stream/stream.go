@@ -74,7 +74,10 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	if s.First == s.End {
 		s.markFirst(s.markAt(tx, s.End))
 	}
-	if n := len(s.Epochs); tx.LastLoss() != 0 && (n == 0 || s.Epochs[n-1].Epoch != tx.LastLoss()) {
+	if last := s.provenance(tx); last.Term != tx.Term() {
+		s.Term, s.TermFrom, s.TermBefore = tx.Term(), s.End, last.Term
+	}
+	if !s.hasBegunEpoch(tx) {
 		s.Epochs = append(s.Epochs, &viewpb.StreamEpoch{Epoch: tx.LastLoss(), Offset: s.End})
 	}
 	first := s.End
@@ -91,6 +94,20 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	return &api.AppendResult{FirstOffset: first, End: s.End}, nil
 }
 
+// hasBegunEpoch is false from a loss until the next append.
+func (s *stream) hasBegunEpoch(tx *state.Tx) bool {
+	n := len(s.Epochs)
+	return tx.LastLoss() == 0 || n > 0 && s.Epochs[n-1].Epoch == tx.LastLoss()
+}
+
+// provenance leaves out earlier epochs, since a restore begins the terms anew.
+func (s *stream) provenance(tx *state.Tx) api.Provenance {
+	if !s.hasBegunEpoch(tx) {
+		return api.Provenance{}
+	}
+	return api.Provenance{Term: s.Term, From: s.TermFrom, Before: s.TermBefore}
+}
+
 // Read returns a page of records. If there are none yet, it gives the topic to wait on.
 func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) {
 	s := load(tx, q.Stream)
@@ -98,7 +115,10 @@ func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) 
 	if err != nil {
 		return nil, 0, err
 	}
-	result := &api.ReadResult{NextOffset: from, End: s.End, Epoch: tx.LastLoss()}
+	result := &api.ReadResult{NextOffset: from, End: s.End, Epoch: tx.LastLoss(), Provenance: s.provenance(tx).String()}
+	if from > s.End && q.GetEpoch() == result.Epoch {
+		result.Provenance = q.Provenance // This replica is behind the reader.
+	}
 	if from >= s.End {
 		return result, s.topic(tx), nil
 	}
@@ -155,7 +175,7 @@ func (s *stream) start(tx *state.Tx, q *api.Read) (uint64, *api.Error) {
 			err.Offset, err.Epoch = first, tx.LastLoss()
 			return 0, err
 		}
-	} else if end := s.endOfEpoch(q.GetEpoch()); q.Epoch != nil && *q.Epoch < tx.LastLoss() && offset > end {
+	} else if end := s.sharedWith(tx, q); q.Epoch != nil && *q.Epoch < tx.LastLoss() && offset > end {
 		err := api.Errorf(api.Code_CODE_TRUNCATED, "the stream %q has lost its records from offset %d on in a recovery, and gives "+
 			"their offsets out again: go back there from offset %d", s.name, end, offset)
 		err.Offset, err.Epoch = end, tx.LastLoss()
@@ -190,13 +210,34 @@ func (s *stream) endOfEpoch(epoch uint64) uint64 {
 	return s.End
 }
 
+// sharedWith is the offset up to which the stream has the records that a reader of an earlier epoch has seen, or no longer keeps any others.
+// That is where the epoch ended, unless it ended with a deposed leader's records and the reader has seen those of a later leader.
+// journal/bug-W5-a-deposed-leaders-records-are-skipped.md has the argument.
+func (s *stream) sharedWith(tx *state.Tx, q *api.Read) uint64 {
+	end, tail := s.endOfEpoch(q.GetEpoch()), tx.TailOf(q.GetEpoch())
+	if tail == nil {
+		return end
+	}
+	seen, _ := api.ParseProvenance(q.Provenance) // The query has passed its Check.
+	if seen.Term <= tail.Term {
+		return end
+	}
+	bound := s.retention(tx)
+	if seen.Before <= tail.Term {
+		return min(end, max(seen.From, s.search(tx, bound)))
+	}
+	// The reader has seen several later leaders, so it is not known where the first of them began.
+	bound.timeMs = tail.FromMs
+	return min(end, s.search(tx, bound))
+}
+
 // Describe tells what a stream keeps, and by which limits.
 func Describe(tx *state.Tx, q *api.DescribeStream) *api.StreamInfo {
 	s := load(tx, q.Stream)
 	first := s.search(tx, s.retention(tx))
 	return &api.StreamInfo{
 		Stream: s.name, FirstOffset: first, End: s.End, Bytes: s.TotalBytes - s.markAt(tx, first).bytesBefore,
-		MaxAgeMs: s.maxAge(tx), MaxBytes: s.MaxBytes, Epoch: tx.LastLoss(),
+		MaxAgeMs: s.maxAge(tx), MaxBytes: s.MaxBytes, Epoch: tx.LastLoss(), Provenance: s.provenance(tx).String(),
 	}
 }
 

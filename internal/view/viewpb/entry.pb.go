@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -97,8 +97,10 @@ type Entry struct {
 	Refused uint32 `protobuf:"varint,40,opt,name=refused,proto3" json:"refused,omitempty"`
 	// The leader may have missed changes of the settings after this log time, so their retentions count no further. 0 stands for never.
 	SettingsKnownUntilMs int64 `protobuf:"varint,10,opt,name=settings_known_until_ms,json=settingsKnownUntilMs,proto3" json:"settings_known_until_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The log time of the last entry that the leader had applied. All entries with an earlier time are committed.
+	ConfirmedMs   int64 `protobuf:"varint,11,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -197,6 +199,13 @@ func (x *Entry) GetRefused() uint32 {
 func (x *Entry) GetSettingsKnownUntilMs() int64 {
 	if x != nil {
 		return x.SettingsKnownUntilMs
+	}
+	return 0
+}
+
+func (x *Entry) GetConfirmedMs() int64 {
+	if x != nil {
+		return x.ConfirmedMs
 	}
 	return 0
 }
@@ -434,7 +443,11 @@ type Head struct {
 	// Names the last vouch for this partition, or is 0.
 	Vouch uint64 `protobuf:"fixed64,132,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// Those that the sites of remote steps have told of, the last heard first.
-	HeardVouches  []*Vouch `protobuf:"bytes,133,rep,name=heard_vouches,json=heardVouches,proto3" json:"heard_vouches,omitempty"`
+	HeardVouches []*Vouch `protobuf:"bytes,133,rep,name=heard_vouches,json=heardVouches,proto3" json:"heard_vouches,omitempty"`
+	// The highest Entry.confirmed_ms.
+	ConfirmedMs int64 `protobuf:"varint,150,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	// One for each recovery and vouch.
+	Tails         []*Tail `protobuf:"bytes,151,rep,name=tails,proto3" json:"tails,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +699,83 @@ func (x *Head) GetHeardVouches() []*Vouch {
 	return nil
 }
 
+func (x *Head) GetConfirmedMs() int64 {
+	if x != nil {
+		return x.ConfirmedMs
+	}
+	return 0
+}
+
+func (x *Head) GetTails() []*Tail {
+	if x != nil {
+		return x.Tails
+	}
+	return nil
+}
+
+// Tail is the last entries before a recovery or a vouch. A later leader, whose entries were lost, may have replaced them.
+type Tail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Head.last_loss that they had.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// All are of this term, and none has an earlier log time than from_ms.
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	FromMs        int64  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tail) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Tail) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Tail) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
 // Vouch is the Head.vouch of the partition that had some slots.
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +788,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +800,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +813,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Vouch) GetSlot() uint32 {
@@ -761,7 +851,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +863,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +876,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -826,7 +916,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +928,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +941,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -893,7 +983,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +995,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1008,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -947,7 +1037,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1049,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1062,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -1016,7 +1106,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1118,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1131,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -1083,7 +1173,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1185,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1198,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1178,7 +1268,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1280,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1293,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1259,7 +1349,7 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xdc\x02\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xff\x02\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1271,7 +1361,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\bclaiming\x18\t \x03(\x04R\bclaiming\x12\x18\n" +
 	"\arefused\x18( \x01(\rR\arefused\x125\n" +
 	"\x17settings_known_until_ms\x18\n" +
-	" \x01(\x03R\x14settingsKnownUntilMs\"T\n" +
+	" \x01(\x03R\x14settingsKnownUntilMs\x12!\n" +
+	"\fconfirmed_ms\x18\v \x01(\x03R\vconfirmedMs\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1288,7 +1379,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xf1\b\n" +
+	"restoredMs\"\xc0\t\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1331,8 +1422,14 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"late_flows\x18) \x03(\v2\x16.keelson.view.LateFlowR\tlateFlows\x12\x15\n" +
 	"\x05vouch\x18\x84\x01 \x01(\x06R\x05vouch\x129\n" +
-	"\rheard_vouches\x18\x85\x01 \x03(\v2\x13.keelson.view.VouchR\fheardVouchesB\x17\n" +
-	"\x15_retention_held_at_ms\"F\n" +
+	"\rheard_vouches\x18\x85\x01 \x03(\v2\x13.keelson.view.VouchR\fheardVouches\x12\"\n" +
+	"\fconfirmed_ms\x18\x96\x01 \x01(\x03R\vconfirmedMs\x12)\n" +
+	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tailsB\x17\n" +
+	"\x15_retention_held_at_ms\"I\n" +
+	"\x04Tail\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\"F\n" +
 	"\x05Vouch\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12\x0e\n" +
@@ -1402,38 +1499,40 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
 	(*Split)(nil),             // 2: keelson.view.Split
 	(*Config)(nil),            // 3: keelson.view.Config
 	(*Head)(nil),              // 4: keelson.view.Head
-	(*Vouch)(nil),             // 5: keelson.view.Vouch
-	(*LateFlow)(nil),          // 6: keelson.view.LateFlow
-	(*Doubt)(nil),             // 7: keelson.view.Doubt
-	(*Agreement)(nil),         // 8: keelson.view.Agreement
-	(*Session)(nil),           // 9: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 10: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 11: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 12: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 13: keelson.v1.Settings
+	(*Tail)(nil),              // 5: keelson.view.Tail
+	(*Vouch)(nil),             // 6: keelson.view.Vouch
+	(*LateFlow)(nil),          // 7: keelson.view.LateFlow
+	(*Doubt)(nil),             // 8: keelson.view.Doubt
+	(*Agreement)(nil),         // 9: keelson.view.Agreement
+	(*Session)(nil),           // 10: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 11: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 12: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 13: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 14: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
 	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
 	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	13, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	14, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	8,  // 4: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
-	6,  // 5: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	5,  // 6: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
-	0,  // 7: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	11, // 8: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 4: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	7,  // 5: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	6,  // 6: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	5,  // 7: keelson.view.Head.tails:type_name -> keelson.view.Tail
+	0,  // 8: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	12, // 9: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -1448,7 +1547,7 @@ func file_internal_view_viewpb_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

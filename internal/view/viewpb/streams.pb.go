@@ -40,7 +40,11 @@ type StreamHead struct {
 	MaxBytes     uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	ScheduledMs  int64  `protobuf:"varint,10,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	// Where each epoch begins in which records have been appended, the oldest first. Epoch 0 is left out.
-	Epochs        []*StreamEpoch `protobuf:"bytes,40,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Epochs []*StreamEpoch `protobuf:"bytes,40,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	// The api.Provenance of the last epoch in which records have been appended.
+	Term          uint64 `protobuf:"varint,41,opt,name=term,proto3" json:"term,omitempty"`
+	TermFrom      uint64 `protobuf:"varint,42,opt,name=term_from,json=termFrom,proto3" json:"term_from,omitempty"`
+	TermBefore    uint64 `protobuf:"varint,43,opt,name=term_before,json=termBefore,proto3" json:"term_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +168,27 @@ func (x *StreamHead) GetEpochs() []*StreamEpoch {
 		return x.Epochs
 	}
 	return nil
+}
+
+func (x *StreamHead) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StreamHead) GetTermFrom() uint64 {
+	if x != nil {
+		return x.TermFrom
+	}
+	return 0
+}
+
+func (x *StreamHead) GetTermBefore() uint64 {
+	if x != nil {
+		return x.TermBefore
+	}
+	return 0
 }
 
 type StreamEpoch struct {
@@ -493,6 +518,7 @@ type Group_Stream struct {
 	// As in api.Position.
 	Begun         bool   `protobuf:"varint,6,opt,name=begun,proto3" json:"begun,omitempty"`
 	Epoch         uint64 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Provenance    string `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,11 +588,18 @@ func (x *Group_Stream) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Group_Stream) GetProvenance() string {
+	if x != nil {
+		return x.Provenance
+	}
+	return ""
+}
+
 var File_internal_view_viewpb_streams_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xd3\x03\n" +
+	"\"internal/view/viewpb/streams.proto\x12\fkeelson.view\"\xa5\x04\n" +
 	"\n" +
 	"StreamHead\x12\x16\n" +
 	"\x06stored\x18\x01 \x01(\x04R\x06stored\x12\x14\n" +
@@ -584,7 +617,11 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\tmax_bytes\x18\t \x01(\x04R\bmaxBytes\x12!\n" +
 	"\fscheduled_ms\x18\n" +
 	" \x01(\x03R\vscheduledMs\x121\n" +
-	"\x06epochs\x18( \x03(\v2\x19.keelson.view.StreamEpochR\x06epochs\";\n" +
+	"\x06epochs\x18( \x03(\v2\x19.keelson.view.StreamEpochR\x06epochs\x12\x12\n" +
+	"\x04term\x18) \x01(\x04R\x04term\x12\x1b\n" +
+	"\tterm_from\x18* \x01(\x04R\btermFrom\x12\x1f\n" +
+	"\vterm_before\x18+ \x01(\x04R\n" +
+	"termBefore\";\n" +
 	"\vStreamEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xa6\x01\n" +
@@ -599,7 +636,7 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x11dropped_before_ms\x18\x01 \x01(\x03R\x0fdroppedBeforeMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\x02 \x01(\fR\tsweepFrom\x12!\n" +
-	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\xea\x02\n" +
+	"\fscheduled_ms\x18\x03 \x01(\x03R\vscheduledMs\"\x8b\x03\n" +
 	"\x05Group\x124\n" +
 	"\amembers\x18\x01 \x03(\v2\x1a.keelson.view.Group.MemberR\amembers\x124\n" +
 	"\astreams\x18\x02 \x03(\v2\x1a.keelson.view.Group.StreamR\astreams\x12!\n" +
@@ -608,14 +645,17 @@ const file_internal_view_viewpb_streams_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\flease_end_ms\x18\x02 \x01(\x03R\n" +
 	"leaseEndMs\x12\x1a\n" +
-	"\bstopping\x18\x03 \x01(\bR\bstopping\x1av\n" +
+	"\bstopping\x18\x03 \x01(\bR\bstopping\x1a\x96\x01\n" +
 	"\x06Stream\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05begun\x18\x06 \x01(\bR\x05begun\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x04R\x05epochB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	" \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"provenance\x18\v \x01(\tR\n" +
+	"provenanceB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_streams_proto_rawDescOnce sync.Once

@@ -24,6 +24,7 @@ type request struct {
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
 	UID, IfRunning, IfEnded                                   string
 	Values                                                    []string
+	Provenance                                                string
 	IfValue                                                   *string
 	IfVersion, IfEnd, Offset, Epoch                           *uint64
 	Min, Max                                                  *int64

@@ -36,7 +36,7 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		if r.Op == "follow" {
 			read = streams.Follow
 		}
-		return collect(read(ctx, c, r.Name, keelson.ReadOptions{Offset: r.Offset, Epoch: r.Epoch}), r.Count, showRecord)
+		return collect(read(ctx, c, r.Name, keelson.ReadOptions{Offset: r.Offset, Epoch: r.Epoch, Provenance: r.Provenance}), r.Count, showRecord)
 	case "retain":
 		return nil, streams.Retain(ctx, c, r.Name, keelson.Retention{MaxAge: r.Ms.duration()})
 	case "group":

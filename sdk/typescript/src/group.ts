@@ -34,7 +34,7 @@ interface Membership<R> extends GroupOptions {
   client: Client;
   group: string;
   prefix: string;
-  follow(stream: string, offset: number | undefined, seen: { epoch: bigint }, signal: AbortSignal): AsyncIterable<R>;
+  follow(stream: string, offset: number | undefined, seen: { epoch: bigint; provenance: string }, signal: AbortSignal): AsyncIterable<R>;
   handle(record: R, context: { signal: AbortSignal }): unknown;
 }
 
@@ -47,8 +47,9 @@ interface Change {
 /** Handles one stream. The member holds the stream until the reader has stopped. */
 interface Reader {
   next: number;
-  /** That of the answer which `next` comes from. */
+  /** Those of the answer which `next` comes from. */
   epoch: bigint;
+  provenance: string;
   stop: AbortController;
   stopped: boolean;
   /** `next` is a place that the group has to read from. */
@@ -58,8 +59,8 @@ interface Reader {
   done?: Promise<void>;
 }
 
-function positionOf(stream: string, { next, epoch, begun }: Reader) {
-  return { stream, offset: BigInt(next), epoch, begun };
+function positionOf(stream: string, { next, epoch, provenance, begun }: Reader) {
+  return { stream, offset: BigInt(next), epoch, provenance, begun };
 }
 
 /** @internal */
@@ -212,9 +213,17 @@ class Member<R extends { offset: number }> {
     return result.case === "syncGroup" ? result.value.assigned : [];
   }
 
-  #start({ stream, offset, epoch = 0n, begun }: Position): void {
+  #start({ stream, offset, epoch = 0n, provenance, begun }: Position): void {
     begun ||= offset > 0;
-    const reader: Reader = { next: Number(offset), epoch, stop: childOf(this.#life.signal), stopped: false, begun, saved: begun };
+    const reader: Reader = {
+      next: Number(offset),
+      epoch,
+      provenance,
+      stop: childOf(this.#life.signal),
+      stopped: false,
+      begun,
+      saved: begun,
+    };
     this.#readers.set(stream, reader);
     reader.done = this.#read(stream, reader)
       .catch((error: unknown) => void (reader.stop.signal.aborted || this.#life.abort(error)))
@@ -228,15 +237,15 @@ class Member<R extends { offset: number }> {
     if (!reader.begun) {
       // A new stream begins at its first record kept.
       const info = partOf(await this.#of.client.driver.ask({ kind: { case: "describeStream", value: { stream } } }, signal), "stream");
-      [reader.next, reader.epoch, reader.begun] = [Number(info.firstOffset), info.epoch, true];
+      [reader.next, reader.epoch, reader.provenance, reader.begun] = [Number(info.firstOffset), info.epoch, info.provenance, true];
       fromFirst = info.firstOffset < info.end;
       this.#syncSoon?.abort(OVER);
     }
     for (let handling = false; ;) {
       try {
-        const seen = { epoch: reader.epoch };
+        const seen = { epoch: reader.epoch, provenance: reader.provenance };
         for await (const record of this.#of.follow(stream, fromFirst ? undefined : reader.next, seen, signal)) {
-          [reader.next, reader.epoch] = [record.offset, seen.epoch];
+          [reader.next, reader.epoch, reader.provenance] = [record.offset, seen.epoch, seen.provenance];
           // Otherwise a handler that kills its process would let the stream begin anew each time.
           while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
           for (let turn; (turn = startDue());) await turn;
@@ -244,7 +253,7 @@ class Member<R extends { offset: number }> {
           this.#checkLease();
           handling = true;
           await this.#of.handle(record, { signal });
-          [handling, reader.next, reader.epoch] = [false, record.offset + 1, seen.epoch];
+          [handling, reader.next, reader.epoch, reader.provenance] = [false, record.offset + 1, seen.epoch, seen.provenance];
           noteProgress();
         }
       } catch (error) {
@@ -252,7 +261,7 @@ class Member<R extends { offset: number }> {
         // To go back, as after a recovery, skips nothing.
         if (!truncated || (!this.#of.skipTruncated && error.offset >= reader.next)) throw error;
         fromFirst = error.offset > reader.next;
-        [reader.next, reader.epoch] = [error.offset, error.refusal?.epoch ?? 0n];
+        [reader.next, reader.epoch, reader.provenance] = [error.offset, error.refusal?.epoch ?? 0n, ""];
       }
     }
   }

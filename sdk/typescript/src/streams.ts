@@ -17,6 +17,8 @@ export interface StreamRecord<T> {
   offset: number;
   /** Rises when offsets may be given out again, as after a recovery. Keep it with the offset, for `StreamReadOptions`. */
   epoch: number;
+  /** Opaque, and kept in the same way. Two reads of one record need not give the same. */
+  provenance: string;
   /** When it was appended, by the cluster's clock. */
   time: Date;
   /** What was appended. */
@@ -39,6 +41,11 @@ export interface StreamReadOptions extends ReadOptions {
    * that is any beyond where the stream ended at the time.
    */
   epoch?: number;
+  /**
+   * That of the same record or description. An error's offset has none. Without it, a read may skip the
+   * last records of a deposed leader, if a recovery or a vouch has brought them back.
+   */
+  provenance?: string;
   /** At the first record that is not older than this. Give this or `offset`, and not both. */
   since?: Date;
 }
@@ -59,6 +66,8 @@ export interface StreamInfo extends Required<Retention> {
   end: number;
   /** Goes with those offsets: see `StreamReadOptions`. */
   epoch: number;
+  /** So does this. */
+  provenance: string;
   /** The size of the records kept. */
   bytes: number;
 }
@@ -139,7 +148,7 @@ export class Streams<T> {
     handle: (record: StreamRecord<T>, context: { signal: AbortSignal }) => unknown,
     options: GroupOptions = {},
   ): Promise<void> {
-    const follow = (name: string, offset: number | undefined, seen: { epoch: bigint }, signal: AbortSignal) =>
+    const follow = (name: string, offset: number | undefined, seen: { epoch: bigint; provenance: string }, signal: AbortSignal) =>
       this.#records(client, name, { offset, signal }, MAX_WAIT_MS, seen);
     const streams = options.streams?.map((stream) => fullName(this.#prefix, stream));
     return client.serve(options.signal, (signal) =>
@@ -166,24 +175,25 @@ export class Streams<T> {
   /** Says how much of a stream there is. */
   async describe(client: Client, stream: string, { signal }: RequestOptions = {}): Promise<StreamInfo> {
     const kind = { case: "describeStream", value: { stream: fullName(this.#prefix, stream) } } as const;
-    const { firstOffset, end, epoch, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
+    const { firstOffset, end, epoch, provenance, bytes, maxAgeMs, maxBytes } = partOf(await client.driver.ask({ kind }, signal), "stream");
     return {
       first: Number(firstOffset),
       end: Number(end),
       epoch: Number(epoch),
+      provenance,
       bytes: Number(bytes),
       maxAgeMs: Number(maxAgeMs),
       maxBytes: Number(maxBytes),
     };
   }
 
-  /** It begins in the epoch of `seen`, if that has one, and keeps there the epoch of the record that it yields. */
+  /** It begins in the epoch of `seen`, if that has one, and keeps there the epoch and the provenance of the record that it yields. */
   async *#records(
     client: Client,
     name: string,
     options: StreamReadOptions,
     waitMs: number,
-    seen: { epoch?: bigint } = {},
+    seen: { epoch?: bigint; provenance?: string } = { provenance: options.provenance },
   ): AsyncGenerator<StreamRecord<T>, void> {
     let from: Read["from"] = { case: undefined };
     if (options.since && options.offset !== undefined) throw invalid("a read can begin at an offset or at a time, but both are given");
@@ -191,18 +201,22 @@ export class Streams<T> {
     else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
     if (options.epoch !== undefined) seen.epoch = whole("the epoch", options.epoch);
     for (const stream = this.#short(name); ;) {
-      const kind = { case: "read", value: { stream: name, from, limit: MAX_PAGE, epoch: seen.epoch } } as const;
+      const kind = {
+        case: "read",
+        value: { stream: name, from, limit: MAX_PAGE, epoch: seen.epoch, provenance: seen.provenance },
+      } as const;
       // It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
       const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined ? 0 : waitMs, kind };
       const reply = await client.driver.ask(query, options.signal);
-      const { records, nextOffset, end, epoch } = partOf(reply, "read");
-      seen.epoch = epoch;
+      const { records, nextOffset, end, epoch, provenance } = partOf(reply, "read");
+      [seen.epoch, seen.provenance] = [epoch, provenance];
       for (const { offset, timeMs, data } of records) {
         for (let turn; (turn = turnDue());) await turn;
         yield {
           stream,
           offset: Number(offset),
           epoch: Number(epoch),
+          provenance,
           time: new Date(Number(timeMs)),
           value: decode(this.#codec, client.sealer.open(data), "a record of", name),
         };

@@ -29,7 +29,7 @@ import { encryption } from "../examples/encryption.js";
 interface Request
   extends
     Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
-    Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid", string>,
+    Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid" | "provenance", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
     Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
@@ -75,7 +75,11 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
     }
     case "read":
     case "follow":
-      return collect(records[r.op](client, r.name, { offset: r.offset, epoch: r.epoch, signal }), showRecord, r.count);
+      return collect(
+        records[r.op](client, r.name, { offset: r.offset, epoch: r.epoch, provenance: r.provenance, signal }),
+        showRecord,
+        r.count,
+      );
     case "retain":
       return records.retain(client, r.name, { maxAgeMs: r.ms });
     case "group":

@@ -108,6 +108,12 @@ var bugs = []bug{
 	{"overtaken-heir-keeps-all", []edit{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
+	{"reader-names-no-leader", []edit{
+		{"internal/view/stream/stream.go", "if seen.Term <= tail.Term {", "if true {"},
+	}},
+	{"terms-share-numbers", []edit{
+		{"internal/view/state/tx.go", "const termLeap = 10_000_000", "const termLeap = 0"},
+	}},
 	{"refusal-fences-nobody", []edit{
 		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
 	}},
@@ -238,6 +244,8 @@ var pointedTests = map[string]pointedTest{
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
+	"reader-names-no-leader":          {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
+	"terms-share-numbers":             {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/streams.proto.
  */
 export const file_api_streams: GenFile = /*@__PURE__*/
-  fileDesc("ChFhcGkvc3RyZWFtcy5wcm90bxIKa2VlbHNvbi52MSI3CgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDAoEZGF0YRgDIAEoDCIuCg9TdHJlYW1Db25kaXRpb24SDgoGc3RyZWFtGAEgASgJEgsKA2VuZBgCIAEoBCJJCgZBcHBlbmQSDgoGc3RyZWFtGAEgASgJEg8KB3JlY29yZHMYAiADKAwSEwoGaWZfZW5kGAMgASgESACIAQFCCQoHX2lmX2VuZCIxCgxBcHBlbmRSZXN1bHQSFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEgsKA2VuZBgCIAEoBCI/CgZSZXRhaW4SDgoGc3RyZWFtGAEgASgJEhIKCm1heF9hZ2VfbXMYAiABKAMSEQoJbWF4X2J5dGVzGAMgASgEInAKBFJlYWQSDgoGc3RyZWFtGAEgASgJEhAKBm9mZnNldBgCIAEoBEgAEhEKB3RpbWVfbXMYAyABKANIABINCgVsaW1pdBgEIAEoDRISCgVlcG9jaBgKIAEoBEgBiAEBQgYKBGZyb21CCAoGX2Vwb2NoImIKClJlYWRSZXN1bHQSIwoHcmVjb3JkcxgBIAMoCzISLmtlZWxzb24udjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVlcG9jaBgKIAEoBCIgCg5EZXNjcmliZVN0cmVhbRIOCgZzdHJlYW0YASABKAkihAEKClN0cmVhbUluZm8SDgoGc3RyZWFtGAEgASgJEhQKDGZpcnN0X29mZnNldBgCIAEoBBILCgNlbmQYAyABKAQSDQoFYnl0ZXMYBCABKAQSEgoKbWF4X2FnZV9tcxgFIAEoAxIRCgltYXhfYnl0ZXMYBiABKAQSDQoFZXBvY2gYCiABKAQiOwoLTGlzdFN0cmVhbXMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNIlkKEUxpc3RTdHJlYW1zUmVzdWx0EicKB3N0cmVhbXMYASADKAsyFi5rZWVsc29uLnYxLlN0cmVhbUluZm8SDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCSJXCghQb3NpdGlvbhIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBWJlZ3VuGAUgASgIEhIKBWVwb2NoGAogASgESACIAQFCCAoGX2Vwb2NoIsIBCglTeW5jR3JvdXASDQoFZ3JvdXAYASABKAkSDgoGbWVtYmVyGAIgASgJEhMKC2FkZF9zdHJlYW1zGAMgAygJEiUKB2hvbGRpbmcYBCADKAsyFC5rZWVsc29uLnYxLlBvc2l0aW9uEicKCXJlbGVhc2luZxgFIAMoCzIULmtlZWxzb24udjEuUG9zaXRpb24SEAoIbGVhc2VfbXMYBiABKAMSDQoFbGVhdmUYByABKAgSEAoIc3RvcHBpbmcYCCABKAgiOQoPU3luY0dyb3VwUmVzdWx0EiYKCGFzc2lnbmVkGAEgAygLMhQua2VlbHNvbi52MS5Qb3NpdGlvbiIeCg1EZXNjcmliZUdyb3VwEg0KBWdyb3VwGAEgASgJIqIBCglHcm91cEluZm8SDwoHbWVtYmVycxgBIAMoCRItCgdzdHJlYW1zGAIgAygLMhwua2VlbHNvbi52MS5Hcm91cEluZm8uU3RyZWFtEg0KBWdyb3VwGAMgASgJGkYKBlN0cmVhbRIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBW93bmVyGAMgASgJEg0KBWVwb2NoGAogASgEIkoKCkxpc3RHcm91cHMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBnN0cmVhbRgEIAEoCSJWChBMaXN0R3JvdXBzUmVzdWx0EiUKBmdyb3VwcxgBIAMoCzIVLmtlZWxzb24udjEuR3JvdXBJbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
+  fileDesc("ChFhcGkvc3RyZWFtcy5wcm90bxIKa2VlbHNvbi52MSI3CgZSZWNvcmQSDgoGb2Zmc2V0GAEgASgEEg8KB3RpbWVfbXMYAiABKAMSDAoEZGF0YRgDIAEoDCIuCg9TdHJlYW1Db25kaXRpb24SDgoGc3RyZWFtGAEgASgJEgsKA2VuZBgCIAEoBCJJCgZBcHBlbmQSDgoGc3RyZWFtGAEgASgJEg8KB3JlY29yZHMYAiADKAwSEwoGaWZfZW5kGAMgASgESACIAQFCCQoHX2lmX2VuZCIxCgxBcHBlbmRSZXN1bHQSFAoMZmlyc3Rfb2Zmc2V0GAEgASgEEgsKA2VuZBgCIAEoBCI/CgZSZXRhaW4SDgoGc3RyZWFtGAEgASgJEhIKCm1heF9hZ2VfbXMYAiABKAMSEQoJbWF4X2J5dGVzGAMgASgEIoQBCgRSZWFkEg4KBnN0cmVhbRgBIAEoCRIQCgZvZmZzZXQYAiABKARIABIRCgd0aW1lX21zGAMgASgDSAASDQoFbGltaXQYBCABKA0SEgoFZXBvY2gYCiABKARIAYgBARISCgpwcm92ZW5hbmNlGAsgASgJQgYKBGZyb21CCAoGX2Vwb2NoInYKClJlYWRSZXN1bHQSIwoHcmVjb3JkcxgBIAMoCzISLmtlZWxzb24udjEuUmVjb3JkEhMKC25leHRfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVlcG9jaBgKIAEoBBISCgpwcm92ZW5hbmNlGAsgASgJIiAKDkRlc2NyaWJlU3RyZWFtEg4KBnN0cmVhbRgBIAEoCSKYAQoKU3RyZWFtSW5mbxIOCgZzdHJlYW0YASABKAkSFAoMZmlyc3Rfb2Zmc2V0GAIgASgEEgsKA2VuZBgDIAEoBBINCgVieXRlcxgEIAEoBBISCgptYXhfYWdlX21zGAUgASgDEhEKCW1heF9ieXRlcxgGIAEoBBINCgVlcG9jaBgKIAEoBBISCgpwcm92ZW5hbmNlGAsgASgJIjsKC0xpc3RTdHJlYW1zEg4KBnByZWZpeBgBIAEoCRINCgVhZnRlchgCIAEoCRINCgVsaW1pdBgDIAEoDSJZChFMaXN0U3RyZWFtc1Jlc3VsdBInCgdzdHJlYW1zGAEgAygLMhYua2VlbHNvbi52MS5TdHJlYW1JbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkiawoIUG9zaXRpb24SDgoGc3RyZWFtGAEgASgJEg4KBm9mZnNldBgCIAEoBBINCgViZWd1bhgFIAEoCBISCgVlcG9jaBgKIAEoBEgAiAEBEhIKCnByb3ZlbmFuY2UYCyABKAlCCAoGX2Vwb2NoIsIBCglTeW5jR3JvdXASDQoFZ3JvdXAYASABKAkSDgoGbWVtYmVyGAIgASgJEhMKC2FkZF9zdHJlYW1zGAMgAygJEiUKB2hvbGRpbmcYBCADKAsyFC5rZWVsc29uLnYxLlBvc2l0aW9uEicKCXJlbGVhc2luZxgFIAMoCzIULmtlZWxzb24udjEuUG9zaXRpb24SEAoIbGVhc2VfbXMYBiABKAMSDQoFbGVhdmUYByABKAgSEAoIc3RvcHBpbmcYCCABKAgiOQoPU3luY0dyb3VwUmVzdWx0EiYKCGFzc2lnbmVkGAEgAygLMhQua2VlbHNvbi52MS5Qb3NpdGlvbiIeCg1EZXNjcmliZUdyb3VwEg0KBWdyb3VwGAEgASgJIqIBCglHcm91cEluZm8SDwoHbWVtYmVycxgBIAMoCRItCgdzdHJlYW1zGAIgAygLMhwua2VlbHNvbi52MS5Hcm91cEluZm8uU3RyZWFtEg0KBWdyb3VwGAMgASgJGkYKBlN0cmVhbRIOCgZzdHJlYW0YASABKAkSDgoGb2Zmc2V0GAIgASgEEg0KBW93bmVyGAMgASgJEg0KBWVwb2NoGAogASgEIkoKCkxpc3RHcm91cHMSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgJEg0KBWxpbWl0GAMgASgNEg4KBnN0cmVhbRgEIAEoCSJWChBMaXN0R3JvdXBzUmVzdWx0EiUKBmdyb3VwcxgBIAMoCzIVLmtlZWxzb24udjEuR3JvdXBJbmZvEgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAlCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
 
 /**
  * @generated from message keelson.v1.Record
@@ -189,6 +189,13 @@ export type Read = Message<"keelson.v1.Read"> & {
    * @generated from field: optional uint64 epoch = 10;
    */
   epoch?: bigint | undefined;
+
+  /**
+   * With an epoch: the provenance of the same answer. Without it, a read may skip records that a recovery has brought back from a deposed leader.
+   *
+   * @generated from field: string provenance = 11;
+   */
+  provenance: string;
 };
 
 /**
@@ -225,6 +232,13 @@ export type ReadResult = Message<"keelson.v1.ReadResult"> & {
    * @generated from field: uint64 epoch = 10;
    */
   epoch: bigint;
+
+  /**
+   * Names the leaders that appended the records so far. It is opaque, may be empty, and can change with any append.
+   *
+   * @generated from field: string provenance = 11;
+   */
+  provenance: string;
 };
 
 /**
@@ -291,6 +305,11 @@ export type StreamInfo = Message<"keelson.v1.StreamInfo"> & {
    * @generated from field: uint64 epoch = 10;
    */
   epoch: bigint;
+
+  /**
+   * @generated from field: string provenance = 11;
+   */
+  provenance: string;
 };
 
 /**
@@ -390,6 +409,13 @@ export type Position = Message<"keelson.v1.Position"> & {
    * @generated from field: optional uint64 epoch = 10;
    */
   epoch?: bigint | undefined;
+
+  /**
+   * That of the same answer. It is saved with the offset.
+   *
+   * @generated from field: string provenance = 11;
+   */
+  provenance: string;
 };
 
 /**
