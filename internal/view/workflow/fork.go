@@ -44,6 +44,9 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
 	}
+	if n := len(events); n > 0 && isSignal(events[n-1]) && (!takesOver || source.ended() || !source.isUnusedSignal(events[n-1])) {
+		r.AfterSourcesSignal = f.FromStep
+	}
 	if len(r.Predecessors) > api.MaxForkDepth {
 		return api.Errorf(api.Code_CODE_TOO_LARGE, "the effects of run %q have passed through %d forks, which is the limit: "+
 			"fork it from before its first step with effects", source.id, api.MaxForkDepth)

@@ -133,7 +133,7 @@ func (r *run) continueAsNew() {
 	r.Predecessors, r.KeptTimeouts = nil, nil
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
-	r.Steps, r.Next = 0, 0
+	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
 	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
 	r.Ending, r.Wanted = nil, true
 }

@@ -172,19 +172,32 @@ func (r *run) setAsideUnusedSignals(copied int) {
 	events := r.events()
 	r.tx.Spend(len(events) * eventWork)
 	for _, wait := range events[copied:] {
-		if wait.Kind != api.StepKind_STEP_KIND_WAIT || wait.Failure != nil || wait.FromChild {
+		if !r.isUnusedSignal(wait) {
 			continue
 		}
 		next := &api.Place{Branch: wait.Place.Branch, Number: wait.Place.Number + 1}
-		if !r.isNext(next.Branch, next.Number) || r.openAt(next) != nil || r.hasBranchesAt(next) {
-			continue
-		}
 		why := fmt.Sprintf("run %q was terminated %s the signal %q", r.id, when, signalOf(wait))
 		r.recordSetAside(wait, &api.Step{
 			Place: next, Name: wait.Name, Kind: api.StepKind_STEP_KIND_SET_ASIDE, Compensating: wait.Compensating,
 			Failure: failure(api.Failure_KIND_TERMINATED, why),
 		}, reason)
 	}
+}
+
+func isSignal(e *api.Event) bool {
+	return e.Kind == api.StepKind_STEP_KIND_WAIT && e.Failure == nil && !e.FromChild
+}
+
+// isUnusedSignal is true of a signal after which no step has begun, unless a fork has copied it from a source that answers for it.
+func (r *run) isUnusedSignal(e *api.Event) bool {
+	if !isSignal(e) {
+		return false
+	}
+	next := &api.Place{Branch: e.Place.Branch, Number: e.Place.Number + 1}
+	if next.Branch == "" && next.Number == r.AfterSourcesSignal {
+		return false
+	}
+	return r.isNext(next.Branch, next.Number) && r.openAt(next) == nil && !r.hasBranchesAt(next)
 }
 
 func undeliveredSignal(tx *state.Tx, s *api.Signal, reason api.Undelivered_Reason, why string) {

@@ -146,6 +146,8 @@ type Run struct {
 	DoubtMs int64 `protobuf:"varint,125,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
+	// Of a fork: the step from which it was forked, if a signal in the step before has remained its source's to act on or set aside.
+	AfterSourcesSignal uint32 `protobuf:"varint,160,opt,name=after_sources_signal,json=afterSourcesSignal,proto3" json:"after_sources_signal,omitempty"`
 	// See Activation.input_version.
 	InputVersion *uint32 `protobuf:"varint,141,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	// The results that are kept apart from the history, one in each chunk. See overflow.go.
@@ -671,6 +673,13 @@ func (x *Run) GetCallInDoubt() bool {
 		return x.CallInDoubt
 	}
 	return false
+}
+
+func (x *Run) GetAfterSourcesSignal() uint32 {
+	if x != nil {
+		return x.AfterSourcesSignal
+	}
+	return 0
 }
 
 func (x *Run) GetInputVersion() uint32 {
@@ -2238,7 +2247,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\x82\x17\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xb5\x17\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2316,7 +2325,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
 	"\breleased\x18| \x01(\bR\breleased\x12\x19\n" +
 	"\bdoubt_ms\x18} \x01(\x03R\adoubtMs\x12#\n" +
-	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x12)\n" +
+	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x121\n" +
+	"\x14after_sources_signal\x18\xa0\x01 \x01(\rR\x12afterSourcesSignal\x12)\n" +
 	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x128\n" +
 	"\boverflow\x18\x8e\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\boverflow\x125\n" +
 	"\x16earlier_overflow_bytes\x18\x90\x01 \x01(\x04R\x14earlierOverflowBytes\x12J\n" +

@@ -60,6 +60,13 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.AfterSourcesSignal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSourcesSignal))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.EarlierOverflowBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierOverflowBytes))
 		i--
@@ -2639,6 +2646,9 @@ func (m *Run) SizeVT() (n int) {
 	}
 	if m.EarlierOverflowBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierOverflowBytes))
+	}
+	if m.AfterSourcesSignal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterSourcesSignal))
 	}
 	if m.AwaitsTimeUnder != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitsTimeUnder))
@@ -5284,6 +5294,25 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierOverflowBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSourcesSignal", wireType)
+			}
+			m.AfterSourcesSignal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterSourcesSignal |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10887,6 +10916,25 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierOverflowBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSourcesSignal", wireType)
+			}
+			m.AfterSourcesSignal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterSourcesSignal |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
