@@ -19,7 +19,8 @@ the question and the answer. Fewer than half of the clocks are wrong, so any maj
 Each round is judged alone. With remembered readings, two clocks that were wrong one after the other would make a
 majority. The design had clocks ride on Raft's messages. But the ceiling needs a round trip, and an answer to an
 append waits for a sync, so a question of its own is both tighter and simpler. It adds a fifth to an idle group's
-messages. A leader does not serve until one round is complete.
+messages. A leader does not serve until one round is complete. A round that has no majority when the next begins
+may still get one, [until it is a second old](bug-AA1-a-leader-with-a-long-round-trip.md).
 
 ## The rules
 

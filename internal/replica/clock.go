@@ -10,6 +10,8 @@ import (
 
 const (
 	clockTicks = second / 2 // between two rounds of reading the group's clocks
+	// A round that has no majority when the next begins takes answers until it is this old. It is as long as a resting leader's round lasts.
+	lateRoundTime = int64(RestTime / time.Microsecond)
 	// maxSkew is how far apart two clocks may be and both count as right.
 	maxSkew = int64(250 * time.Millisecond / time.Microsecond)
 	// A monotonic clock may gain or lose one part in driftParts, which is twice what Linux will slew it by.
@@ -61,6 +63,7 @@ type clock struct {
 	told int64
 
 	round clockRound
+	late  clockRound // the round before, for as long as neither has a majority
 }
 
 // clockRound is one reading of the group's clocks. Readings of different rounds
@@ -75,6 +78,8 @@ type clockRound struct {
 	earliest []int64 // each node's offset if it read its clock as the answer arrived
 	latest   []int64 // and if it read it as the question left
 }
+
+func (round *clockRound) hasMajority() bool { return len(round.earliest) >= round.majority }
 
 // observe takes note of an entry that has been applied.
 func (c *clock) observe(entry position, at stamp, mono time.Duration) {
@@ -161,6 +166,10 @@ func (r *Replica) tickClock() {
 
 // askClocks asks only the voters, and in a joint table the new ones: every quorum has a majority of those.
 func (r *Replica) askClocks() {
+	r.clock.late = clockRound{}
+	if !r.clock.round.hasMajority() {
+		r.clock.late = r.clock.round
+	}
 	voters := confState(r.members).Voters
 	r.clock.round = clockRound{id: r.rand.Uint64(), tick: r.ticks, asked: r.host.Mono().Microseconds(), majority: len(voters)/2 + 1}
 	for _, id := range voters {
@@ -168,7 +177,7 @@ func (r *Replica) askClocks() {
 	}
 	wall := r.host.Wall().UnixMicro()
 	r.clock.round.own = wall - r.host.Mono().Microseconds()
-	r.readClock(r.cfg.Node, wall)
+	r.readClock(&r.clock.round, r.cfg.Node, wall)
 	r.sendClockQuestion()
 }
 
@@ -182,13 +191,22 @@ func (r *Replica) receiveClock(from NodeID, m *replicapb.Clock) {
 	if m.Wall == nil {
 		r.send(from, &replicapb.Message{Clock: &replicapb.Clock{Round: m.Round, Wall: new(r.host.Wall().UnixMicro())}})
 	} else if m.Round == r.clock.round.id {
-		r.readClock(from, *m.Wall)
+		r.readClock(&r.clock.round, from, *m.Wall)
+	} else if m.Round == r.clock.late.id && r.mayFinishLateRound() {
+		r.readClock(&r.clock.late, from, *m.Wall)
 	}
 }
 
+// mayFinishLateRound is false if this node's clock was set since it was read, for another may have gone wrong in its turn.
+func (r *Replica) mayFinishLateRound() bool {
+	wall, now := r.host.Wall().UnixMicro(), r.host.Mono().Microseconds()
+	jump := wall - now - r.clock.late.own
+	return now-r.clock.late.asked < lateRoundTime && max(jump, -jump) < maxSkew
+}
+
 // readClock adds a node's reading to the round. From a majority on, each reading sets the offsets anew.
-func (r *Replica) readClock(node NodeID, wall int64) {
-	c, round := &r.clock, &r.clock.round
+func (r *Replica) readClock(round *clockRound, node NodeID, wall int64) {
+	c := &r.clock
 	i := slices.Index(round.unread, node)
 	if i < 0 {
 		return
@@ -196,10 +214,10 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 	round.unread = slices.Delete(round.unread, i, i+1)
 	round.earliest = append(round.earliest, wall-r.host.Mono().Microseconds())
 	round.latest = append(round.latest, wall-round.asked)
-	majority := round.majority
-	if len(round.earliest) < majority {
+	if !round.hasMajority() {
 		return
 	}
+	majority := round.majority
 	c.age(r.host.Mono().Microseconds())
 	slices.Sort(round.earliest)
 	slices.Sort(round.latest)
@@ -215,5 +233,5 @@ func (r *Replica) readClock(node NodeID, wall int64) {
 		}
 	}
 	c.offset.time = max(c.offset.time, c.reached)
-	c.heard = true
+	c.heard, c.late = true, clockRound{}
 }

@@ -84,6 +84,7 @@ func (r *Replica) followLeadership() {
 			p.heardAt, p.applied, p.knows = r.ticks, 0, 0 // one that died is not to be handed the lead
 		}
 		l.keepingUp, r.clock.heard = nil, false
+		r.clock.round = clockRound{} // No answer from an earlier term counts.
 		r.askClocks()
 	}
 	if !l.leading && r.clock.heard && r.applied == r.last() {

@@ -1,0 +1,53 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/replica/replicapb"
+)
+
+func (g *group) setRoundTrip(d time.Duration) { g.Net.Delay = virtual.Span{Min: d / 2, Max: d / 2} }
+
+// Raft keeps such a leader, and each answer about a clock comes when the next round has begun.
+func TestALeaderWithALongRoundTripServes(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	g.setRoundTrip(560 * time.Millisecond)
+	g.kill(1)
+	g.write(1)
+	stop := g.load(100 * time.Millisecond)
+	g.Run(30 * time.Second)
+	stop()
+	at, made := g.stamp()
+	if now := virtual.Epoch.Add(made).UnixMicro(); at.Time+at.Lag < now || at.Ceiling < now || at.Ceiling-at.Time > 570_000 {
+		t.Fatalf("at %d, the stamp is %+v", now, at)
+	}
+}
+
+// Only one clock is wrong at any time. Every stamp is checked against the true time.
+func TestALateAnswerMakesNoMajorityOfClocksThatWereWrongInTurn(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	defer g.load(20 * time.Millisecond)()
+	var round uint64
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		if from == 1 && m.Clock != nil {
+			round = m.Clock.Round
+		}
+		return m.Clock != nil
+	})
+	awaitRound := func() uint64 {
+		last := round
+		g.await("a round", func() bool { return round != last })
+		return round
+	}
+	g.Node(1).Skew = time.Hour
+	late := awaitRound()
+	g.Node(1).Skew = 0
+	awaitRound()
+	fast := virtual.Epoch.Add(g.Now() + time.Hour).UnixMicro()
+	g.deliver(2, 1, &replicapb.Message{Clock: &replicapb.Clock{Round: late, Wall: &fast}})
+	g.Run(time.Second)
+}
