@@ -155,6 +155,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
 | [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
 | [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
+| [CC1](bug-CC1-a-revoked-token-revokes-others.md) | A revoked admin token could still revoke other tokens. |
+| [CC3](bug-CC3-a-revocation-is-not-answered-in-time.md) | With a frozen node, `token revoke` often did not say that it had revoked. |
 | [E1](bug-E1-a-split-that-is-made-twice.md) | A vouch that gave up a split destroyed partitions that nobody had vouched for. |
 | [E2](bug-E2-a-vouch-that-gives-up-a-move.md) | A vouch for disks from before a move. |
 | [F1, F2](bug-F1-F2-a-backlog-starves-the-event-loop.md) | In TypeScript, a backlog and a synchronous handler starved every lease. |
@@ -214,10 +216,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [K17](bug-K17-long-away.md) | A node that had missed 1,024 changes of tokens never caught up. |
 | [K18](bug-K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
 | [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
+| [L25](bug-L25-write-buffers-of-many-partitions.md) | Replicas' write buffers had no bound for the node. |
 | [L26](bug-L26-a-removed-nodes-key-is-revoked.md) | The certificate of a removed node kept all its rights. |
 | [L27](bug-L27-an-idle-table-is-compacted.md) | An idle store kept the room of deleted values. |
 | [L32](bug-L32-a-vouched-site-repeats-a-request.md) | After a vouch, a site applied a request that it had refused. |
 | [L33](bug-L33-a-time-out-inside-a-step-is-dropped.md) | In Go, a time-out inside a step could be overrun. |
+| [L34](bug-L34-chores-wait-for-the-directory.md) | All clean-up waits for the directory. |
 | [L35](bug-L35-a-stopping-members-name.md) | A member that took the name of a stopping one never got streams. |
 | [L36](bug-L36-an-outage-of-reads-is-no-damage.md) | An outage of all reads was taken for damage. |
 | [L37](bug-L37-a-table-that-was-given-up.md) | A table that was given up counted as the newest. |
@@ -228,6 +232,9 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [L42](bug-L42-a-halted-node-is-asked-last.md) | A halted node answered the command line for a history that was given up. |
 | [L43](bug-L43-a-wait-tries-the-links.md) | `cluster wait` succeeded while two followers had no link. |
 | [L44](bug-L44-digests-of-two-histories.md) | A node that returned after a vouch set off a false report that states differ. |
+| [L49](bug-L49-a-probe-that-proved-too-little.md) | The probe of a disk proved too little. |
+| [L50](bug-L50-the-time-outs-of-the-network.md) | In Go, the time-outs of `http.Client` and `net.Dialer` inside a step could be overrun. |
+| [L51](bug-L51-methods-that-come-from-elsewhere.md) | An arrow function hid a lost field, and an embedded pointer made `Get` panic. |
 | [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
 | [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,9 @@ func call[Request, Response any](ctx context.Context, j Job, addr string, patien
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	response, err := m(apiconnect.NewBackupsClient(j.Client, trust.URL(addr)), ctx, request)
+	if mismatch, ok := errors.AsType[trust.Mismatch](err); ok {
+		return response, &nodeError{addr, mismatch}
+	}
 	if refusal := driver.WireRefusal(err); refusal != nil {
 		return response, &nodeError{addr, refusal}
 	}
@@ -61,10 +65,15 @@ func call[Request, Response any](ctx context.Context, j Job, addr string, patien
 // callAny is for a call that is safe to repeat, and that any node can answer.
 func callAny[Request, Response any](ctx context.Context, j Job, patience time.Duration, m method[Request, Response], request Request) (response Response, err error) {
 	err = errors.New("there is no address to connect to")
+	var refused error // A node's own reason says more than the silence of a later one.
 	for _, addr := range j.Addrs {
-		if response, err = call(ctx, j, addr, patience, m, request); !isRetryable(err) {
-			break
+		response, err = call(ctx, j, addr, patience, m, request)
+		if !isRetryable(err) && !errors.As(err, new(trust.Mismatch)) {
+			return response, err
+		}
+		if driver.Refusal(err) != nil {
+			refused = err
 		}
 	}
-	return response, err
+	return response, cmp.Or(refused, err)
 }

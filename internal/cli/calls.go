@@ -69,7 +69,7 @@ func callAny[Service, Request, Response any](
 	if err != nil {
 		return response, err
 	}
-	var unable *api.Error // from the last node that was empty or cut off, which the next may not be
+	var unable *api.Error // from the last node that was empty, cut off or without a good certificate, which the next may not be
 	silence, mayHaveApplied := "--addr names no node", false
 	whole, stop := context.WithTimeout(s.ctx, s.timeout)
 	defer stop()
@@ -96,7 +96,7 @@ func callAny[Service, Request, Response any](
 		case refusal == nil:
 			silence = fmt.Sprintf("no answer from %s: %v", addr, errors.Unwrap(err))
 			mayHaveApplied = mayHaveApplied || called && !failedToDial(err)
-		case refusal.Code == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown:
+		case refusal.Code == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown, errors.As(err, new(trust.Mismatch)):
 			unable = refusal
 		default:
 			refusal.OutcomeUnknown = refusal.OutcomeUnknown || mayHaveApplied

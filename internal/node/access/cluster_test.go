@@ -629,3 +629,49 @@ func TestATokenThatIsMadeByAClockThatIsAheadLivesNoLonger(t *testing.T) {
 		t.Fatalf("it was asked for at %v, and its hour began at %v", before, began)
 	}
 }
+
+// noticedBody tells when a request has been let in, since only then is its body read.
+type noticedBody struct {
+	io.ReadCloser
+	read func()
+}
+
+func (b noticedBody) Read(p []byte) (int, error) {
+	b.read()
+	return b.ReadCloser.Read(p)
+}
+
+func TestARevokedTokenRevokesNoOtherThroughANodeThatHearsLate(t *testing.T) {
+	var m moat
+	admitted, served := make(chan struct{}), make(chan struct{})
+	c := start(t, nodetest.Options{Nodes: 3, Configure: func(i int, cfg *node.Config) {
+		m.configure(i, cfg)
+		cfg.Wrap = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if i == 3 && strings.HasSuffix(r.URL.Path, "/Revoke") {
+					defer close(served)
+					r.Body = noticedBody{r.Body, sync.OnceFunc(func() { close(admitted) })}
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}})
+	far := c.AddNode()
+	app := c.token("app", api.Right_RIGHT_READ)
+	thief := c.Token(&api.CreateToken{Name: "stolen", Right: api.Right_RIGHT_ADMIN, Namespace: "*"})
+	c.awaitAccepted(thief, far)
+	m.stop(true, true)
+	c.want("who did not confirm", strings.Join(c.revoke("stolen"), " "), c.Addrs[far])
+
+	answer := make(chan error, 1)
+	go func() {
+		answer <- errorOf(apiconnect.NewTokensClient(thief.At(c.Addrs[far])).Revoke(c.ctx, &api.RevokeToken{Name: "app"}))
+	}()
+	<-admitted
+	m.stop(false, false)
+	<-served
+	if err := <-answer; err == nil {
+		t.Error("the revoked token's request succeeded")
+	}
+	c.want("the other token", c.judged(app, 0), accepted)
+}

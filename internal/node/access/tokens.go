@@ -83,6 +83,18 @@ func named(layout *api.Layout, name string) int {
 	return slices.IndexFunc(layout.Tokens, func(t *api.Token) bool { return t.Name == name })
 }
 
+// EndedIn says why the caller's token is no longer good in a layout, if it is not. A layout from before the token knows nothing against it.
+func (c Caller) EndedIn(layout *api.Layout, now time.Time) *api.Error {
+	if c.Token == nil || c.Token.Id > layout.Version {
+		return nil
+	}
+	i := slices.IndexFunc(layout.Tokens, func(t *api.Token) bool { return t.Id == c.Token.Id })
+	if i < 0 {
+		return errRevoked
+	}
+	return ended(layout.Tokens[i], now)
+}
+
 // ended says why a token is no longer good, if it is not.
 func ended(t *api.Token, now time.Time) *api.Error {
 	switch {

@@ -82,7 +82,20 @@ var refuseIdempotencyKey connect.UnaryInterceptorFunc = func(next connect.UnaryF
 
 // change is Member.ChangeLayout with a time-out, and an error that an operator can act on.
 func (n *Node) change(ctx context.Context, edit func(*api.Layout) *api.Error) (*api.Layout, error) {
-	return n.withDirectory(ctx, func(ctx context.Context, m *member.Member) (*api.Layout, error) { return m.ChangeLayout(ctx, edit) })
+	return n.withDirectory(ctx, func(ctx context.Context, m *member.Member) (*api.Layout, error) {
+		return m.ChangeLayout(ctx, entitled(ctx, edit))
+	})
+}
+
+// entitled refuses an edit of a layout in which the caller's token has ended. This node may have let the request in before it had heard of that.
+func entitled(ctx context.Context, edit func(*api.Layout) *api.Error) func(*api.Layout) *api.Error {
+	caller := access.CallerOf(ctx)
+	return func(layout *api.Layout) *api.Error {
+		if refusal := caller.EndedIn(layout, time.Now()); refusal != nil {
+			return refusal
+		}
+		return edit(layout)
+	}
 }
 
 // withDirectory is change for work that needs more of the directory than one edit.

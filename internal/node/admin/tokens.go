@@ -54,10 +54,10 @@ func (s tokenService) Create(ctx context.Context, wish *api.CreateToken) (create
 		if own := time.Now(); own.Before(now) {
 			now = own
 		}
-		return m.ChangeLayout(ctx, once(ctx, func(layout *api.Layout) (refusal *api.Error) {
+		return m.ChangeLayout(ctx, entitled(ctx, once(ctx, func(layout *api.Layout) (refusal *api.Error) {
 			created, refusal = access.Create(layout, wish, now)
 			return refusal
-		}))
+		})))
 	})
 	return created, err
 }
@@ -124,13 +124,16 @@ func (n *Node) enforce(ctx context.Context, layout *api.Layout) (unconfirmed []s
 	return unconfirmed
 }
 
-// slowConfirmTime keeps a whole revocation within the command line's default time-out.
+// slowConfirmTime is for the second asking.
 const slowConfirmTime = 2 * peers.AskTime
 
-// callEach gives the nodes whose call failed.
+// callEach gives the nodes whose call failed. It leaves a third of the time that ctx has, for later calls and for the answer.
 func callEach(
 	ctx context.Context, nodes []*api.Node, limit time.Duration, call func(ctx context.Context, addr string) (*api.Empty, error),
 ) (failed []*api.Node) {
+	if deadline, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(deadline)*2/3)
+	}
 	errs := peers.Survey(nodes, func(node *api.Node) error {
 		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
