@@ -152,6 +152,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [A4](bug-A4-pop-after-a-scan-that-gave-up.md) | Just after a split, a pop in a transaction still said that no job was ready. |
 | [A5](bug-A5-watch-cursor-after-a-quiet-time.md) | `keelson kv watch` gave a cursor that had left the window. |
 | [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
+| [AA1](bug-AA1-a-leader-with-a-long-round-trip.md) | A leader with a round trip of over half a second never served. |
 | [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
 | [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
 | [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
@@ -165,6 +166,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [F5](bug-F5-cursors-and-unicode.md) | A watch's cursor depended on the runtime's Unicode tables. |
 | [F6](bug-F6-values-that-never-came-back.md) | The Go SDK accepted values that came back changed, or never. |
 | [F7, F8](bug-F7-F8-a-large-answer-on-a-narrow-link.md) | On a narrow link, a large answer never arrived, or cost a worker its lease. |
+| [FK1](bug-FK1-a-fork-sets-aside-its-sources-signal.md) | A terminated fork set aside a signal that its source had acted on. |
 | [G1, N3](bug-G1-N3-a-deploy-charges-twice-in-a-parallel.md) | A deploy made a call in a parallel step twice. |
 | [G2](bug-G2-awaiting-callers-starved-their-worker.md) | Callers who awaited runs kept their client's worker from claiming them. |
 | [G3](bug-G3-no-bytes-differed-at-a-replay.md) | A call's empty result differed at a replay. |
