@@ -14,7 +14,9 @@ A copy whose number is there is refused as a conflict if it would change the lay
 
 **Cost.** Up to 2 KiB in the layout, within format 3, which clients are not sent. A command that changes nothing now writes a layout.
 
-**What is left.** A vouch and a recovery must work without the directory, and are not covered. A late copy of either is judged afresh, so it is refused unless groups wait again for the very nodes that it names. That was read from the code, and not run.
-A command that fails with an unknown outcome may still apply once, at any later time.
+**A vouch and a recovery** must work without the directory, so nothing would refuse their late copies (lead 45). The command line sends them to no second node once one may have got them, and says that the outcome is unknown.
+`TestAVouchOrARecoveryThatMayHaveBeenSentGoesToNoSecondNode` fails without that. It costs the operator a second try if the first node hangs.
+
+**What is left.** A command that fails with an unknown outcome may still apply once, at any later time.
 
 At first this broke `cluster refuse`, whose second change of the layout was taken for a late copy of its first. `TestAStepThatKillsItsPartitionFailsInItsRun` showed that.

@@ -102,12 +102,27 @@ func callAny[Service, Request, Response any](
 			refusal.OutcomeUnknown = refusal.OutcomeUnknown || mayHaveApplied
 			return response, refusal
 		}
+		if mayHaveApplied && !mayBeCopied(request) {
+			unable = nil
+			break
+		}
 	}
 	if unable != nil {
 		unable.OutcomeUnknown = mayHaveApplied
 		return response, unable
 	}
 	return response, unreached(&api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: silence, OutcomeUnknown: mayHaveApplied})
+}
+
+// mayBeCopied is false of a request that works without the directory, where nothing would refuse a late copy.
+func mayBeCopied(request any) bool {
+	switch r := request.(type) {
+	case *api.VouchAll:
+		return false
+	case *api.Recover:
+		return !r.Confirm
+	}
+	return true
 }
 
 // changes tells whether an operator's request does more than ask.

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"path"
+	"sync/atomic"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -51,6 +55,32 @@ func TestALateCopyOfACommandThatFailedOverChangesNothing(t *testing.T) {
 		settings, err := apiconnect.NewClusterClient(c.Client.At(addr)).Configure(t.Context(), &api.Configure{})
 		if err != nil || settings.StreamRetentionMs != 0 || response.Header.Get("Keelson-Code") != "conflict" {
 			t.Errorf("the late copy gets %s, and leaves the settings %v, %v", response.Status, settings, err)
+		}
+	}
+}
+
+// Nothing would refuse the late copy of these, so the operator must hear that one may be on its way.
+func TestAVouchOrARecoveryThatMayHaveBeenSentGoesToNoSecondNode(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Addrs[0]})
+	var copies atomic.Int32
+	stall := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if call := path.Base(r.URL.Path); call == "Recover" || call == "VouchAll" {
+			copies.Add(1)
+			panic(http.ErrAbortHandler)
+		}
+		node.ServeHTTP(w, r)
+	})
+	first, second := httptest.NewServer(stall), httptest.NewServer(stall)
+	defer first.Close()
+	defer second.Close()
+	addrs := first.Listener.Addr().String() + "," + second.Listener.Addr().String()
+	for _, args := range [][]string{{"recover"}, {"vouch", "--all"}} {
+		err := runCluster(t.Context(), append(args, "--force", "--addr", addrs)...)
+		var refusal *api.Error
+		if n := copies.Swap(0); n != 1 || !errors.As(err, &refusal) || !refusal.OutcomeUnknown {
+			t.Errorf("%s was sent %d times, and gives %v", args[0], n, err)
 		}
 	}
 }
