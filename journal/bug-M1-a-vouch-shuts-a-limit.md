@@ -18,9 +18,13 @@ So each partition numbers the messages that it sends to each slot of another. Af
 At first only a partition that had been vouched for did so. One tester's script then still failed, since its group of one had gone on from the old disk by itself.
 So does one that gets a number again. Its sender has lost the sending, and would return one permit twice, which a tester of this fix saw by reading.
 
+A second vouch can lose the entry by which a partition began to count afresh. Its numbers then looked outdated, and its later gaps were ignored (lead 47).
+So that mark now goes round the ring of partitions until it meets one that has it, and after each vouch every partition that has one sends it to the next.
+
 ## Test
 
 `TestALimitLosesNoRoomAndNoWorkAtAVouch` loses a return, an ask, a grant and the sending of a return, and each fails without the fix. It also demands that the limit holds through a vouch that loses nothing.
+`TestALimitLosesNoRoomAfterAVouchHasLostItsCountingAfresh` is for lead 47.
 
 ## Cost
 

@@ -464,6 +464,53 @@ func TestALimitLosesNoRoomAndNoWorkAtAVouch(t *testing.T) {
 	}
 }
 
+// A vouch can also take back the entry by which a partition began to count afresh.
+func TestALimitLosesNoRoomAfterAVouchHasLostItsCountingAfresh(t *testing.T) {
+	for gateAt := range 2 {
+		for forgetful := range 2 {
+			t.Run(fmt.Sprint(gateAt, forgetful), func(t *testing.T) {
+				f := newFleet(t, 1)
+				gate, jobs, queue, route := f.parts[gateAt], f.parts[1-gateAt], "q", "r"
+				for !gate.owns(queue) {
+					queue += "q"
+				}
+				for !jobs.owns(route) {
+					route += "r"
+				}
+				f.set(&api.Limit{Scope: &api.LimitScope{Queue: queue}, Concurrency: 1})
+				next := func() *api.Ack {
+					t.Helper()
+					f.must(jobs, &api.Push{Queue: queue, Route: route})
+					f.settle()
+					got := f.must(jobs, &api.Pop{Queue: queue, LeaseMs: 3_600_000}).GetPop().GetJobs()
+					if len(got) != 1 {
+						t.Fatalf("the next job is not handed out: %v", f.usages())
+					}
+					return &api.Ack{Lease: got[0].Lease}
+				}
+				loseReturn := func() (jobsBefore, gateBefore *half) {
+					ack := next()
+					old := newHalf(t, gate.slots, gate)
+					gateBefore = newHalf(t, gate.slots, gate)
+					f.must(jobs, ack)
+					f.settle()
+					jobsBefore = newHalf(t, jobs.slots, jobs)
+					f.vouch(gate, old)
+					return jobsBefore, gateBefore
+				}
+				f.settle()
+				if jobsBefore, gateBefore := loseReturn(); f.parts[forgetful] == jobs {
+					f.vouch(jobs, jobsBefore)
+				} else {
+					f.vouch(gate, gateBefore)
+				}
+				loseReturn()
+				next()
+			})
+		}
+	}
+}
+
 func TestAPopAfterMuchOtherWorkHasARecalledJobAskAgain(t *testing.T) {
 	f := pausedQueue(t, 1, 1, 1)
 	f.must(f.parts[0], &api.Push{Queue: "q", Route: "other"})

@@ -14,8 +14,13 @@ import (
 
 type count = viewpb.LimitMessage_Count
 
-// Probe follows a vouch anywhere in the cluster.
-func Probe(tx *state.Tx) { scheduleReminders(tx, tx.Next(), state.Key{byte(sent)}) }
+// Probe follows a vouch anywhere in the cluster. That may have lost the next partition's lossMark, without which its gaps would be ignored.
+func Probe(tx *state.Tx) {
+	scheduleReminders(tx, tx.Next(), state.Key{byte(sent)})
+	if _, ok := tx.Get(gapKey(tx)); ok {
+		passMark(tx)
+	}
+}
 
 func probe(tx *state.Tx, row state.Key) {
 	if last := new(count); tx.Load(row, last) && last.Partition == tx.Config().Partition {
@@ -55,10 +60,13 @@ func countAfresh(tx *state.Tx, mark uint64) {
 	if mark > lossMark(tx) {
 		tx.Put(gapKey(tx), binary.BigEndian.AppendUint64(nil, mark))
 		AskAgain(tx)
+		passMark(tx)
 	}
-	if next := tx.Config().SlotEnd; next < api.Slots {
-		send(tx, next, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Afresh{Afresh: mark}})
-	}
+}
+
+// passMark sends the lossMark on round the ring of partitions. It stops at one that has it, and has passed it on already.
+func passMark(tx *state.Tx) {
+	send(tx, tx.Config().SlotEnd%api.Slots, &viewpb.LimitMessage{Kind: &viewpb.LimitMessage_Afresh{Afresh: lossMark(tx)}})
 }
 
 // lossMark rises whenever the gates have to count afresh: by much at a recovery, and by one at a gap.
