@@ -17,3 +17,4 @@ So may a stale read without a session, if it comes with a new epoch to a replica
 
 **What is left.** An offset that comes without an epoch is still accepted up to the stream's end at its first loss, though it may be from an abandoned history. In that history the reader's next read would have been refused for want of an epoch.
 To refuse it here too would refuse every bare offset for ever after a restore. `docs/http.md` says so.
+No rule can tell the two apart. A reader that has had that offset since before the first loss sends the same bytes, and for it the answer is right. Only the epoch names a history, and the other reader was given one and has dropped it.

@@ -26,7 +26,16 @@ A table now ranks by the latest era in which its holder has applied anything. So
 
 None in format.
 
-## What is left
+## The group goes on by itself
 
-In the case of Z1 the group still needs a recovery, though it lost nothing by that in the test. So the script that first showed it still fails, and Z1 stays a known issue
-(`TestAGroupThatALayoutTakesAVouchedVoterFromGoesOnByItself`). To heal by itself, a vouched replica would have to go on running where the layout no longer wants it. That was not tried.
+At first the group of Z1 still needed a recovery. Now a node runs a replica again that the layout has taken from it, if all of these hold:
+
+- The replica knows of a vouch, and the newest table of members among the layout's hosts is from that vouch's era or a later one, and has a voter on this node.
+- Every host has answered, so none can have a newer table.
+- The history that the vouch gave up has no leader. If it has one, it may have acknowledged writes too, and the folder is [set aside](bug-E2-a-vouch-that-gives-up-a-move.md) as before.
+
+The group then makes the move anew, and only after that is the folder deleted. Such a replica hands the lead to a host, since neither clients nor newcomers call it.
+To Raft it is only a node that has yet to hear of a layout, so no rule of consensus has changed.
+
+`TestAGroupThatALayoutTakesAVouchedVoterFromGoesOnByItself` fails without that. The script that first showed Z1 now passes, with one move and with two.
+The cost is that the group waits while the directory or one of its hosts is down. A node that the layout has removed altogether cannot help, and its group still needs `cluster recover`.

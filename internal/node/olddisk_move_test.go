@@ -168,3 +168,44 @@ func TestAGroupThatALayoutTakesAVouchedVoterFromCanBeRecovered(t *testing.T) {
 	})
 	client.expect(linearizable, "key", "after the vouch")
 }
+
+func TestAGroupThatALayoutTakesAVouchedVoterFromGoesOnByItself(t *testing.T) {
+	t.Parallel()
+	o := newMovedCluster(t, 4, 1)
+	o.Restart(0)
+	o.Restart(1)
+	for i := range 2 {
+		o.Await("the vouch", func() bool {
+			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1))})
+			return err == nil
+		})
+	}
+	connect(t, o.Addrs[:2]...).put("key", "after the vouch")
+	o.Restart(3)
+	o.Await("node 1 to stop its replica", func() bool { return o.replica(0, 1).Role == "" })
+	o.Restart(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := connect(t, o.Addrs[1]).Ask(ctx, &api.Query{Namespace: api.DefaultNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: "key"}}}); err != nil {
+		t.Fatalf("all nodes are up: %v", err)
+	}
+	o.Await("node 1 to delete its replica", func() bool { return len(sure(filepath.Glob(filepath.Join(o.Dir(0), "*partition-1*")))) == 0 })
+	o.Await("nodes 3 and 4 to vote", func() bool { return o.replica(2, 1).TakesPart() && o.replica(3, 1).TakesPart() })
+	o.Stop(1)
+	connect(t, o.Addrs[2:]...).expect(linearizable, "key", "after the vouch")
+}
+
+// The node stops while the directory has no leader, and so before it can have written anything.
+func TestTheTimelineAfterAVouchIsBegunThoughTheNodeHasRestarted(t *testing.T) {
+	t.Parallel()
+	o := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3})}
+	o.Stop(1)
+	o.Stop(2)
+	sure(o.admin(0).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(0))}))
+	before := o.Node(0).Layout()
+	o.Stop(0)
+	for i := range 3 {
+		o.Restart(i)
+	}
+	o.Await("a new timeline", func() bool { return o.Node(1).Layout().Timeline != before.Timeline })
+}

@@ -101,7 +101,7 @@ func (g *group) hasQuorum(s *survey) bool {
 			if !r.Holding.Lost {
 				sound = append(sound, r.MemberId)
 			}
-			if newest == nil || compareTables(r.Holding, newest) > 0 {
+			if newest == nil || CompareTables(r.Holding, newest) > 0 {
 				newest = r.Holding
 			}
 		}
@@ -113,8 +113,8 @@ func (g *group) hasQuorum(s *survey) bool {
 	return isMajority(present, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(present, newest.OldVoters))
 }
 
-// compareTables puts the older first, as the replicas do. One that was given up may have the higher version.
-func compareTables(a, b *api.Holding) int {
+// CompareTables puts the older first, as the replicas do. One that was given up may have the higher version.
+func CompareTables(a, b *api.Holding) int {
 	return cmp.Or(cmp.Compare(a.TableRecoveries, b.TableRecoveries), cmp.Compare(a.TableEra, b.TableEra), cmp.Compare(a.Table, b.Table))
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/replica"
 )
 
 // A node believes only a layout that descends from its own. A layout that is neither a descendant nor an ancestor
@@ -184,17 +185,16 @@ func (m *Member) Divergence() string {
 	return cmp.Or(m.Halted(), others, kept)
 }
 
-// leadersTerm is replicas.Config.LeadersTerm.
-func (m *Member) leadersTerm(ctx context.Context, partition uint32) (term uint64) {
-	layout := m.Layout()
-	for _, status := range m.AskSome(ctx, layout, layout.Partition(partition).Hosts()) {
+// askHosts is replicas.Config.AskHosts.
+func (m *Member) askHosts(ctx context.Context, p *api.Partition) (reports []*api.ReplicaStatus) {
+	for _, status := range m.AskSome(ctx, m.Layout(), p.Hosts()) {
 		for _, r := range status.Replicas {
-			if r.Partition == partition && r.Leads() {
-				term = max(term, r.Term)
+			if r.Partition == p.Id && r.Role != string(replica.RoleStopped) {
+				reports = append(reports, r)
 			}
 		}
 	}
-	return term
+	return reports
 }
 
 // nameSome keeps a message short, however many addresses there are.

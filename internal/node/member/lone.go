@@ -153,6 +153,7 @@ func (m *Member) branch(ctx context.Context) error {
 		return err
 	}
 	m.SetLayout(layout)
+	m.mustBranch.Store(false)
 	return m.SaveLayout() // Otherwise, after a kill, the node would believe the other history.
 }
 
@@ -185,6 +186,12 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
 		alone := isDirectory && mayHaveOneVoter(m.Layout().Partition(directory.ID))
 		if alone {
 			m.lone.vouched.Store(true)
+		}
+		if isDirectory {
+			m.mustBranch.Store(true) // After a kill, the replica would not tell that it had been vouched for.
+			if err := m.SaveLayout(); err != nil {
+				return fmt.Errorf("save that the directory is vouched for: %w", err)
+			}
 		}
 		err := hosted.Vouch(ctx)
 		if err == nil && alone {

@@ -75,6 +75,8 @@ type Member struct {
 	lone     loneVoters
 	// vouches is signalled when an operator has vouched for a replica of the directory that has peers.
 	vouches chan struct{}
+	// mustBranch is that of nodepb.Identity.
+	mustBranch atomic.Bool
 	disk    diskProbe
 
 	detours *detour.Table
@@ -109,6 +111,11 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.savedVersion.Store(identity.Layout.Version)
 	m.halted.Store(&identity.Halted)
 	m.lone.current.Store(cfg.Founded)
+	if identity.MustBranch {
+		m.mustBranch.Store(true)
+		m.lone.vouched.Store(true)
+		signal(m.vouches)
+	}
 	if identity.Halted != "" {
 		cfg.Logger.Error(identity.Halted)
 	}
@@ -117,7 +124,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Gateway.Now = cfg.Now
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
-		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, LeadersTerm: m.leadersTerm, Network: measured{m},
+		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})

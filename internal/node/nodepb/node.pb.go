@@ -28,7 +28,9 @@ type Identity struct {
 	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Layout *api.Layout            `protobuf:"bytes,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Why the node runs no replica until an operator says so, or empty.
-	Halted        string `protobuf:"bytes,3,opt,name=halted,proto3" json:"halted,omitempty"`
+	Halted string `protobuf:"bytes,3,opt,name=halted,proto3" json:"halted,omitempty"`
+	// An operator has vouched for its replica of the directory, and it has yet to begin a timeline for that.
+	MustBranch    bool `protobuf:"varint,4,opt,name=must_branch,json=mustBranch,proto3" json:"must_branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *Identity) GetHalted() string {
 		return x.Halted
 	}
 	return ""
+}
+
+func (x *Identity) GetMustBranch() bool {
+	if x != nil {
+		return x.MustBranch
+	}
+	return false
 }
 
 type Reservation struct {
@@ -658,11 +667,13 @@ var File_internal_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"b\n" +
+	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"\x83\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
 	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
-	"\x06halted\x18\x03 \x01(\tR\x06halted\"R\n" +
+	"\x06halted\x18\x03 \x01(\tR\x06halted\x12\x1f\n" +
+	"\vmust_branch\x18\x04 \x01(\bR\n" +
+	"mustBranch\"R\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12\x16\n" +
 	"\x06staged\x18\x02 \x03(\rR\x06staged\x12\x17\n" +

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/replica"
 )
@@ -56,8 +60,9 @@ func (s *Set) SetAside() string {
 func (s *Set) settle(ctx context.Context) (strays []uint32, unborn bool, err error) {
 	err = s.inTurn(ctx, func() error {
 		layout, halted := s.cfg.Layouts.Layout(), s.cfg.Layouts.Halted() != ""
+		maps.DeleteFunc(s.recalled, func(id uint32, _ bool) bool { return !s.unwanted(layout, id) })
 		for id := range s.running {
-			if halted || s.unwanted(layout, id) {
+			if halted || s.unwanted(layout, id) && !s.recalled[id] {
 				s.stop(id)
 			}
 		}
@@ -135,10 +140,14 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 	if _, err := s.cfg.Layouts.FetchLayout(asking); err != nil {
 		return fmt.Errorf("ask the directory whether the replicas of partitions %v may go: %w", strays, err)
 	}
-	folder, terms := s.cfg.Folder, map[uint32]uint64{}
+	folder, groups := s.cfg.Folder, map[uint32]leftGroup{}
 	for _, id := range strays {
-		if replica.VouchedSince(folder.FS, folder.ReplicaDir(id), 0) {
-			terms[id] = s.cfg.LeadersTerm(ctx, id)
+		if s.recalled[id] || replica.VouchedSince(folder.FS, folder.ReplicaDir(id), 0) {
+			groups[id] = s.askGroup(ctx, id)
+		}
+		// Clients and newcomers call only the layout's hosts, so one of those must lead.
+		if hosted, g := s.Get(id), groups[id]; hosted != nil && g.needsStray && g.term == 0 {
+			_ = hosted.HandOverTo(ctx, g.furthest) // Mostly it does not lead. Otherwise this is tried again.
 		}
 	}
 	return s.inTurn(ctx, func() (err error) {
@@ -149,12 +158,65 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 		for _, id := range strays {
 			// A node that was removed keeps what it has, which may be the last copy of something.
 			if ctx.Err() == nil && s.cfg.Layouts.Halted() == "" && s.unwanted(s.cfg.Layouts.Layout(), id) {
-				s.stop(id)
-				err = errors.Join(err, s.dismiss(id, terms[id]))
+				err = errors.Join(err, s.dismissOrRecall(id, groups[id]))
 			}
 		}
 		return err
 	})
+}
+
+// leftGroup is what a partition's hosts say, for a stray that knows of a vouch.
+type leftGroup struct {
+	// term is that of its leader, or 0.
+	term uint64
+	// needsStray says that the history which the vouch began has yet to leave this node.
+	needsStray bool
+	// furthest is the host with that history's newest table of members.
+	furthest uint32
+	// allAnswered says that no host can have a newer table of members than those that were seen.
+	allAnswered bool
+}
+
+// askGroup leaves a history that the vouch gave up alone if that has a leader, since it may have acknowledged writes too.
+func (s *Set) askGroup(ctx context.Context, id uint32) (g leftGroup) {
+	p, folder := s.cfg.Layouts.Layout().Partition(id), s.cfg.Folder
+	if p == nil {
+		return g
+	}
+	missesVouch := func(term uint64) bool { return replica.VouchedSince(folder.FS, folder.ReplicaDir(id), term) }
+	reports := s.cfg.AskHosts(ctx, p)
+	g.allAnswered = len(reports) == len(p.Hosts())
+	var newest *api.ReplicaStatus
+	for _, r := range reports {
+		if r.Leads() {
+			g.term = max(g.term, r.Term)
+		}
+		if r.Holding != nil && (newest == nil || placement.CompareTables(r.Holding, newest.Holding) > 0) {
+			newest = r
+		}
+	}
+	table := newest.GetHolding()
+	if table == nil || table.TableRecoveries != p.Recoveries || missesVouch(table.TableEra<<format.EraBits) || g.term != 0 && missesVouch(g.term) {
+		return g
+	}
+	isHere := func(member uint64) bool { return replica.NodeID(member) == s.cfg.Node }
+	g.furthest = replica.NodeID(newest.MemberId)
+	g.needsStray = slices.ContainsFunc(slices.Concat(table.Voters, table.OldVoters), isHere) || s.recalled[id] && newest.Placed < p.Placed
+	return g
+}
+
+// dismissOrRecall needs a turn.
+func (s *Set) dismissOrRecall(id uint32, g leftGroup) error {
+	if !g.needsStray && (g.term != 0 || !s.recalled[id]) {
+		delete(s.recalled, id)
+		s.stop(id)
+		return s.dismiss(id, g.term)
+	}
+	if g.allAnswered {
+		s.recalled[id] = true
+		s.start(id)
+	}
+	return fmt.Errorf("a vouch has given up a move of partition %d, whose replica is kept until the group has moved again", id)
 }
 
 // dismiss takes a stray's folder away. term is that of its group's leader, or 0 if that is not known.

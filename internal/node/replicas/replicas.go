@@ -81,8 +81,8 @@ type Config struct {
 	MayRebuild func(ctx context.Context, partition uint32, damaged *hosting.Hosted, found time.Time) bool
 	// HoldLoneVoter is that of replica.Config, for any partition.
 	HoldLoneVoter func(partition uint32, known *replica.Placement) string
-	// LeadersTerm asks a partition's nodes for the term of its leader. It is 0 if none leads.
-	LeadersTerm func(ctx context.Context, partition uint32) uint64
+	// AskHosts gives the statuses of a partition's open replicas on those of its hosts that answer.
+	AskHosts func(context.Context, *api.Partition) []*api.ReplicaStatus
 	// HoldsNothing is that of replica.Config.
 	HoldsNothing func(node uint32) bool
 }
@@ -94,6 +94,7 @@ type Config struct {
 //   - A folder that the layout knows and does not want is a stray. It is deleted only once the
 //     directory itself has said so, since a node's own layout can be older than its folders.
 //     If it knows of a vouch that its group does not, it is set aside instead, since it has what was written after that.
+//   - A stray runs again if a vouch has given up the move that took it away, until its group has made that move anew.
 //
 // Replicas are started, stopped and deleted only in a turn, and turns never overlap.
 type Set struct {
@@ -106,6 +107,8 @@ type Set struct {
 	// turn is full during a turn.
 	turn      chan struct{}
 	witnesses map[uint32]*witness.File
+	// recalled are the strays that run. Only Keep's goroutine uses it.
+	recalled map[uint32]bool
 
 	setAside atomic.Pointer[string]
 
@@ -119,6 +122,7 @@ func New(cfg Config) *Set {
 	return &Set{
 		cfg: cfg, blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
+		recalled: map[uint32]bool{},
 	}
 }
 
