@@ -28,3 +28,25 @@ func (l *Layout) DescendsFrom(other *Layout) bool {
 func (l *Layout) HasForgotten(version uint64) bool {
 	return len(l.GetAncestors()) == MaxAncestors && version < l.Ancestors[0].Version
 }
+
+// VersionLeap takes a recovery's layout past all that a lost directory can have made.
+const VersionLeap = 1_000_000
+
+// RecoveredFrom is 0 unless the layout is the very one with which the directory was recovered. It is then the version of the
+// layout that the recovery started from. The heir's log may hold later settings, which the next layout takes over.
+func (l *Layout) RecoveredFrom() uint64 {
+	if l.Version != l.Recovered {
+		return 0
+	}
+	version := l.Version
+	for _, a := range slices.Backward(l.Ancestors) { // The recovery may have been repeated.
+		if version < a.Version+VersionLeap {
+			break
+		}
+		version = a.Version
+	}
+	if version == l.Version {
+		return 0
+	}
+	return version
+}

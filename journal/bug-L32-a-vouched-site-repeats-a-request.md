@@ -15,4 +15,8 @@ A request with the name was therefore sent after the vouch, and no lost entry ca
 **Cost.** After each vouch, the requests that a partition sends to that site before the first answer comes take one more attempt, however much later that is. Format: a field in requests, outcomes and probes,
 and in a partition's head about 20 bytes for each site that it knows to have had a vouch.
 
-**Relatives.** K16's rules for a next attempt at *another* site still go by recoveries alone. If a vouch brings back a deposed leader's success there, the run is paused. That was read from the code, and not reproduced.
+**Still open.** K16's rules for a next attempt at *another* site go by recoveries alone. If a vouch brings back a deposed leader's success at the first site, both attempts have effects. The run is paused, and the reason says so.
+`TestAVouchForADeposedLeaderDoesNotApplyAStepThatWentElsewhereTwice` is expected to fail.
+
+No rule in the views can mend it: the old entry is applied before the first entry that tells of the vouch, and the other attempt may be recorded long before. The vouched replicas would have to drop their unconfirmed entries, as an overtaken heir does.
+They must not do so always, since a vouch for current disks would then lose acknowledged writes. So they would have to ask home, which may itself be waiting for the vouch, and then all cut their logs before any of them votes. That is a change to consensus, and was not built.

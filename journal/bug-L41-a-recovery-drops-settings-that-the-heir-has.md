@@ -16,5 +16,9 @@ A layout of another history is not used.
 
 **Cost.** One more sync on each node for a change of the settings, and one more layout after such a recovery.
 
-**Relatives.** These were read from the code. Between the recovery and the salvage, which is about one election, the older settings and tokens are in force. Later changes of nodes, partitions, the number of replicas
+**Until the salvage,** which takes about one election, the recovery's layout has the older settings. A partition took them, and an old retention deleted records that the later one was meant to keep.
+Now a partition that has later settings than the recovery started from keeps them until the next layout, and under the recovery's own layout no retention of the cluster moves on.
+`TestTheLayoutOfARecoveredDirectoryDeletesNothingBeforeTheSalvage` fails without that. Clean-up therefore waits until the recovered directory has written a layout, as it does while the directory is down.
+
+**Relatives.** These were read from the code. A revoked token is good until the salvage, but only if no surviving node had confirmed the revocation, which the command says. Later changes of nodes, partitions, the number of replicas
 and the format are still not taken from the log, since the recovery has decided on the layout without them. Its report says that changes may be lost.

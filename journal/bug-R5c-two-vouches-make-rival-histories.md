@@ -44,9 +44,21 @@ If a holder has rebooted, it waits for all its peers, and a rival never answers.
 - Once a group has had a vouch, each of its messages is about 15 bytes longer for each era, up to eight. That was not timed.
 - Messages and the state's row have a new field.
 
+## More than eight vouches
+
+A lineage names only eight eras. If the first history had had more, the second's era could be older than all that it named, and was taken for one of its ancestors. The writes of the second were then given up, as at first.
+
+Now a full lineage that shares no start with another counts as lacking all of the other's. That only makes more pairs rivals, and rivals only wait for each other, so the argument above stands.
+Raft is hindered only for a replica that has missed eight vouches in a row. Each of those has fenced it, so it had to be rebuilt anyway. It now keeps its folder as `diverged-…`, and counts as silent until the group has a leader.
+A lineage of which no start is committed is left out, since such starts are replaced like any entry.
+
+`TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany` fails without that, and is the test for the mutant `forgotten-era-is-an-ancestor`. `TestANodeThatHasMissedManyVouchesIsRebuilt` has the harmless case.
+Both run on simulated disks and networks. The whole-cluster simulator has no story with so many vouches.
+
 ## Relatives
 
 These were read from the code, and not reproduced.
 
-- A vouch from before a group's last eight eras, or from before this fix, is in no lineage. The clocks still order that.
+- A vouch from before this fix is in no lineage, and nothing on the disks could put it there. The clocks still order that.
 - An empty replica, or one that knows of neither vouch, is nobody's rival. It can pass on a table of members from the other history, which may stop the group until an operator acts.
+  That is a wait: a table carries no entries, and a replica that it removes keeps its folder until a leader with a majority takes it in.

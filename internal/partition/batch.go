@@ -145,11 +145,16 @@ func (p *Partition) ProposedBytes() (bytes int) {
 // newConfig is what the layout says about this partition, if the views don't know that yet.
 func (l *leader) newConfig() *viewpb.Config {
 	known := l.views.Config()
-	if max(l.layout.Configured, 1) <= known.LayoutVersion && known.Partition == l.id {
+	configured, version, settings := max(l.layout.Configured, 1), l.layout.Version, l.layout.Settings
+	if base := l.layout.RecoveredFrom(); base != 0 && known.LayoutVersion > base {
+		// The partition has later settings than the recovery, and keeps them until the next layout, which may bring them back.
+		configured, version, settings = version-1, version-1, known.Settings
+	}
+	if configured <= known.LayoutVersion && known.Partition == l.id {
 		return nil
 	}
 	config := &viewpb.Config{
-		LayoutVersion: l.layout.Version, Partition: l.id, Settings: l.layout.Settings,
+		LayoutVersion: version, Partition: l.id, Settings: settings,
 		Recovered: l.layout.Recovered, ClusterId: l.layout.ClusterId, RestoredMs: l.layout.RestoredMs,
 	}
 	if known.LayoutVersion == 0 {

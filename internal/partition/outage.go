@@ -27,7 +27,15 @@ type settingsCheck struct {
 func (p *Partition) FetchLayoutWith(fetch func(done func(error))) { p.fetchLayout = fetch }
 
 func (l *leader) knowsSettingsAt(ms int64) bool {
-	return l.fetchLayout == nil || ms <= max(l.settings.knownUntilMs, l.views.SettingsKnownUntil())
+	return l.fetchLayout == nil || ms <= max(l.confirmedUntil(), l.views.SettingsKnownUntil())
+}
+
+// confirmedUntil is 0 while a recovered directory has yet to take over the settings that its heir's log has.
+func (l *leader) confirmedUntil() int64 {
+	if l.layout.RecoveredFrom() != 0 {
+		return 0
+	}
+	return l.settings.knownUntilMs
 }
 
 // checkSettings is called before each entry, and at each tick. It asks only after an entry or an outage, or for a chore that is due.
@@ -68,5 +76,5 @@ func (l *leader) settingsKnownUntil(entry *viewpb.Entry) int64 {
 	case entry.Config == nil && l.newConfig() != nil: // A split or a cut carries no config.
 		return 1
 	}
-	return max(l.settings.knownUntilMs, 1)
+	return max(l.confirmedUntil(), 1)
 }

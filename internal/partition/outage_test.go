@@ -130,3 +130,29 @@ func TestAPartitionThatWaitsForTheDirectoryMakesNoEntriesForItsChores(t *testing
 		t.Fatalf("it has made %d entries", entries)
 	}
 }
+
+// The retention was lifted in a layout that only the log of the directory's heir has. The first write after the recovery brings that back.
+func TestTheLayoutOfARecoveredDirectoryDeletesNothingBeforeTheSalvage(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		d := newRetainingDesk(t)
+		base := d.version
+		if heard {
+			d.retain(0)
+			d.serve(2 * time.Minute)
+		}
+		settings := api.DefaultSettings()
+		settings.StreamRetentionMs = time.Minute.Milliseconds()
+		d.version = base + api.VersionLeap
+		d.p.SetLayout(&api.Layout{
+			Version: d.version, Configured: d.version, Recovered: d.version, Ancestors: []*api.Ancestor{{Version: base}},
+			Settings: settings, Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}},
+		})
+		d.serve(2 * time.Minute)
+		d.retain(0)
+		d.serve(time.Second)
+		want(t, "the record is kept", d.hasRecord(), true)
+		d.retain(time.Minute)
+		d.serve(10 * time.Second)
+		want(t, "it is kept under a retention that was meant", d.hasRecord(), false)
+	}
+}

@@ -63,10 +63,15 @@ func areRivals(a, b *replicapb.Lineage) bool {
 }
 
 // ownEras lists the starts that l has and other is known to lack, and tells whether the first of them is committed.
+//
+// If other has dropped its oldest starts and shares none with l, nothing shows that it descends from l. So it counts as lacking them all.
 func ownEras(l, other *replicapb.Lineage) (own []position, committed bool) {
+	shared := func(start *replicapb.Position) bool {
+		return slices.ContainsFunc(other.GetStarts(), func(p *replicapb.Position) bool { return positionOf(p) == positionOf(start) })
+	}
+	unrelated := len(other.GetStarts()) == maxEras && other.Uncommitted < maxEras && !slices.ContainsFunc(l.GetStarts(), shared)
 	for i, start := range l.GetStarts() {
-		same := func(p *replicapb.Position) bool { return positionOf(p) == positionOf(start) }
-		if eraOf(start.GetTerm()) > other.GetBefore() && !slices.ContainsFunc(other.GetStarts(), same) {
+		if unrelated || eraOf(start.GetTerm()) > other.GetBefore() && !shared(start) {
 			own, committed = append(own, positionOf(start)), committed || i+int(l.Uncommitted) < len(l.Starts)
 		}
 	}

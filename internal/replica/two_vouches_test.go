@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -134,4 +135,46 @@ func TestRivalHistoriesWaitForAnOperatorAfterAPowerCut(t *testing.T) {
 		g.requireNode1Rebuilt()
 		g.kill(g.ids...)
 	}
+}
+
+// Node 1's lineage no longer goes back to the era that the second history begins in.
+func TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.vouchTwice(-time.Hour, func() {
+		for range 9 {
+			g.powerCut(1, 2)
+			g.start(1, 2)
+			g.Run(5 * time.Second)
+			g.vouch(1, 2)
+			g.write(1)
+		}
+		g.kill(1)
+	})
+	g.write(5)
+	g.start(1)
+	g.Run(10 * time.Second)
+	g.requireNode1Rebuilt()
+}
+
+func TestANodeThatHasMissedManyVouchesIsRebuilt(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	for _, ids := range slices.Concat([][]uint32{{1, 2}}, slices.Repeat([][]uint32{{2, 3}}, 9)) {
+		g.powerCut(g.running()...)
+		g.start(ids...)
+		g.Run(5 * time.Second)
+		g.vouch(ids...)
+		g.write(1)
+		if ids[0] == 1 {
+			g.start(3)
+			g.await("node 3 to be rebuilt", func() bool { return !g.isFounder(3) && g.status(3).Member != 0 })
+			g.awaitVoters(1, g.ids...)
+			g.write(1)
+			g.Run(5 * time.Second)
+		}
+	}
+	g.start(1)
+	g.await("node 1 to be rebuilt", func() bool { return !g.isFounder(1) && g.status(1).Member != 0 })
+	g.awaitVoters(2, g.ids...)
+	g.write(1)
+	g.settle()
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // VersionLeap takes a layout past all that a lost directory can have made.
-const VersionLeap = 1_000_000
+const VersionLeap = api.VersionLeap
 
 // Recover finds the groups that have lost their majority, and the heir of each. If the wish is confirmed,
 // it edits the layout to say so, version and all. It needs a status for every node, and the newest layout

@@ -105,6 +105,9 @@ var bugs = []bug{
 	{"higher-era-wins", []edit{
 		{"internal/replica/replica.go", "case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):", "case false:"},
 	}},
+	{"forgotten-era-is-an-ancestor", []edit{
+		{"internal/replica/lineage.go", "if unrelated || ", "if unrelated && false || "},
+	}},
 	{"overtaken-heir-keeps-all", []edit{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
@@ -246,6 +249,7 @@ var pointedTests = map[string]pointedTest{
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
 	"reader-names-no-leader":          {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"terms-share-numbers":             {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
+	"forgotten-era-is-an-ancestor":    {"./internal/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
