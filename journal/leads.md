@@ -53,16 +53,11 @@ Testers left these later, mostly from reading the fixes.
 | 42 | A halted node that is first in `--addr` answers `cluster status` for the side that was given up. | Real, and [fixed](bug-L42-a-halted-node-is-asked-last.md). |
 | 43 | `cluster wait` ignores a cut link between two followers. | Real, and [fixed](bug-L43-a-wait-tries-the-links.md). |
 | 44 | A node that returns after a vouch causes a false report that states differ. | Reproduced, and [fixed](bug-L44-digests-of-two-histories.md). |
+| 45 | A late copy of `cluster vouch` or `cluster recover` can still apply ([J6](bug-J6-a-late-copy-of-a-command.md)). | Reproduced, and fixed: the command line sends neither to a second node. |
+| 46 | A node that is killed between a vouch for the directory and its new timeline never begins one ([E2](bug-E2-a-vouch-that-gives-up-a-move.md)). | Reproduced, and fixed. |
+| 47 | A partition that loses its limits' mark in a second vouch has later gaps ignored ([M1](bug-M1-a-vouch-shuts-a-limit.md)). | Reproduced, and fixed. |
+| 48 | Nodes that a recovery gives up keep their keys, and an empty node knows of no revoked key. | Both are true by reading, and break no promise: [security.md](../docs/security.md) says so. The two sides of a recovery [must be able to call each other](bug-L26-a-removed-nodes-key-is-revoked.md), and an empty node has no list to go by, and no data. |
 | 49 | The probe of a disk takes any error but EIO for a working disk. | Reproduced, and [fixed](bug-L49-a-probe-that-proved-too-little.md). |
 | 50 | The time-outs of `http.Client` and `net.Dialer` inside a Go step can be overrun. | Both reproduced, and [fixed](bug-L50-the-time-outs-of-the-network.md). |
 | 51 | A `toJSON` that is an arrow function in a base class passes TypeScript's check. `Get` panicked once on a struct that embeds `*big.Float`. | Both reproduced, and [fixed](bug-L51-methods-that-come-from-elsewhere.md). |
-
-These were noted while fixes were made or tested, and have not been tried yet.
-
-| lead | the suspicion |
-|---|---|
-| 45 | A late copy of `cluster vouch` or `cluster recover` can still apply ([J6](bug-J6-a-late-copy-of-a-command.md)). |
-| 46 | A node that is killed between a vouch for the directory and its new timeline never begins one ([E2](bug-E2-a-vouch-that-gives-up-a-move.md)). |
-| 47 | A partition that loses its limits' mark in a second vouch has later gaps ignored ([M1](bug-M1-a-vouch-shuts-a-limit.md)). |
-| 48 | Nodes that a recovery gives up keep their keys, and an empty node knows of no revoked key. |
-| 52 | A clock that was ahead at one vouch lowers the shown index at a later one for older disks. That was seen once, with a set clock. |
+| 52 | A clock that was ahead at one vouch lowers the shown index at a later one for older disks. That was seen once, with a set clock. | Real, and [no rule can prevent it](bug-ZZ1-a-disk-from-before-a-recovery.md#what-no-rule-can-close). It is part of the known issue ZZ1. |

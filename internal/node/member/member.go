@@ -77,7 +77,7 @@ type Member struct {
 	vouches chan struct{}
 	// mustBranch is that of nodepb.Identity.
 	mustBranch atomic.Bool
-	disk    diskProbe
+	disk       diskProbe
 
 	detours *detour.Table
 	// tunnels counts those of other nodes that lead through this one.
