@@ -34,6 +34,9 @@ The floods ran for 14 to 20 s against 128 partitions, with all nodes and 1,000 b
 | `spread-puts` | 3 | up to 431 | all answered, within 2.6 s |
 | `spread-records` | 3 | up to 485 | all answered, within 2.5 s, and values of 1 MiB within 8.3 s |
 
+Under each of the other 22 kinds, for 10 s, one such node grew by at most 557 MiB, and answered everything within 2.7 s.
+One run of `spread-puts` for two minutes grew it by 1,072 MiB, to a peak of 1,488 MiB, which is a little over the aim of 1 GiB. About 650 MiB were in use near its end, and everything was answered within 1.6 s.
+
 ## Cost
 
 A flush of over 256 KiB syncs Pebble's manifest once more. A node with many busy partitions flushes more often, and takes large writes no faster than it can flush them.
