@@ -38,6 +38,8 @@ If every node of the placement is ready, those. Until then the group keeps its s
 dead first. So a target that never comes holds up no other, and a group of one never becomes a group of two. No step may lower the number of
 voters that keep up, except to the new size: five do not shrink onto three of which one is dead.
 
+A member keeps up if it has all that was applied 100 ms ago, or [trails steadily by less than 2.5 s](bug-AA3-a-slow-learner-gets-no-vote.md).
+
 A learner that has been silent for 10 s, or whose node has left the placement, is dropped.
 
 ## Why arriving takes an entry of its own

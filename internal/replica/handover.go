@@ -9,9 +9,9 @@ import (
 // there is none. Proposals are refused until it has, or for about 600 ms.
 func (r *Replica) HandOver() bool { return r.handOverAmong(func(*peer) bool { return true }) }
 
-// HandOverTo is HandOver to the voter on one node. It is false unless that voter keeps up.
+// HandOverTo is HandOver to the voter on one node. It is false unless that voter is level with the leader.
 func (r *Replica) HandOverTo(node NodeID) bool {
-	return r.handOverAmong(func(p *peer) bool { return nodeOf(p.id) == node && slices.Contains(r.leader.keepingUp, p.id) })
+	return r.handOverAmong(func(p *peer) bool { return nodeOf(p.id) == node && slices.Contains(r.leader.level, p.id) })
 }
 
 func (r *Replica) handOverAmong(chosen func(*peer) bool) bool {

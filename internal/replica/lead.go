@@ -19,9 +19,10 @@ type leader struct {
 	readCount uint64
 	barriers  int // in unsent and reads
 
-	// A member keeps up if, at each call of tendMembers, it has all that was applied at the call before.
-	keepingUp []uint64
-	caughtUp  uint64 // the index that it must have at the next call
+	// A member is level if, at each call of tendMembers, it has all that was applied at the call before.
+	// It keeps up if it is level, or trails steadily (pursuit).
+	level, keepingUp []uint64
+	caughtUp         uint64 // the index that it must have at the next call
 }
 
 // Propose logs data, which it copies. If Apply gets the returned index before
@@ -82,8 +83,9 @@ func (r *Replica) followLeadership() {
 		l.term = r.term
 		for _, p := range r.peers {
 			p.heardAt, p.applied, p.knows = r.ticks, 0, 0 // one that died is not to be handed the lead
+			p.pursuit = pursuit{}
 		}
-		l.keepingUp, r.clock.heard = nil, false
+		l.level, l.keepingUp, r.clock.heard = nil, nil, false
 		r.clock.round = clockRound{} // No answer from an earlier term counts.
 		r.askClocks()
 	}

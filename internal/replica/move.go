@@ -45,12 +45,44 @@ func (r *Replica) admit(node NodeID, ticket uint64) {
 	}
 }
 
+// steadyRounds gives a member that is still gaining on the leader the time to come near.
+const steadyRounds = 3
+
+// pursuit times a member in rounds, as section 4.2.1 of the Raft thesis does. A round ends when the member has all that was
+// applied at its start. Under load, one with a slow disk or a far link is never level with the leader, but its rounds stay short.
+type pursuit struct {
+	target uint64 // 0 before the first round
+	began  int64
+	took   int64 // the ticks of the last round
+	timely int   // the rounds in a row that took less time than a stalled disk does
+}
+
+func (p *pursuit) follow(match, applied uint64, now int64) {
+	if match < p.target {
+		return
+	}
+	if p.took = now - p.began; p.target != 0 && p.took < handOverTicks {
+		p.timely++
+	} else {
+		p.timely = 0
+	}
+	p.target, p.began = applied, now
+}
+
+// isSteady is false as soon as a round outlasts the one before, so a member that stops is not counted on for long.
+func (p *pursuit) isSteady(now int64) bool { return p.timely >= steadyRounds && now-p.began < p.took }
+
 // tendMembers takes the next step toward one voter on each node of the placement.
 func (r *Replica) tendMembers(progress []progress) {
 	l := &r.leader
-	l.keepingUp = append(l.keepingUp[:0], r.home.member)
+	l.level, l.keepingUp = l.level[:0], append(l.keepingUp[:0], r.home.member)
 	for _, p := range progress {
-		if r.ticks-p.heardAt < electionTicks && p.match >= l.caughtUp {
+		p.pursuit.follow(p.match, r.applied.index, r.ticks)
+		heard, level := r.ticks-p.heardAt < electionTicks, p.match >= l.caughtUp
+		if heard && level {
+			l.level = append(l.level, p.id)
+		}
+		if heard && (level || p.pursuit.isSteady(r.ticks)) {
 			l.keepingUp = append(l.keepingUp, p.id)
 		}
 	}

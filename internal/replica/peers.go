@@ -15,6 +15,7 @@ type peer struct {
 	acked    uint64 // the index in its last acknowledgment
 	knows    uint32 // the newest format, as of the same
 	learner  bool
+	pursuit  pursuit
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
 	snapshot *outgoing
 	// snapshotBytes is the size of the last that was made for it, until it has caught up.

@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
@@ -50,4 +52,50 @@ func TestALateAnswerMakesNoMajorityOfClocksThatWereWrongInTurn(t *testing.T) {
 	fast := virtual.Epoch.Add(g.Now() + time.Hour).UnixMicro()
 	g.deliver(2, 1, &replicapb.Message{Clock: &replicapb.Clock{Round: late, Wall: &fast}})
 	g.Run(time.Second)
+}
+
+func TestASlowLearnerGetsItsVoteUnderLoad(t *testing.T) {
+	for name, slowDown := range map[string]func(*group){
+		"link": func(g *group) { g.setRoundTrip(300 * time.Millisecond) },
+		"disk": func(g *group) { g.procs[3].slowLog = 400 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t, 1, 3)
+			g.write(5)
+			g.Node(3).SwapDisk(nil)
+			g.start(3)
+			g.Run(time.Millisecond)
+			slowDown(g)
+			defer g.load(10 * time.Millisecond)()
+			g.await("a learner", func() bool { return g.status(3).Role == replica.RoleLearner })
+			g.await("its vote", func() bool { return g.status(3).Role == replica.RoleFollower && len(g.status(3).Members) == 3 })
+			g.kill(2)
+			g.write(5)
+		})
+	}
+}
+
+// The lead has to go to a member that is never level with the leader while that takes writes.
+func TestAGroupMovesOntoASlowDiskUnderLoad(t *testing.T) {
+	g := newGroup(t, 1, 1)
+	g.write(5)
+	g.place(2)
+	g.Run(time.Millisecond)
+	g.procs[2].slowLog = 500 * time.Millisecond
+	defer g.load(10 * time.Millisecond)()
+	g.arrive()
+	g.write(5)
+}
+
+func TestALearnerThatTrailsByManySecondsGetsNoVote(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.place(1, 2, 4)
+	g.Run(time.Millisecond)
+	g.procs[4].slowLog = 3 * time.Second
+	defer g.load(20 * time.Millisecond)()
+	g.await("a learner", func() bool { return g.status(4).Role == replica.RoleLearner })
+	if g.RunUntil(30*time.Second, func() bool { return slices.Contains(g.voters(1), 4) }) {
+		t.Fatal("it has taken the seat of a sound voter")
+	}
 }
