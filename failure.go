@@ -356,8 +356,9 @@ func sameData(part, back reflect.Value, seen map[[2]any]bool) bool {
 		seen[pair] = true
 		return sameData(part.Elem(), back.Elem(), seen)
 	case reflect.Struct:
+		ignoresHidden := isMessage(t) || isOpaque && part.CanInterface() && checkSameJSON(part, withLeftOutFields(back, part)) == nil
 		for field, value := range part.Fields() {
-			isBookkeeping := !field.IsExported() && isMessage(t)
+			isBookkeeping := !field.IsExported() && ignoresHidden
 			if !isNoData(field) && !isBookkeeping && !sameData(value, back.FieldByIndex(field.Index), seen) {
 				return false
 			}
@@ -382,6 +383,19 @@ func sameData(part, back reflect.Value, seen map[[2]any]bool) bool {
 	default:
 		return part.Comparable() && part.Equal(back)
 	}
+}
+
+// withLeftOutFields copies a struct that has been read back, and gives it those fields of the original that are left out on purpose.
+// If that is written as the original is, then the type's own marshaler has no use for the unexported fields that differ.
+func withLeftOutFields(back, original reflect.Value) reflect.Value {
+	whole := reflect.New(back.Type()).Elem()
+	whole.Set(back)
+	for field, value := range original.Fields() {
+		if field.IsExported() && field.Tag.Get("json") == "-" {
+			whole.FieldByIndex(field.Index).Set(value)
+		}
+	}
+	return whole
 }
 
 // marshalWithoutErrors leaves out the errors within some details. They come back as failures, and each is checked by itself.

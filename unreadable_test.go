@@ -151,6 +151,19 @@ func (e *statusError[T]) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"status": e.Status, "message": e.Error()})
 }
 
+// tracedError is a statusError with a field that its marshaler has no use for.
+type tracedError[T any] struct {
+	Status T     `json:"status"`
+	Err    error `json:"-"`
+	stack  []uintptr
+}
+
+func (e *tracedError[T]) Error() string { return "status: " + e.Err.Error() }
+
+func (e *tracedError[T]) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"status": e.Status, "message": e.Error()})
+}
+
 // partialError writes only its message, and so loses whatever its other fields hold.
 type partialError struct {
 	Shown  int
@@ -208,6 +221,8 @@ func TestAnErrorIsRecordedOnlyIfItsFieldsComeBack(t *testing.T) {
 		"that with such a field in a list":      {&statusError[[]*writtenCents]{[]*writtenCents{{500}}, cause}, false},
 		"that with such a field in a map":       {&statusError[map[int]writtenCents]{map[int]writtenCents{1: {500}}, cause}, false},
 		"that with a field that hides its data": {&statusError[struct{ cents int }]{struct{ cents int }{500}, cause}, false},
+		"that with a stack":                     {&tracedError[int]{402, cause, []uintptr{1}}, true},
+		"that with a stack, and a field lost":   {&tracedError[writtenCents]{writtenCents{500}, cause, []uintptr{1}}, false},
 		"a marshaler that drops the left-out":   {&partialError{Note: "a"}, true},
 		"one that drops an exported field":      {&partialError{Shown: 1}, false},
 		"one that drops an unexported field":    {&partialError{hidden: 1}, false},

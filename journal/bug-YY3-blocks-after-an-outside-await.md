@@ -10,7 +10,7 @@ Found by a tester of the fix for [I1](bug-I1-an-await-before-the-blocking-part.m
 
 **Fix.** While a process holds a lease, a promise hook asks for a tick after each run of microtasks. There, and when a handler ends, the SDK looks at how long this turn of the loop has taken. From a tenth of a lease on, it hands each renewal that is due to a worker thread, which connects and sends it. That holds for jobs, group members and workers. The user's callbacks keep their order.
 
-- The thread sends only what it is handed, and gives up after a lease. A process that hangs in a block, or in a loop of microtasks, hands it nothing. A turn of over twenty leases is taken for an endless one, such as a loop through `process.nextTick`.
+- The thread sends only what it is handed, and gives up after a lease. A process that hangs in a block hands it nothing. A turn of over twenty leases is taken for an endless one, such as a loop through `process.nextTick` or, since [EE1](bug-EE1-handlers-that-are-resumed-together.md), of microtasks.
 - A holder counts only a renewal that was granted, from before it was handed over, and not if it has heard of a recovery since. The thread accepts only the nodes that the client would.
 - A member counts one only if the answer is there before its lease ends, since a late sync joins anew. Such a sync releases no stream. A worker starts no step on the strength of one.
 - The thread is started at the first long turn. That was too late for a lease of 2 s on crowded cores, so a consumer with a lease under 3 s waits for the thread before it begins.

@@ -12,13 +12,22 @@ import (
 
 // Each block is a fifth of the lease, but the timers of all the handlers end in one turn of the event loop.
 func TestTypeScriptKeepsItsLeasesWhileHandlersBlockAfterAnOutsideAwait(t *testing.T) {
+	blockAfter(t, "setTimeout(50)")
+}
+
+// One callback resumes all the handlers, so they block within one run of microtasks.
+func TestTypeScriptKeepsItsLeasesWhileHandlersBlockAfterOneSharedAnswer(t *testing.T) {
+	blockAfter(t, "(globalThis.shared ??= setTimeout(200))")
+}
+
+func blockAfter(t *testing.T, promise string) {
 	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
 		import { setTimeout } from "node:timers/promises";
 		import { connect, queue } from "keelson";
 		const [client, jobs] = [await connect(), queue("jobs")];
 		for (let n = 0; n < 16; n++) await jobs.push(client, n, { route: "r", maxAttempts: 1 });
 		void jobs.consume(client, async () => {
-			await setTimeout(50);
+			await `+promise+`;
 			Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 400);
 		}, { route: "r", leaseMs: 2000 });
 		let info;

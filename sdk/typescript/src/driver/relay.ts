@@ -19,7 +19,7 @@ import type { Driver, EffectInit } from "./driver.js";
 const LOOK_EVERY_MS = 20;
 /** A turn counts as long once it has taken this share of a lease. */
 const LONG_TURN_SHARE = 0.1;
-/** A turn that has taken so many leases is taken for an endless one, such as a loop through `process.nextTick`. */
+/** A turn that has taken so many leases is taken for an endless one, such as a loop of microtasks or through `process.nextTick`. */
 const MAX_TURN_LEASES = 20;
 /** The thread needs about 0.3 s of a processor to start. On a busy machine, a lease shorter than this could be over by then. */
 const SHORT_LEASE_MS = 3000;
@@ -82,8 +82,9 @@ export function renewInLongTurns(holder: Holder): () => void {
   return () => void (holders.delete(holder) && holders.size === 0 && stopWatching());
 }
 
-/** The tick comes once the microtasks have drained, and so never in an endless loop of them. */
+/** One callback can resume many handlers, so it looks before each continuation. The tick is for the last of them. */
 function beforeContinuation(): void {
+  noteProgress();
   if (willLook) return;
   willLook = true;
   process.nextTick(() => ((willLook = false), noteProgress()));
