@@ -153,6 +153,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [A5](bug-A5-watch-cursor-after-a-quiet-time.md) | `keelson kv watch` gave a cursor that had left the window. |
 | [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
 | [AA1](bug-AA1-a-leader-with-a-long-round-trip.md) | A leader with a round trip of over half a second never served. |
+| [AA3](bug-AA3-a-slow-learner-gets-no-vote.md) | Under steady writes, a learner with a slow disk or a far link never got its vote. |
 | [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
 | [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
 | [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
@@ -160,6 +161,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [CC3](bug-CC3-a-revocation-is-not-answered-in-time.md) | With a frozen node, `token revoke` often did not say that it had revoked. |
 | [E1](bug-E1-a-split-that-is-made-twice.md) | A vouch that gave up a split destroyed partitions that nobody had vouched for. |
 | [E2](bug-E2-a-vouch-that-gives-up-a-move.md) | A vouch for disks from before a move. |
+| [EE1](bug-EE1-handlers-that-are-resumed-together.md) | In TypeScript, handlers that one callback resumed still lost their leases. |
+| [EE2](bug-EE2-an-error-with-a-stack.md) | An error with its own marshaler and a stack blocked its run. |
 | [F1, F2](bug-F1-F2-a-backlog-starves-the-event-loop.md) | In TypeScript, a backlog and a synchronous handler starved every lease. |
 | [F3](bug-F3-an-error-too-large-for-headers.md) | Over gRPC, a failed swap of a large value had no code. |
 | [F4](bug-F4-runs-of-one-millisecond.md) | A page of runs had no bound. |
