@@ -132,7 +132,7 @@ var bugs = []bug{
 		{"internal/raftlog/recover.go", "return d.head.SyncData()", "return nil"},
 	}},
 	{"bad-sector-is-no-damage", []edit{
-		{"internal/node/hosting/sectors.go", "if b.before[name] &&", "if false &&"},
+		{"internal/node/hosting/sectors.go", "if !b.before[name] ||", "if true ||"},
 	}},
 	{"stale-read-goes-back", []edit{
 		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
