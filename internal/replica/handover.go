@@ -3,6 +3,11 @@ package replica
 import (
 	"cmp"
 	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 // HandOver asks the follower with the longest log to take over from this leader, and is false if
@@ -12,6 +17,22 @@ func (r *Replica) HandOver() bool { return r.handOverAmong(func(*peer) bool { re
 // HandOverTo is HandOver to the voter on one node. It is false unless that voter is level with the leader.
 func (r *Replica) HandOverTo(node NodeID) bool {
 	return r.handOverAmong(func(p *peer) bool { return nodeOf(p.id) == node && slices.Contains(r.leader.level, p.id) })
+}
+
+// AskForLead asks a node for a HandOverTo this replica, if that node leads it. The request may be lost or ignored.
+func (r *Replica) AskForLead(leader NodeID) {
+	if leader == 0 || leader != r.Leader() || leader == r.cfg.Node || !r.mayCampaign() {
+		return
+	}
+	defer r.catch()
+	r.sendRaft(&raftpb.Message{Type: raftpb.MsgTransferLeader.Enum(), From: &r.home.member, To: new(r.soft.Lead), Term: new(r.term)})
+}
+
+// grantLead answers an AskForLead. Of several that come together the first wins, so that the followers do not split the vote.
+func (r *Replica) grantLead(w *replicapb.Raft) {
+	if w.Term == r.term && r.raft.BasicStatus().LeadTransferee == raft.None {
+		r.HandOverTo(nodeOf(w.From))
+	}
 }
 
 func (r *Replica) handOverAmong(chosen func(*peer) bool) bool {

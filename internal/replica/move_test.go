@@ -287,6 +287,26 @@ func TestReadThatAwaitsAnOldVoterEndsWhenThatIsRemoved(t *testing.T) {
 	g.await("the read", func() bool { return g.barriers == 1 })
 }
 
+func TestAFollowerThatAsksGetsTheLead(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(5)
+	g.Run(3 * time.Second) // The group rests.
+	ask := func(node, leader replica.NodeID) {
+		p := g.procs[node]
+		p.Do(func() { p.r.AskForLead(leader) })
+	}
+	ask(2, 3)
+	if g.Run(time.Second); g.leading(g.ids...) != 1 {
+		t.Fatal("a request to a node that does not lead has moved the lead")
+	}
+	ask(2, 1)
+	ask(3, 1)
+	if g.Run(200 * time.Millisecond); g.leading(2, 3) == 0 {
+		t.Fatal("neither follower leads")
+	}
+	g.write(1)
+}
+
 func TestHandOverTo(t *testing.T) {
 	g := newGroup(t, 1, 3)
 	g.write(5)

@@ -23,6 +23,10 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 	if r.err != nil || w.Refusals != r.cfg.Refusals.count() || !r.checkIncarnations(from, w) || !r.checkPast(from, w) || r.ignores(w) {
 		return
 	}
+	if raftpb.MessageType(w.Type) == raftpb.MsgTransferLeader { // Raft would grant it to a voter that is behind.
+		r.grantLead(w)
+		return
+	}
 	if raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat {
 		if w.Term >= r.term && !r.holds(position{w.LogTerm, w.Commit}) {
 			r.startDoubt("the leader remembers more than this disk holds")
@@ -131,7 +135,7 @@ func wellFormedRaft(w *replicapb.Raft) bool {
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
 		return w.Term != 0 && (len(w.Context) == 0 || len(w.Context) == 8)
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgTimeoutNow,
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgTimeoutNow, raftpb.MsgTransferLeader,
 		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		return w.Term != 0
 	}

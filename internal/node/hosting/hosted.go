@@ -287,6 +287,24 @@ func (h *Hosted) HandOverTo(ctx context.Context, node uint32) error {
 	return nil
 }
 
+// Leader is the node that the replica follows, or its own. It is 0 if there is none, or the replica does not answer soon.
+func (h *Hosted) Leader(ctx context.Context) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
+	answer := make(chan uint32, 1)
+	if h.call(ctx, func(l *loop) { answer <- l.partition.Leader() }) != nil {
+		return 0
+	}
+	return <-answer
+}
+
+// AskForLead asks a node to hand over to this replica, if that node leads it. It does not wait for the outcome.
+func (h *Hosted) AskForLead(ctx context.Context, leader uint32) {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
+	_ = h.call(ctx, func(l *loop) { l.partition.AskForLead(leader) }) // The caller asks again.
+}
+
 func (h *Hosted) leads() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -7,6 +7,7 @@
 //	links.go       connections to and from other nodes' replicas
 //	detours.go     tunnels through a third node, where a link is cut
 //	fitness.go     measuring links, so that replicas can compare themselves
+//	reach.go       asking for the lead of a node that takes no new connections
 //	status.go      asking nodes how they are, for operators and for the controller
 //	rebuild.go     asking a group whether it can do without a damaged replica
 //	disk.go        finding out whether the disk has failed
@@ -148,7 +149,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.confirmLayout, m.branchAfterVouch, m.probeDisk,
+		m.callUnheard, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })
