@@ -2020,7 +2020,9 @@ type SetDuty struct {
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Duty  Duty                   `protobuf:"varint,2,opt,name=duty,proto3,enum=keelson.v1.Duty" json:"duty,omitempty"`
 	// Go ahead even if partitions will be spread over fewer zones.
-	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	// In place of node: the address that it has when the change is made.
+	Addr          string `protobuf:"bytes,4,opt,name=addr,proto3" json:"addr,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2076,10 +2078,19 @@ func (x *SetDuty) GetForce() bool {
 	return false
 }
 
+func (x *SetDuty) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
 type SetReplicas struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1, 3 or 5.
-	Replicas      uint32 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas uint32 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// Refuse if partitions are to have more than that by now.
+	KeepCopies    bool `protobuf:"varint,2,opt,name=keep_copies,json=keepCopies,proto3" json:"keep_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2119,6 +2130,13 @@ func (x *SetReplicas) GetReplicas() uint32 {
 		return x.Replicas
 	}
 	return 0
+}
+
+func (x *SetReplicas) GetKeepCopies() bool {
+	if x != nil {
+		return x.KeepCopies
+	}
+	return false
 }
 
 type Split struct {
@@ -2795,13 +2813,16 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x15_split_commands_per_sB\x0e\n" +
 	"\f_split_bytes\"\x1d\n" +
 	"\x05Zones\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"Y\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"m\n" +
 	"\aSetDuty\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12$\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x10.keelson.v1.DutyR\x04duty\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\")\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12\x12\n" +
+	"\x04addr\x18\x04 \x01(\tR\x04addr\"J\n" +
 	"\vSetReplicas\x12\x1a\n" +
-	"\breplicas\x18\x01 \x01(\rR\breplicas\"U\n" +
+	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x1f\n" +
+	"\vkeep_copies\x18\x02 \x01(\bR\n" +
+	"keepCopies\"U\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x1e\n" +

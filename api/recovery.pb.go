@@ -204,9 +204,11 @@ func (x *StrickenGroup) GetHeir() uint32 {
 }
 
 type Survivor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Holding       *Holding               `protobuf:"bytes,2,opt,name=holding,proto3" json:"holding,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Holding *Holding               `protobuf:"bytes,2,opt,name=holding,proto3" json:"holding,omitempty"`
+	// A scrub has found damage in its files.
+	Damaged       bool `protobuf:"varint,3,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *Survivor) GetHolding() *Holding {
 	return nil
 }
 
+func (x *Survivor) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 // Holding is what a replica's disk has of its group.
 type Holding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +286,9 @@ type Holding struct {
 	TableRecoveries uint32 `protobuf:"varint,21,opt,name=table_recoveries,json=tableRecoveries,proto3" json:"table_recoveries,omitempty"`
 	TableEra        uint64 `protobuf:"varint,22,opt,name=table_era,json=tableEra,proto3" json:"table_era,omitempty"`
 	// What its node's clock shows.
-	ClockMs       int64 `protobuf:"varint,23,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockMs int64 `protobuf:"varint,23,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The members that were silent at a vouch which it knows to have taken effect.
+	Fences        []*Fence `protobuf:"bytes,30,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +407,66 @@ func (x *Holding) GetClockMs() int64 {
 	return 0
 }
 
+func (x *Holding) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+// Fence says that a member must be rebuilt if the term of its last entry is below some term.
+type Fence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        uint64                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Below         uint64                 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_api_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_api_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Fence) GetMember() uint64 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Fence) GetBelow() uint64 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
 var File_api_recovery_proto protoreflect.FileDescriptor
 
 const file_api_recovery_proto_rawDesc = "" +
@@ -412,10 +483,11 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\rStrickenGroup\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x122\n" +
 	"\tsurvivors\x18\x02 \x03(\v2\x14.keelson.v1.SurvivorR\tsurvivors\x12\x12\n" +
-	"\x04heir\x18\x03 \x01(\rR\x04heir\"M\n" +
+	"\x04heir\x18\x03 \x01(\rR\x04heir\"g\n" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
-	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\"\xe4\x02\n" +
+	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x18\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"\x8f\x03\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -432,7 +504,11 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x04lost\x18\x14 \x01(\bR\x04lost\x12)\n" +
 	"\x10table_recoveries\x18\x15 \x01(\rR\x0ftableRecoveries\x12\x1b\n" +
 	"\ttable_era\x18\x16 \x01(\x04R\btableEra\x12\x19\n" +
-	"\bclock_ms\x18\x17 \x01(\x03R\aclockMsB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\bclock_ms\x18\x17 \x01(\x03R\aclockMs\x12)\n" +
+	"\x06fences\x18\x1e \x03(\v2\x11.keelson.v1.FenceR\x06fences\"5\n" +
+	"\x05Fence\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
+	"\x05below\x18\x02 \x01(\x04R\x05belowB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_recovery_proto_rawDescOnce sync.Once
@@ -446,23 +522,25 @@ func file_api_recovery_proto_rawDescGZIP() []byte {
 	return file_api_recovery_proto_rawDescData
 }
 
-var file_api_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_recovery_proto_goTypes = []any{
 	(*Recover)(nil),       // 0: keelson.v1.Recover
 	(*Recovery)(nil),      // 1: keelson.v1.Recovery
 	(*StrickenGroup)(nil), // 2: keelson.v1.StrickenGroup
 	(*Survivor)(nil),      // 3: keelson.v1.Survivor
 	(*Holding)(nil),       // 4: keelson.v1.Holding
+	(*Fence)(nil),         // 5: keelson.v1.Fence
 }
 var file_api_recovery_proto_depIdxs = []int32{
 	2, // 0: keelson.v1.Recovery.groups:type_name -> keelson.v1.StrickenGroup
 	3, // 1: keelson.v1.StrickenGroup.survivors:type_name -> keelson.v1.Survivor
 	4, // 2: keelson.v1.Survivor.holding:type_name -> keelson.v1.Holding
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 3: keelson.v1.Holding.fences:type_name -> keelson.v1.Fence
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_recovery_proto_init() }
@@ -476,7 +554,7 @@ func file_api_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_recovery_proto_rawDesc), len(file_api_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,7 +8,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/directory/placement"
 )
 
 const operationHelp = `
@@ -65,28 +64,18 @@ func (g *globals) clusterUndrain() *cobra.Command {
 		})
 }
 
-// setDuty fills in the node that name stands for.
-func (s *session) setDuty(name string, wish *api.SetDuty) (_ *api.Layout, err error) {
-	if wish.Node, err = s.findNode(name); err != nil {
-		return nil, err
-	}
-	return administer(s, apiconnect.ClusterClient.SetDuty, wish)
-}
-
-// findNode takes an id or an address.
-func (s *session) findNode(name string) (uint32, error) {
+// setDuty fills in the node that name stands for, which is an id or an address. Only the directory knows for sure who has an address.
+func (s *session) setDuty(name string, wish *api.SetDuty) (*api.Layout, error) {
 	if id, err := parseNumber("node", name); err == nil {
-		return id, nil
+		wish.Node = id
+	} else {
+		wish.Addr = name
 	}
-	layout, err := s.fetchLayout()
-	if err != nil {
-		return 0, err
+	layout, err := administer(s, apiconnect.ClusterClient.SetDuty, wish)
+	if err == nil && wish.Addr != "" {
+		wish.Node = layout.NodeAt(name).GetId()
 	}
-	node := layout.NodeAt(name)
-	if node == nil {
-		return 0, fmt.Errorf("no node has the id or the address %q: see `keelson cluster status`", name)
-	}
-	return node.Id, nil
+	return layout, err
 }
 
 func (g *globals) clusterSplit() *cobra.Command {
@@ -122,17 +111,8 @@ func (g *globals) clusterReplicas() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			layout, err := s.fetchLayout()
+			layout, err := administer(s, apiconnect.ClusterClient.SetReplicas, &api.SetReplicas{Replicas: count, KeepCopies: !force})
 			if err != nil {
-				return err
-			}
-			if now := layout.Replicas; count < now && !force {
-				if refusal := placement.SetReplicas(layout, count); refusal != nil {
-					return refusal // which no --force would change
-				}
-				return fmt.Errorf("going from %d replicas to %d deletes copies of all data: confirm with --force", now, count)
-			}
-			if layout, err = administer(s, apiconnect.ClusterClient.SetReplicas, &api.SetReplicas{Replicas: count}); err != nil {
 				return err
 			}
 			return s.follow(layout, "replicas", count, fmt.Sprint("replicas of each partition: ", count),

@@ -45,6 +45,11 @@ The directory goes on from the newest layout that a node has, with any later set
 Other changes of settings, tokens and nodes may be lost.
 `
 
+const damagedHeir = `
+A scrub has found damage in an heir, and it stops if it needs that part. To go on from the next best copy
+instead, stop the heir's node and give it up too. All of that node's copies are then lost.
+`
+
 // probeTime is how long a node that is to be given up gets to answer this command itself.
 const probeTime = 2 * time.Second
 
@@ -129,11 +134,14 @@ func describeRecovery(recovery *api.Recovery) string {
 		}
 		for _, survivor := range g.Survivors {
 			h := survivor.Holding
-			t.row(name, fmt.Sprint(survivor.Node, choose(survivor.Node == g.Heir, " (heir)", "")), cmp.Or(stamp(h.TimeMs), "its founding"),
-				fmt.Sprintf("%d in term %d", h.LastIndex, h.LastTerm), h.Unconfirmed)
+			t.row(name, fmt.Sprint(survivor.Node, choose(survivor.Node == g.Heir, " (heir)", ""), choose(survivor.Damaged, " (damaged)", "")),
+				cmp.Or(stamp(h.TimeMs), "its founding"), fmt.Sprintf("%d in term %d", h.LastIndex, h.LastTerm), h.Unconfirmed)
 		}
 	}
 	_ = t.Flush() // into memory
+	if slices.ContainsFunc(recovery.Groups, func(g *api.StrickenGroup) bool { return len(g.Survivors) > 1 && g.Survivors[0].Damaged }) {
+		text.WriteString(damagedHeir)
+	}
 	if recovery.Groups[len(recovery.Groups)-1].Partition != directory.ID {
 		text.WriteString(lostData)
 	}

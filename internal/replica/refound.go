@@ -35,6 +35,8 @@ type Holding struct {
 	Voters, OldVoters      []uint64
 	// Lost says that the disk is known to be old, and has not been made good.
 	Lost bool
+	// Fences are the standings of members that were silent at a vouch, if it has committed an entry of that vouch's era.
+	Fences []*replicapb.Standing
 }
 
 // Holding is nil while the disk is empty.
@@ -52,6 +54,12 @@ func (r *Replica) Holding() *Holding {
 	if last := r.last(); !last.before(r.forks.born) {
 		h.LastTerm, h.LastIndex = last.term, last.index
 		h.Unconfirmed = last.index - min(r.commit, last.index)
+	}
+	committed := r.past().Committed.GetTerm()
+	for _, s := range r.roster.known {
+		if s.FencedBelow != 0 && s.FencedBelow <= committed {
+			h.Fences = append(h.Fences, s)
+		}
 	}
 	if r.isSuperseded() {
 		h.Voters, h.OldVoters = nil, nil

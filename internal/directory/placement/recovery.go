@@ -98,7 +98,7 @@ func (g *group) hasQuorum(s *survey) bool {
 	for _, id := range g.Hosts() {
 		if r := s.nodes[id].replica(g.Id); r.GetHolding() != nil {
 			present = append(present, r.MemberId)
-			if !r.Holding.Lost {
+			if !r.Holding.Lost && !g.hasFenced(s, r) {
 				sound = append(sound, r.MemberId)
 			}
 			if newest == nil || CompareTables(r.Holding, newest) > 0 {
@@ -116,6 +116,15 @@ func (g *group) hasQuorum(s *survey) bool {
 // CompareTables puts the older first, as the replicas do. One that was given up may have the higher version.
 func CompareTables(a, b *api.Holding) int {
 	return cmp.Or(cmp.Compare(a.TableRecoveries, b.TableRecoveries), cmp.Compare(a.TableEra, b.TableEra), cmp.Compare(a.Table, b.Table))
+}
+
+// hasFenced tells whether a vouch has given up a replica's disk. The replica itself learns that only from a leader.
+func (g *group) hasFenced(s *survey, r *api.ReplicaStatus) bool {
+	fences := func(f *api.Fence) bool { return f.Member == r.MemberId && r.Holding.LastTerm < f.Below }
+	return slices.ContainsFunc(g.Hosts(), func(id uint32) bool {
+		peer := s.nodes[id].replica(g.Id).GetHolding()
+		return peer.GetRecoveries() == r.Holding.Recoveries && slices.ContainsFunc(peer.GetFences(), fences)
+	})
 }
 
 func isMajority(present, voters []uint64) bool {
@@ -149,10 +158,14 @@ func (s *survey) findHeir(g *group, parent *api.StrickenGroup) (*api.StrickenGro
 			return nil, api.Errorf(api.Code_CODE_CONFLICT, "the replica of %v on node %d is not open, and may hold the most: "+
 				"mend it, or stop the node and give it up too (%s)", g, id, r.Problem)
 		case r.GetHolding().GetLastIndex() > 0:
-			found.Survivors = append(found.Survivors, &api.Survivor{Node: id, Holding: r.Holding})
+			found.Survivors = append(found.Survivors, &api.Survivor{Node: id, Holding: r.Holding, Damaged: r.Damage != ""})
 		}
 	}
-	slices.SortStableFunc(found.Survivors, func(a, b *api.Survivor) int { return compareHoldings(b.Holding, a.Holding) })
+	// Damage only breaks a tie, and not once a recovery has named an heir, which may be just beginning to take writes.
+	flaws := func(s *api.Survivor) int { return choose(s.Damaged && s.Holding.Recoveries >= g.Recoveries, 1, 0) }
+	slices.SortStableFunc(found.Survivors, func(a, b *api.Survivor) int {
+		return cmp.Or(compareHoldings(b.Holding, a.Holding), cmp.Compare(flaws(a), flaws(b)))
+	})
 	switch {
 	case len(found.Survivors) > 0:
 		found.Heir = found.Survivors[0].Node

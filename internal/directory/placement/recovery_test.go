@@ -90,6 +90,18 @@ func TestWhatIsRecoveredFromWhere(t *testing.T) {
 		"a later term beats length":  {func(r *ruin) { r.replica(4).Holding.LastTerm++ }, "1 from 4, time 1, on [4 5]."},
 		"an earlier heir beats all":  {func(r *ruin) { r.replica(4).Holding.Recoveries = 3 }, "1 from 4, time 4,"},
 		"a blank member has nothing": {func(r *ruin) { r.replica(5).Holding.LastIndex = 0 }, "1 from 4,"},
+		"a whole copy wins a tie": {func(r *ruin) {
+			r.replica(4).Holding.LastIndex, r.replica(4).Damage = r.replica(5).Holding.LastIndex, "damaged"
+		}, "1 from 5,"},
+		"a damaged copy that has more wins": {func(r *ruin) { r.replica(5).Damage = "damaged" }, "1 from 5,"},
+		"a disk that a vouch gave up is no voter": {func(r *ruin) {
+			r.replica(5).Holding.Voters, r.replica(5).Holding.Table = []uint64{3, 4, 5}, 2
+			r.replica(5).Holding.LastTerm, r.replica(5).Holding.Fences = 9, []*api.Fence{{Member: 4, Below: 9}}
+		}, "1 from 5,"},
+		"a disk that has gone on since its fence is one": {func(r *ruin) {
+			r.replica(5).Holding.Voters, r.replica(5).Holding.Table = []uint64{3, 4, 5}, 2
+			r.replica(5).Holding.Fences = []*api.Fence{{Member: 4, Below: 2}}
+		}, "nothing to recover"},
 		"the heir was leaving": {func(r *ruin) {
 			r.layout.Partitions[0].Nodes, r.layout.Partitions[0].Leaving = []uint32{1, 2, 3}, []uint32{4, 5}
 		}, "1 from 5, time 1, on [5 4]."},
@@ -143,7 +155,9 @@ func TestOnlyAConfirmedRecoveryRemovesNodes(t *testing.T) {
 func TestARecoveryThatIsRepeatedKeepsItsHeir(t *testing.T) {
 	r := newRuin()
 	r.replica(5).Holding.LastIndex = r.replica(4).Holding.LastIndex
-	if first, second := r.outcome(), r.outcome(); !strings.Contains(first, "1 from 4, time 1") || !strings.Contains(second, "1 from 4, time 2") {
+	first := r.outcome()
+	r.replica(4).Damage = "found since"
+	if second := r.outcome(); !strings.Contains(first, "1 from 4, time 1") || !strings.Contains(second, "1 from 4, time 2") {
 		t.Errorf("%s And then: %s", first, second)
 	}
 }

@@ -11,6 +11,16 @@ import (
 
 // SetDuty drains a node, removes it, or takes either back.
 func SetDuty(layout *api.Layout, wish *api.SetDuty) *api.Error {
+	if wish.Addr != "" {
+		switch n := layout.NodeAt(wish.Addr); {
+		case wish.Node != 0:
+			return api.Errorf(api.Code_CODE_INVALID, "name a node by its id or by its address, and not by both")
+		case n == nil:
+			return api.Errorf(api.Code_CODE_NOT_FOUND, "no node has the id or the address %.150q: see `keelson cluster status`", wish.Addr)
+		default:
+			wish = &api.SetDuty{Node: n.Id, Duty: wish.Duty, Force: wish.Force}
+		}
+	}
 	i := slices.IndexFunc(layout.Nodes, func(n *api.Node) bool { return n.Id == wish.Node })
 	removed := wish.Node > 0 && layout.Removed(wish.Node)
 	switch _, known := api.Duty_name[int32(wish.Duty)]; {

@@ -91,7 +91,14 @@ func (s clusterService) SetDuty(ctx context.Context, wish *api.SetDuty) (*api.La
 }
 
 func (s clusterService) SetReplicas(ctx context.Context, wish *api.SetReplicas) (*api.Layout, error) {
-	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.SetReplicas(layout, wish.Replicas) })
+	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error {
+		before := layout.Replicas
+		refusal := placement.SetReplicas(layout, wish.Replicas)
+		if refusal == nil && wish.KeepCopies && wish.Replicas < before {
+			return api.Errorf(api.Code_CODE_INVALID, "going from %d replicas to %d deletes copies of all data: confirm with --force", before, wish.Replicas)
+		}
+		return refusal
+	})
 }
 
 func (s clusterService) Split(ctx context.Context, wish *api.Split) (*api.Layout, error) {

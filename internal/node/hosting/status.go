@@ -82,10 +82,14 @@ func holding(h *replica.Holding, clock time.Time) *api.Holding {
 	if h == nil {
 		return nil
 	}
+	var fences []*api.Fence
+	for _, s := range h.Fences {
+		fences = append(fences, &api.Fence{Member: s.Member, Below: s.FencedBelow})
+	}
 	return &api.Holding{
 		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
 		Table: h.Table, TableRecoveries: h.TableRecoveries, TableEra: h.TableEra, Voters: h.Voters, OldVoters: h.OldVoters, Lost: h.Lost,
-		ClockMs: clock.UnixMilli(),
+		ClockMs: clock.UnixMilli(), Fences: fences,
 	}
 }
 

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/recovery.proto.
  */
 export const file_api_recovery: GenFile = /*@__PURE__*/
-  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iPgoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nIuoBCgdIb2xkaW5nEhIKCnJlY292ZXJpZXMYASABKA0SEQoJbGFzdF90ZXJtGAIgASgEEhIKCmxhc3RfaW5kZXgYAyABKAQSEwoLdW5jb25maXJtZWQYBCABKAQSDwoHdGltZV9tcxgFIAEoAxINCgV0YWJsZRgGIAEoDRIOCgZ2b3RlcnMYByADKAQSEgoKb2xkX3ZvdGVycxgIIAMoBBIMCgRsb3N0GBQgASgIEhgKEHRhYmxlX3JlY292ZXJpZXMYFSABKA0SEQoJdGFibGVfZXJhGBYgASgEEhAKCGNsb2NrX21zGBcgASgDQhlaF2tlZWxzb24uZGV2L2tlZWxzb24vYXBpYgZwcm90bzM");
+  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iTwoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nEg8KB2RhbWFnZWQYAyABKAgijQIKB0hvbGRpbmcSEgoKcmVjb3ZlcmllcxgBIAEoDRIRCglsYXN0X3Rlcm0YAiABKAQSEgoKbGFzdF9pbmRleBgDIAEoBBITCgt1bmNvbmZpcm1lZBgEIAEoBBIPCgd0aW1lX21zGAUgASgDEg0KBXRhYmxlGAYgASgNEg4KBnZvdGVycxgHIAMoBBISCgpvbGRfdm90ZXJzGAggAygEEgwKBGxvc3QYFCABKAgSGAoQdGFibGVfcmVjb3ZlcmllcxgVIAEoDRIRCgl0YWJsZV9lcmEYFiABKAQSEAoIY2xvY2tfbXMYFyABKAMSIQoGZmVuY2VzGB4gAygLMhEua2VlbHNvbi52MS5GZW5jZSImCgVGZW5jZRIOCgZtZW1iZXIYASABKAQSDQoFYmVsb3cYAiABKARCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
 
 /**
  * Recover is about the groups that have lost their majority. See docs/operations.md.
@@ -120,6 +120,13 @@ export type Survivor = Message<"keelson.v1.Survivor"> & {
    * @generated from field: keelson.v1.Holding holding = 2;
    */
   holding?: Holding | undefined;
+
+  /**
+   * A scrub has found damage in its files.
+   *
+   * @generated from field: bool damaged = 3;
+   */
+  damaged: boolean;
 };
 
 /**
@@ -210,6 +217,13 @@ export type Holding = Message<"keelson.v1.Holding"> & {
    * @generated from field: int64 clock_ms = 23;
    */
   clockMs: bigint;
+
+  /**
+   * The members that were silent at a vouch which it knows to have taken effect.
+   *
+   * @generated from field: repeated keelson.v1.Fence fences = 30;
+   */
+  fences: Fence[];
 };
 
 /**
@@ -218,4 +232,28 @@ export type Holding = Message<"keelson.v1.Holding"> & {
  */
 export const HoldingSchema: GenMessage<Holding> = /*@__PURE__*/
   messageDesc(file_api_recovery, 4);
+
+/**
+ * Fence says that a member must be rebuilt if the term of its last entry is below some term.
+ *
+ * @generated from message keelson.v1.Fence
+ */
+export type Fence = Message<"keelson.v1.Fence"> & {
+  /**
+   * @generated from field: uint64 member = 1;
+   */
+  member: bigint;
+
+  /**
+   * @generated from field: uint64 below = 2;
+   */
+  below: bigint;
+};
+
+/**
+ * Describes the message keelson.v1.Fence.
+ * Use `create(FenceSchema)` to create a new message.
+ */
+export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
+  messageDesc(file_api_recovery, 5);
 
