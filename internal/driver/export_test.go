@@ -9,3 +9,6 @@ const SearchTime = searchTime
 
 // RoomForWaits is how many queries of one purpose may wait in a partition.
 const RoomForWaits = laneBytes / waitingRequestBytes
+
+// FillRoomForAnswers does what a backlog of writes to the first partition would.
+func (d *Driver) FillRoomForAnswers() { d.lane(0).rooms[forAnswer].TryAcquire(laneBytes) }

@@ -62,7 +62,7 @@ func newLane(partition uint32, sessionPrefix []byte, shared bool) *lane {
 	}
 	for i := range l.rooms {
 		size := int64(laneBytes)
-		if shared && purpose(i) != forAnswer {
+		if shared && purpose(i).waits() {
 			size = math.MaxInt64
 		}
 		l.rooms[i] = semaphore.NewWeighted(size)
@@ -149,14 +149,30 @@ func raiseTo(mark *atomic.Uint64, to uint64) {
 type purpose int
 
 const (
-	forAnswer  purpose = iota // whatever does not wait
+	forAnswer  purpose = iota // whatever else does not wait
 	forLease                  // a worker's claims and renewals
+	forHolder                 // what keeps or ends the lease of a job or of a group's member
 	forStep                   // a worker's waits for its open steps
 	forJobs                   // pops, and the waits that come before them
 	forRecords                // followers of streams, and members of groups
 	forNews                   // any other wait, such as for a run's end or a key's change
 	purposes
 )
+
+func (p purpose) waits() bool { return p != forAnswer && p != forHolder }
+
+// onlyTendsLeases tells whether a command does nothing but keep or end the leases of jobs or of a group's member.
+// In line behind the holder's own writes, it could come after they have run out.
+func onlyTendsLeases(cmd *api.Command) bool {
+	for _, effect := range cmd.GetEffects() {
+		switch effect.GetKind().(type) {
+		case *api.Effect_Extend, *api.Effect_SyncGroup, *api.Effect_Ack, *api.Effect_Release:
+		default:
+			return false
+		}
+	}
+	return len(cmd.GetEffects()) > 0 && len(cmd.Conditions) == 0 && cmd.Step == nil
+}
 
 func purposeOf(cmd *api.Command, q *api.Query) purpose {
 	var effect *api.Effect
@@ -166,6 +182,8 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 	switch {
 	case effect.GetClaim() != nil, effect.GetRenew() != nil:
 		return forLease
+	case onlyTendsLeases(cmd):
+		return forHolder
 	case cmd.GetWaitMs() == 0 && q.GetWaitMs() == 0:
 		return forAnswer
 	case q.GetAwaitStep() != nil:
@@ -180,7 +198,7 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 
 // roomFor gives the semaphore that a request must acquire, and how much of it.
 func (l *lane) roomFor(p purpose, size int) (room *semaphore.Weighted, weight int64) {
-	if p == forAnswer {
+	if !p.waits() {
 		return l.rooms[p], int64(size + requestBytes)
 	}
 	return l.rooms[p], int64(size + waitingRequestBytes)

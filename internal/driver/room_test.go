@@ -90,3 +90,30 @@ func TestAWaitIsNotKeptOutByOthersOfItsPurpose(t *testing.T) {
 		})
 	}
 }
+
+func TestWritesDoNotKeepOutWhatKeepsOrEndsALease(t *testing.T) {
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: nodetest.InMemory})
+	c := connect(t, &tap{onCall: func(*request) *api.Error { return api.Errorf(api.Code_CODE_DENIED, "it has arrived") }}, cluster.Addrs...)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	pop := &api.Pop{Queue: "q", Limit: 1}
+	direct := connect(t, &tap{}, cluster.Addrs...)
+	if _, err := direct.Do(ctx, &api.Command{Effects: []*api.Effect{{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q"}}}}}); err != nil {
+		t.Fatal(err)
+	}
+	jobs, err := direct.Pop(ctx, "", pop, time.Minute)
+	if len(jobs) != 1 {
+		t.Fatal(jobs, err)
+	}
+	c.FillRoomForAnswers()
+	for _, effect := range []*api.Effect{
+		{Kind: &api.Effect_Extend{Extend: &api.Extend{Lease: jobs[0].Lease}}},
+		{Kind: &api.Effect_Ack{Ack: &api.Ack{Lease: jobs[0].Lease}}},
+		{Kind: &api.Effect_Release{Release: &api.Release{Lease: jobs[0].Lease}}},
+		{Kind: &api.Effect_SyncGroup{SyncGroup: &api.SyncGroup{Group: "g", Member: "m"}}},
+	} {
+		if _, err := c.Do(ctx, &api.Command{Effects: []*api.Effect{effect}}); driver.Refusal(err).GetCode() != api.Code_CODE_DENIED {
+			t.Errorf("%v was not sent: %v", effect, err)
+		}
+	}
+}

@@ -58,3 +58,23 @@ test("pops of many queues leave few counts behind once they are given up", async
   await queue("shipper-0").push(client, 1);
   assert.equal((await queue("shipper-0").pop(client)).payload, 1);
 });
+
+test("what keeps or ends a lease is not kept out by its own client's writes", { timeout: 29_000 }, async (t) => {
+  const [client, jobs] = [await open(t), queue<number>("jobs")];
+  for (const n of [1, 2]) await jobs.push(client, n, { route: "r" });
+  const [first, second] = [await jobs.pop(client, { route: "r" }), await jobs.pop(client, { route: "r" })];
+  // The writes are more than a partition has room for, and those inside never end.
+  const { connection } = client.driver;
+  const attempt = connection.attempt.bind(connection);
+  connection.attempt = (request, signal) => (request.body.length > 100_000 ? new Promise(() => {}) : attempt(request, signal));
+  const value = "x".repeat(1_000_000);
+  for (let i = 0; i < 20; i++)
+    streams<string[]>("")
+      .append(client, "{r}", [value])
+      .catch(() => {});
+  await new Promise(setImmediate);
+  await jobs.extend(client, first, 60_000);
+  await jobs.ack(client, first);
+  await jobs.release(client, second);
+  await client.driver.apply({ effects: [{ kind: { case: "syncGroup", value: { group: "{r}", member: "m" } } }] });
+});

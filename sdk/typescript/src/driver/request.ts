@@ -1,7 +1,7 @@
 import { Backoff, type Abort, type Room } from "../async.js";
 import { enclosing } from "../enclosing.js";
 import { giveUp, interrupted, isRetryable, KeelsonError } from "../errors.js";
-import type { Reply } from "../gen/api/command_pb.js";
+import type { Command, Reply } from "../gen/api/command_pb.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Answered, Sendable, Unanswered } from "./connection.js";
 import type { Driver } from "./driver.js";
@@ -20,6 +20,14 @@ const MAX_PATIENCE_MS = 20_000;
  */
 const BULKY_BYTES = 64 << 10;
 const SLOWEST_BYTES_PER_MS = 16;
+const HOLDERS_EFFECTS: Command["effects"][number]["kind"]["case"][] = ["extend", "syncGroup", "ack", "release"];
+
+type Writes = Pick<Command, "effects" | "conditions">;
+
+/** Whether a command does nothing but keep or end the leases of jobs or of a group's member. */
+function onlyTendsLeases({ effects, conditions }: Partial<Writes>): boolean {
+  return !!effects?.length && !conditions?.length && effects.every(({ kind }) => HOLDERS_EFFECTS.includes(kind.case));
+}
 
 /**
  * One request, through all of its attempts. Its owner passes the outcome of each `attempt` to `judge`, until that gives a reply or
@@ -50,16 +58,17 @@ export class Request implements Sendable {
     private readonly driver: Driver,
     lane: Lane,
     readonly kind: Call["kind"],
-    { slot, waitMs, kind: asked }: { slot: number; waitMs: number; kind?: { case?: string } },
+    message: { slot: number; waitMs: number; kind?: { case?: string } } & Partial<Writes>,
     readonly body: Uint8Array,
     byWorker: boolean,
     private readonly signal?: Abort,
   ) {
+    const { slot, waitMs, kind: asked } = message;
     this.partition = lane.partition;
     this.slot = slot;
     this.waitMs = waitMs;
     const awaited = isCommand(kind) || asked?.case === "describeQueue" ? "jobs" : asked?.case === "read" ? "records" : "news";
-    this.#room = byWorker ? undefined : waitMs ? lane.waitingRooms[awaited] : lane.room;
+    this.#room = byWorker ? undefined : waitMs ? lane.waitingRooms[awaited] : onlyTendsLeases(message) ? lane.holdersRoom : lane.room;
     if (!byWorker && !waitMs) this.#endWait = enclosing.getStore()?.beginWait?.();
   }
 
