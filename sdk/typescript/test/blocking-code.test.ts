@@ -2,10 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { keys, queue, runWorker, streams, workflow, type Client } from "keelson";
+import { keys, queue, runWorker, signal, streams, workflow, type Client } from "keelson";
 import { paced, startDue } from "../src/async.js";
 import { enclosing } from "../src/enclosing.js";
-import { eventually, open } from "./fixture.js";
+import { eventually, open, until } from "./fixture.js";
 
 const BACKLOG = [0, 1, 2, 3, 4, 5];
 
@@ -52,6 +52,37 @@ test("the event loop turns between the steps of runs that were taken together", 
   const busy = workflow("busy", (run) => run.commit("work", blocker.work));
   for (const n of BACKLOG) await busy.start(client, `{r}${n}`);
   void runWorker(client, [busy]);
+  await blocker.check();
+});
+
+for (const place of ["before the first step", "after a step"]) {
+  test(`the event loop turns between the code of runs ${place}`, async (t) => {
+    const [client, blocker] = [await open(t), new Blocker()];
+    const busy = workflow("busy", async (run) => {
+      if (place === "after a step") await run.call("quote", () => {});
+      blocker.work();
+    });
+    for (const n of BACKLOG) await busy.start(client, `{r}${n}`);
+    void runWorker(client, [busy]);
+    await blocker.check();
+  });
+}
+
+test("the event loop turns between the steps of a replay", async (t) => {
+  const [client, blocker, go] = [await open(t), new Blocker(), signal("go")];
+  let replaying = false;
+  const busy = workflow("busy", async (run) => {
+    for (const _ of BACKLOG) {
+      await run.call("quote", () => {});
+      if (replaying) blocker.work();
+    }
+    await run.wait(go);
+  });
+  await busy.start(client, "run");
+  void runWorker(client, [busy]);
+  await until(client, "run", (run) => run.status === "waiting");
+  replaying = true;
+  await go.send(client, "run", undefined);
   await blocker.check();
 });
 

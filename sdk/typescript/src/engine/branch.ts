@@ -1,5 +1,5 @@
 import { isMessage } from "@bufbuild/protobuf";
-import { drained, never } from "../async.js";
+import { drained, never, paced, turnDue } from "../async.js";
 import { MAX_BRANCHES, MAX_NAME_BYTES } from "../driver/limits.js";
 import { refused } from "../failure.js";
 import { Code } from "../gen/api/errors_pb.js";
@@ -71,7 +71,7 @@ export class Branch {
     const step = this.#begin(kind, name);
     if (!step || !this.#assign(step)) return never();
     const recorded = this.#replay(step);
-    return (recorded ? Promise.resolve(recorded) : this.#goLive(step, live)).then((event) => this.#complete(event));
+    return (recorded ? this.#pacedReplay(recorded) : this.#goLive(step, live)).then((event) => this.#complete(event));
   }
 
   /**
@@ -215,6 +215,11 @@ export class Branch {
     return event;
   }
 
+  /** A replay goes straight on while its slice lasts. The code between the steps of a long history could otherwise add up to a lease. */
+  #pacedReplay(event: Event): Promise<Event> {
+    return this.run.lease && turnDue() ? paced(event) : Promise.resolve(event);
+  }
+
   async #goLive(step: Step, live: (step: Step) => Promise<Event>): Promise<Event> {
     const { run } = this;
     run.asked = step;
@@ -224,7 +229,7 @@ export class Branch {
     run.firstReads?.begin(this, step.kind === StepKind.COMMIT && !step.open);
     if (run.mustStandDown) return step.standDown();
     try {
-      return await live(step);
+      return await paced(await live(step));
     } catch (bug) {
       return run.panic(bug); // Only the observer, which is the user's code, can throw here.
     }

@@ -1,5 +1,5 @@
 import { inspect } from "node:util";
-import { Bell, drained, ignore, leaseClock, never } from "../async.js";
+import { Bell, drained, ignore, leaseClock, never, paced } from "../async.js";
 import { partOf } from "../driver/driver.js";
 import { enclosing } from "../enclosing.js";
 import { invalid } from "../errors.js";
@@ -98,6 +98,8 @@ export class Execution {
   async play(handler: Handler): Promise<void> {
     try {
       const { activation, history } = this;
+      // Many runs come with one claim. A probation has its own line, and its time counts from when that lets it begin.
+      if (this.lease && !this.probation) await paced(undefined);
       if (this.probation) await this.probation.begin();
       else if (this.mustMakeRoom) this.stop(HAND_BACK);
       for (const event of activation.history) if (event.resultApart > 0 && !this.stopped) await this.#fetchResult(event);
