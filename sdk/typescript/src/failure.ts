@@ -1,4 +1,4 @@
-import { json, type Stored } from "./codec.js";
+import { encode, json, type Stored } from "./codec.js";
 import { storable } from "./driver/limits.js";
 import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
@@ -105,7 +105,7 @@ export class ApplicationError extends Error {
     }
     this.code = code;
     this.details = details;
-    this.#recorded = code ? [{ code, details: json.encode(details) }] : [];
+    this.#recorded = code ? [{ code, details: encode(json, details) }] : [];
   }
 
   /** @internal */

@@ -1,4 +1,4 @@
-// A run whose error is over one of the limits for a failure must end, as it does in Go.
+// A run whose error is over one of the limits for a failure must end, and one whose details have no JSON must be blocked, as in Go.
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
@@ -31,3 +31,14 @@ describe("a run does not spin if its error", () => {
     });
   }
 });
+
+for (const details of [{ shortBy: NaN }, { cause: new Error("no") }, new Map([[1, 2]])]) {
+  test(`an error with details that JSON would lose blocks the run: ${Object.keys(details)}`, async (t) => {
+    const decline = () => Promise.reject(new PermanentError("declined", { code: "declined", details }));
+    const paying = workflow("paying", (run) => run.call("charge", decline, { maxAttempts: 1 }));
+    const client = await serve(t, [paying]);
+    await paying.start(client, "run", undefined);
+    const run = await until(client, "run", (run) => run.failure ?? run.endedAt);
+    assert.deepEqual([run.failure?.kind, run.endedAt], ["panic", undefined]);
+  });
+}
