@@ -249,6 +249,11 @@ func (wf Workflow[In, Out]) Await(ctx context.Context, c *Client, id string, opt
 
 func (c *Client) awaitRun(ctx context.Context, id, uid string) (*api.RunInfo, error) {
 	if c.harness != nil {
+		// The wait keeps to the run that it finds now, though another may have its id once time has passed. An error shows again below.
+		if uid == "" {
+			reply, _ := c.ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}})
+			uid = reply.GetRun().GetUid()
+		}
 		if err := c.harness.BeforeAwait(ctx, id, uid); err != nil {
 			return nil, err
 		}

@@ -1969,11 +1969,13 @@ func (x *History) GetUid() string {
 }
 
 type HistoryResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           *RunInfo               `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	Incarnation   []byte                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Input         []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
-	Events        []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Run         *RunInfo               `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Incarnation []byte                 `protobuf:"bytes,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Input       []byte                 `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
+	Events      []*Event               `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`
+	// As in Activation.
+	InputVersion  *uint32 `protobuf:"varint,5,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2036,13 @@ func (x *HistoryResult) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *HistoryResult) GetInputVersion() uint32 {
+	if x != nil && x.InputVersion != nil {
+		return *x.InputVersion
+	}
+	return 0
 }
 
 type Claim_Source struct {
@@ -2327,12 +2336,14 @@ const file_api_workers_proto_rawDesc = "" +
 	"\aoutcome\"2\n" +
 	"\aHistory\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x99\x01\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xd5\x01\n" +
 	"\rHistoryResult\x12%\n" +
 	"\x03run\x18\x01 \x01(\v2\x13.keelson.v1.RunInfoR\x03run\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\x14\n" +
 	"\x05input\x18\x03 \x01(\fR\x05input\x12)\n" +
-	"\x06events\x18\x04 \x03(\v2\x11.keelson.v1.EventR\x06eventsB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x06events\x18\x04 \x03(\v2\x11.keelson.v1.EventR\x06events\x12(\n" +
+	"\rinput_version\x18\x05 \x01(\rH\x00R\finputVersion\x88\x01\x01B\x10\n" +
+	"\x0e_input_versionB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_workers_proto_rawDescOnce sync.Once
@@ -2446,6 +2457,7 @@ func file_api_workers_proto_init() {
 		(*Finish_Failure)(nil),
 		(*Finish_ContinueAsNew)(nil),
 	}
+	file_api_workers_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -90,7 +90,9 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	if size := r.activationBytes(); size > maxActivationBytes {
 		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "run %q has %d bytes, and one answer holds %d", r.id, size, maxActivationBytes)
 	}
-	return &api.HistoryResult{Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), Events: r.events()}, nil
+	return &api.HistoryResult{
+		Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), InputVersion: r.InputVersion, Events: r.events(),
+	}, nil
 }
 
 // workers is what the live leases say.

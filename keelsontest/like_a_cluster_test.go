@@ -1,0 +1,54 @@
+package keelsontest_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/keelsontest"
+)
+
+func TestAwaitKeepsToTheRunThatItFinds(t *testing.T) {
+	t.Parallel()
+	env, order := keelsontest.New(t), keelson.NewSignal[string]("order")
+	flow.Handle(env.Worker, func(run *keelson.Run, _ string) (string, error) {
+		text, _ := order.Wait(run, time.Hour)
+		return text, keelson.Sleep(run, "rest", time.Hour)
+	})
+	for _, text := range []string{"one", "two"} {
+		check(t, errorOf(order.Send(t.Context(), env.Client, "r", text, keelson.SignalOptions{Start: flow.NewRun("")})))
+	}
+	got, err := flow.Await(t.Context(), env.Client, "r")
+	check(t, err)
+	want(t, "result", got, "one")
+}
+
+func TestReplayFindsCodeThatDropsAPartOfAContinuedRunsInput(t *testing.T) {
+	t.Parallel()
+	type wide struct{ N, Old int }
+	type narrow struct{ N int }
+	env, old := keelsontest.New(t), keelson.NewWorkflow[wide, string]("w")
+	old.Handle(env.Worker, func(run *keelson.Run, in wide) (string, error) {
+		if in.N == 0 {
+			return "", old.ContinueAsNew(wide{1, 1})
+		}
+		return "", keelson.Sleep(run, "rest", time.Hour)
+	})
+	check(t, errorOf(old.Start(t.Context(), env.Client, "r", wide{})))
+	env.Sleep(0)
+	history, err := env.Client.RunHistory(t.Context(), "r")
+	check(t, err)
+	replay := func(version uint32) error {
+		worker := keelson.NewWorker(nil)
+		keelson.NewWorkflow[narrow, string]("w").Handle(worker, func(run *keelson.Run, _ narrow) (string, error) {
+			return "", keelson.Sleep(run, "rest", time.Hour)
+		}, keelson.HandleOptions{Version: version})
+		return worker.Replay(history)
+	}
+	if err := replay(0); !strings.Contains(fmt.Sprint(err), "would drop input.Old") {
+		t.Errorf("got %v", err)
+	}
+	check(t, replay(1))
+}
