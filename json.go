@@ -127,31 +127,58 @@ func droppedPart[T any](data []byte, decoded T) string {
 	if err != nil || bytes.Equal(data, again) || json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
 		return ""
 	}
-	return missingPart("input", before, after)
+	// A set may be written in another order each time, so a part that has only moved to another element is not missing.
+	had, has := map[string]int{}, map[string]int{}
+	countParts(had, "input", before, false)
+	countParts(has, "input", after, true)
+	return missingPart("input", before, after, func(path string) bool { return has[path] < had[path] })
 }
 
-func missingPart(path string, before, after any) string {
+// countParts counts the values at each path, over all the elements of arrays. Without all, it leaves out objects and what is empty or zero.
+func countParts(counts map[string]int, path string, value any, all bool) {
+	significant := false
+	switch value := value.(type) {
+	case nil:
+		return
+	case map[string]any:
+		for name, field := range value {
+			countParts(counts, path+"."+name, field, all)
+		}
+	case []any:
+		significant = len(value) > 0
+		for _, element := range value {
+			countParts(counts, path+"[]", element, all)
+		}
+	default:
+		significant = !reflect.ValueOf(value).IsZero()
+	}
+	if all || significant {
+		counts[path]++
+	}
+}
+
+func missingPart(path string, before, after any, isRarer func(path string) bool) string {
 	switch before := before.(type) {
 	case nil:
 	case map[string]any:
 		fields, _ := after.(map[string]any)
 		for _, name := range slices.Sorted(maps.Keys(before)) {
-			if part := missingPart(path+"."+name, before[name], fields[name]); part != "" {
+			if part := missingPart(path+"."+name, before[name], fields[name], isRarer); part != "" {
 				return part
 			}
 		}
 	case []any:
-		if len(before) > 0 && after == nil {
+		if len(before) > 0 && after == nil && isRarer(path) {
 			return path
 		}
 		elements, _ := after.([]any)
 		for i := range min(len(before), len(elements)) {
-			if part := missingPart(path+"[]", before[i], elements[i]); part != "" {
+			if part := missingPart(path+"[]", before[i], elements[i], isRarer); part != "" {
 				return part
 			}
 		}
 	default:
-		if after == nil && !reflect.ValueOf(before).IsZero() {
+		if after == nil && !reflect.ValueOf(before).IsZero() && isRarer(path) {
 			return path
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"net/netip"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -348,6 +349,35 @@ func TestANullDoesNotPassForZeroInDisguise(t *testing.T) {
 	for data, fits := range map[string]bool{`{"Cents":"null"}`: false, `{"Cents":"1","Tip":"null","Note":"null"}`: true} {
 		if got, err := decodePlain[quoted]([]byte(data)); (err == nil) != fits {
 			t.Errorf("%s was read as %v, with the error %v", data, got, err)
+		}
+	}
+}
+
+// reordered is written in another order than it was read in, as a set may be.
+type reordered[T any] []T
+
+func (r reordered[T]) MarshalJSON() ([]byte, error) {
+	elements := slices.Clone([]T(r))
+	slices.Reverse(elements)
+	return json.Marshal(elements)
+}
+
+func (r *reordered[T]) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*[]T)(r)) }
+
+func TestAPartThatMovesWithinASetIsNotTakenForDropped(t *testing.T) {
+	type stop struct {
+		City  string
+		Dock  int `json:",omitempty"`
+		Notes []string
+	}
+	stops := reordered[stop]{{"Oslo", 4, []string{"ring"}}, {City: "Bern"}}
+	for stored, want := range map[string]string{
+		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern"}]`:          "",
+		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern","Gate":2}]`: "input[].Gate",
+		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern","Dock":2}]`: "input[].Dock",
+	} {
+		if got := droppedPart([]byte(stored), stops); got != want {
+			t.Errorf("%s: got %q, want %q", stored, got, want)
 		}
 	}
 }

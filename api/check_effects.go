@@ -1,6 +1,9 @@
 package api
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 func (k *checker) condition(c *Condition) {
 	switch kind := c.GetKind().(type) {
@@ -160,6 +163,11 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	case *Effect_Schedule:
 		k.name("schedule", kind.Schedule.Name)
 		k.optionalName("cron expression", kind.Schedule.Cron)
+		// The parser of cron expressions would quietly cut the fraction off.
+		if interval, ok := strings.CutPrefix(kind.Schedule.Cron, "@every "); ok {
+			d, _ := time.ParseDuration(interval)
+			k.require(d%time.Second == 0, "the schedule's interval must be a whole number of seconds")
+		}
 		k.optionalName("workflow", kind.Schedule.Workflow)
 		k.require(kind.Schedule.Cron == "" || kind.Schedule.Workflow != "", "the schedule names no workflow")
 		k.value("input", kind.Schedule.Input)

@@ -187,3 +187,13 @@ func FuzzCheck(f *testing.F) {
 		}
 	})
 }
+
+func TestAnIntervalWithAFractionOfASecondIsRefused(t *testing.T) {
+	for cron, valid := range map[string]bool{"@every 1500ms": false, "@every 1ms": false, "@every 2000ms": true, "@every 1.5m": true, "@hourly": true} {
+		var k checker
+		k.effect(DefaultNamespace, &Effect{Kind: &Effect_Schedule{Schedule: &Schedule{Name: "x", Cron: cron, Workflow: "w"}}}, true)
+		if (k.err == nil) != valid {
+			t.Errorf("%s: got %v", cron, k.err)
+		}
+	}
+}
