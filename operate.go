@@ -154,7 +154,10 @@ func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunIn
 	}
 	list := &api.ListRuns{
 		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
-		CreatedAfterMs: max(filter.CreatedAfter.UnixMilli(), 0), CreatedBeforeMs: max(filter.CreatedBefore.UnixMilli(), 0),
+		CreatedAfterMs: api.TimeMillis(filter.CreatedAfter), CreatedBeforeMs: api.TimeMillis(filter.CreatedBefore),
+	}
+	if !filter.CreatedBefore.IsZero() {
+		list.CreatedBeforeMs = max(list.CreatedBeforeMs, 1) // 0 would mean no bound.
 	}
 	return converted(c.cluster().Runs(ctx, c.namespace, list), c.sealer.runInfoOf)
 }

@@ -209,7 +209,7 @@ func sleep(run *Run, name string, wait *api.Wait) error {
 	return nil
 }
 
-// deadlineMs rounds up, so that no timer fires early.
+// deadlineMs rounds up, so that no timer fires early. That can itself overflow, so it never gives less than the time unrounded.
 func deadlineMs(t time.Time) *int64 {
-	return new(max(t.Add(time.Millisecond-1).UnixMilli(), 1))
+	return new(max(api.TimeMillis(t), api.TimeMillis(t.Add(time.Millisecond-1)), 1))
 }

@@ -44,7 +44,7 @@ func policyOf(options []StepOptions) worker.Policy {
 	}
 	first := cmp.Or(max(opts.FirstDelay, 0), 100*time.Millisecond)
 	return worker.Policy{
-		Timeout:     cmp.Or(max(opts.Timeout, 0), 30*time.Second),
+		Timeout:     cmp.Or(min(max(opts.Timeout, 0), api.MaxDuration), 30*time.Second),
 		MaxAttempts: opts.MaxAttempts,
 		FirstDelay:  first,
 		MaxDelay:    cmp.Or(max(opts.MaxDelay, 0), max(first, time.Minute)),

@@ -119,7 +119,7 @@ func (st Streams[T]) records(ctx context.Context, c *Client, stream string, opti
 		read.Epoch = new(*opts.Epoch)
 	}
 	if !opts.Since.IsZero() {
-		read.From = &api.Read_TimeMs{TimeMs: opts.Since.UnixMilli()}
+		read.From = &api.Read_TimeMs{TimeMs: api.TimeMillis(opts.Since)}
 	} else if opts.Offset != nil {
 		read.From = &api.Read_Offset{Offset: *opts.Offset}
 	}

@@ -93,8 +93,7 @@ func (k *checker) leaseTime(ms int64, limit time.Duration) {
 }
 
 func (k *checker) time(what string, ms int64) {
-	const year10000 = 253_402_300_800_000
-	if ms < 0 || ms >= year10000 {
+	if ms < 0 || ms > MaxTimeMs {
 		k.fail(Code_CODE_INVALID, "%s is %d ms since 1970, and must lie in the years 1970 to 9999", what, ms)
 	}
 }

@@ -36,6 +36,8 @@ const (
 
 	// MaxDuration bounds a TTL, delay, timer or retention, so that no deadline overflows.
 	MaxDuration = 100 * 365 * 24 * time.Hour
+	// MaxTimeMs is the end of the year 9999, and the latest time that a request may name.
+	MaxTimeMs = 253_402_300_800_000 - 1
 	// MaxJobLease bounds what one pop or extension asks for, and MaxMemberLease the lease of a worker or of a consumer
 	// group's member. To hold on for longer takes further requests, so a revoked token cannot keep work from others for ever.
 	MaxJobLease    = 24 * time.Hour
@@ -135,4 +137,15 @@ func Millis(d time.Duration) int64 {
 		ms--
 	}
 	return ms
+}
+
+// TimeMillis is a time as messages carry it, cut to the years 1970 to 9999. UnixMilli alone overflows for a far one.
+func TimeMillis(t time.Time) int64 {
+	switch seconds := t.Unix(); {
+	case seconds < 0:
+		return 0
+	case seconds > MaxTimeMs/1000:
+		return MaxTimeMs
+	}
+	return t.UnixMilli()
 }

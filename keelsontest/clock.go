@@ -23,6 +23,8 @@ const (
 	// A node does not tell when a delayed job is due. So while a workflow's queue has one, the clock
 	// skips by a second, or by this fraction of what it has skipped so far.
 	strideFraction = 100
+	// maxSkip is how far the clock can get ahead of the wall clock. A time.Duration holds little more.
+	maxSkip = 290 * 365 * 24 * time.Hour
 )
 
 // clock is the wall clock, plus all that has been skipped.
@@ -55,6 +57,9 @@ func replaces(listed *keelson.RunInfo, uid string) bool {
 // A reading takes several requests, and work can move from a queue to a run between them. So the node
 // is at rest only if two readings in a row are the same.
 func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) error {
+	if time.Until(until) > maxSkip {
+		return fmt.Errorf("keelsontest: the clock cannot skip to %v, which is over 290 years away", until)
+	}
 	e.startWorker()
 	began, moved := e.Now(), time.Now()
 	for last := (reading{busy: true}); ; {
@@ -75,6 +80,9 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) erro
 		atRest := !seen.busy && reflect.DeepEqual(seen, last)
 		last = seen
 		timer := seen.nextTimer(now.Add(max(time.Second, now.Sub(began)/strideFraction)))
+		if time.Until(timer) > maxSkip {
+			timer = time.Time{} // It stands for "never".
+		}
 		timerIsDue := !timer.IsZero() && !timer.After(now) // and so about to fire
 		next := earliest(timer, until)
 		if !atRest || !next.IsZero() || seen.paced {

@@ -22,10 +22,14 @@ func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.
 			if failure = decode(event.Result); failure == nil {
 				return event
 			}
-			// A newer worker that was lost here may have decoded it, and begun a call.
-			if r := b.run; b.passedBefore() || r.NewestVersion > r.worker.versionOf(r.Workflow) {
-				b.Mismatch(fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s",
-					wait.Signal, event.Place(), failure.Message))
+			misfit := fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s", wait.Signal, event.Place(), failure.Message)
+			if b.passedBefore() {
+				b.Mismatch(misfit)
+			}
+			// A newer worker that was lost here may have decoded it, and begun a call. None has if the wait has only now ended.
+			if r := b.run; !b.advanced && r.NewestVersion > r.worker.versionOf(r.Workflow) {
+				b.Mismatch(fmt.Sprintf("%s; a lost worker with version %d may have acted on it, so that version or a later one must judge it",
+					misfit, r.NewestVersion))
 			}
 		}
 		b.setAside(wait.Signal, failure)

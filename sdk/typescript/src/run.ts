@@ -2,7 +2,7 @@ import { createHash, randomBytes } from "node:crypto";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
 import { bytes, decode, encode, json, millis, text, whole, type Codec, type Stored } from "./codec.js";
-import { MAX_VALUE_BYTES } from "./driver/limits.js";
+import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
@@ -231,9 +231,14 @@ export class Run<In = never> {
         } catch (error) {
           why = error;
         }
-        // A newer worker that was lost here may have decoded it, and begun a call.
-        if (branch.passed || branch.run.activation.newestVersion > branch.run.codeVersion)
-          return branch.run.mismatch(`what it has read at step ${placeName(place!)} does not fit the code: ${messageOf(why)}`);
+        const misfit = `what it has read at step ${placeName(place!)} does not fit the code: ${messageOf(why)}`;
+        if (branch.passed) return branch.run.mismatch(misfit);
+        // A newer worker that was lost here may have decoded it, and begun a call. None has if the wait has only now ended.
+        const { newestVersion } = branch.run.activation;
+        if (!branch.advanced && newestVersion > branch.run.codeVersion) {
+          const advice = `a lost worker with version ${newestVersion} may have acted on it, so that version or a later one must judge it`;
+          return branch.run.mismatch(`${misfit}; ${advice}`);
+        }
       }
       const reason = this.#orBlock(() => this.#sealer.sealFailure(recordOf(why)));
       await branch.take(StepKind.SET_ASIDE, name, (step) => step.record({ failure: reason }));
@@ -515,7 +520,7 @@ function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs
 
 /** A time in the past is over at once. */
 function timerOf(deadline: Deadline): { forMs?: bigint; untilMs?: bigint } {
-  if ("until" in deadline) return { untilMs: whole("the time", Math.max(deadline.until.getTime(), 1)) };
+  if ("until" in deadline) return { untilMs: whole("the time", Math.min(Math.max(deadline.until.getTime(), 1), MAX_TIME_MS)) };
   return { forMs: millis("the length of a wait", Math.max(deadline.timeoutMs, 0)) };
 }
 

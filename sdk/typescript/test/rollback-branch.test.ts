@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { runWorker, signal, workflow, type Run, type RunInfo } from "keelson";
+import { checked, runWorker, signal, workflow, type Run, type RunInfo } from "keelson";
 import { eventually, open, until } from "./fixture.js";
 
 const [accepted, delivered] = [signal("accepted"), signal("delivered")];
@@ -91,4 +91,40 @@ test("a nested parallel step that has begun a call is not refused", async (t) =>
   void runWorker(client, [shipping(false)], { logger });
   await eventually(() => !!charged);
   assert.equal(charged, "once");
+});
+
+test("after a rollback, a signal that the newer worker cannot have seen is set aside", async (t) => {
+  const client = await open(t);
+  const offer = signal(
+    "offer",
+    checked((price) => (typeof price === "number" ? price : assert.fail("it is no price"))),
+  );
+  let posting = false;
+  const load = (version: number) =>
+    workflow(
+      "load",
+      (run) =>
+        run.parallel("both", [
+          async (run) => {
+            await run.call("post", async ({ signal }) => {
+              posting = true;
+              if (version === 1) await once(signal, "abort");
+              signal.throwIfAborted();
+            });
+            return run.wait(offer);
+          },
+        ]),
+      { version },
+    );
+  const [logger, rollback] = [{ warn() {}, error() {} }, new AbortController()];
+  const serving = runWorker(client, [load(1)], { logger, signal: rollback.signal });
+  await load(1).start(client, "l", undefined);
+  await eventually(() => posting);
+  rollback.abort();
+  await serving;
+  await signal<boolean>("offer").send(client, "l", true);
+  await offer.send(client, "l", 7);
+  void runWorker(client, [load(0)], { logger });
+  assert.equal((await until(client, "l", (run) => run.failure ?? run.endedAt)).failure, undefined);
+  assert.deepEqual(await load(0).result(client, "l"), [7]);
 });

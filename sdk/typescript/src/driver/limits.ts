@@ -17,6 +17,8 @@ export const MAX_PREFETCHED_BYTES = 4 << 10;
 export const TURN_MS = 250;
 export const MAX_WAIT_MS = 30_000;
 export const MAX_DURATION_MS = 100 * 365 * 24 * 3600 * 1000;
+/** The end of the year 9999. */
+export const MAX_TIME_MS = 253_402_300_800_000 - 1;
 export const DEFAULT_JOB_LEASE_MS = 30_000;
 export const DEFAULT_GROUP_LEASE_MS = 10_000;
 
