@@ -61,8 +61,8 @@ Testers left these later, mostly from reading the fixes.
 | 50 | The time-outs of `http.Client` and `net.Dialer` inside a Go step can be overrun. | Both reproduced, and [fixed](bug-L50-the-time-outs-of-the-network.md). |
 | 51 | A `toJSON` that is an arrow function in a base class passes TypeScript's check. `Get` panicked once on a struct that embeds `*big.Float`. | Both reproduced, and [fixed](bug-L51-methods-that-come-from-elsewhere.md). |
 | 52 | A clock that was ahead at one vouch lowers the shown index at a later one for older disks. That was seen once, with a set clock. | Real, and [no rule can prevent it](bug-ZZ1-a-disk-from-before-a-recovery.md#what-no-rule-can-close). It is part of the known issue ZZ1. |
+| 53 | A continued run whose input writes a set in a changing order is blocked for a dropped field. | Reproduced in the check itself, and [fixed](bug-L53-a-set-in-another-order.md). |
+| 54 | `@every 1500ms` is quietly cut to one second. | Real, and [fixed](bug-L54-a-fraction-of-a-second.md). |
 | 60 | `cluster remove ADDRESS` and the `--force` check of `cluster replicas` trust one node's layout, which may be stale. | Both reproduced, and [fixed](bug-L60-changes-judged-by-a-stale-layout.md). |
 | 61 | `cluster recover` ignores known damage when it picks an heir. | Reproduced, and [fixed](bug-L61-a-damaged-heir.md) for a tie. A damaged copy that has more is still the heir, and the report says that it is damaged. |
 | 62 | The link check of `cluster wait` never passes above about 330 ms of round trip. | True, and no bug of the check: Raft's own dial has the same second for the same three round trips of TLS. With delays that stood for 250 and 310 ms the wait passed, also after a restart. With 360 ms it named a link, and a node that was restarted all the same could not rejoin its group. docs/limits.md now has that limit. |
-| 53 | A continued run whose input writes a set in a changing order is blocked for a dropped field. | Reproduced in the check itself, and [fixed](bug-L53-a-set-in-another-order.md). |
-| 54 | `@every 1500ms` is quietly cut to one second. | Real, and [fixed](bug-L54-a-fraction-of-a-second.md). |
