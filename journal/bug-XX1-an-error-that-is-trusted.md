@@ -8,6 +8,6 @@ Found by a tester of the fix for [VV1](bug-VV1-an-errors-own-marshaler.md), on r
 
 **Fix.** The exemption is gone. An error is recorded if its copy gives the same JSON, or else if the copy has the same fields, at any depth, apart from those tagged `json:"-"`. A part with JSON of its own, such as a time, may match in either way.
 
-**Test.** `TestAnErrorIsRecordedOnlyIfItsFieldsComeBack`, a table that has taken in the tests of YY1, VV1 and this bug, with all their types. Nine of its rows fail without the fix.
+**Test.** `TestAnErrorIsRecordedOnlyIfItsFieldsComeBack`, a table that has taken in the tests of YY1, VV1 and this bug. Nine of its rows fail without the fix.
 
 **Cost.** One walk over the error when the JSON differs, which was not timed. An error whose marshaler writes a message from an untagged field that it does not keep now blocks its run, even if another field is tagged.

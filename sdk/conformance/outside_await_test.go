@@ -133,3 +133,36 @@ func TestATypeScriptProcessThatHangsAfterALongTurnLosesItsLeases(t *testing.T) {
 		})
 	}
 }
+
+// The member is stopped while the thread, which has yet to start, has a sync to send. That must not make it a member again.
+// The handler skips the clocks in place of a block, so that the lease can be far longer than the test.
+func TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream(t *testing.T) {
+	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
+		import { setTimeout } from "node:timers/promises";
+		import { connect, streams } from "keelson";
+		const [client, events, stop, leaseMs] = [await connect(), streams("e/"), new AbortController(), 600_000];
+		await events.appendAll(client, "a", [0]);
+		const post = MessagePort.prototype.postMessage;
+		const relayed = new Promise((resolve) => {
+			MessagePort.prototype.postMessage = function (errand, ...rest) {
+				if (errand?.renewals) this.on("message", ({ id }) => id > 0 && resolve()), setImmediate(() => stop.abort());
+				post.call(this, errand, ...rest);
+			};
+		});
+		await events.consume(client, "g", async () => {
+			await setTimeout(1);
+			for (const clock of [Date, performance]) {
+				const now = clock.now.bind(clock);
+				clock.now = () => now() + leaseMs / 2;
+			}
+			await null;
+		}, { streams: ["a"], leaseMs, signal: stop.signal });
+		await Promise.race([relayed, setTimeout(10_000)]); // The SDK can take a report without an event.
+		const patience = AbortSignal.timeout(60_000);
+		while ((await events.describeGroup(client, "g"))[0].owner) await setTimeout(20, null, { signal: patience });
+		console.log("nobody holds it");
+		process.exit();`)
+	if !strings.Contains(said, "nobody holds it") {
+		t.Error(said)
+	}
+}

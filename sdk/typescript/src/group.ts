@@ -4,7 +4,7 @@ import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
-import { collect, noteProgress, prepareRelay, renewInLongTurns, until, type Renewal } from "./driver/relay.js";
+import { collect, noteProgress, prepareRelay, relayed, renewInLongTurns, until, type Renewal } from "./driver/relay.js";
 import { codeOf, invalid, KeelsonError } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";
@@ -121,12 +121,13 @@ class Member<R extends { offset: number }> {
   /** Resolves to why the life has ended. */
   async live(): Promise<unknown> {
     const { signal } = this.#life;
-    const stopRelaying = renewInLongTurns({
+    const holder = {
       driver: this.#of.client.driver,
       leaseMs: this.#leaseMs,
       since: () => this.#leaseEnd - this.#leaseMs,
       renewal: () => (this.#readers.size > 0 ? this.#relayedSync() : undefined),
-    });
+    };
+    const stopRelaying = renewInLongTurns(holder);
     for (let joining = this.#of.streams; !signal.aborted; joining = undefined) {
       const pause = (this.#syncSoon = childOf(signal));
       await this.#renew({ addStreams: [...(joining ?? [])] }, signal)
@@ -138,7 +139,10 @@ class Member<R extends { offset: number }> {
     await this.#windDown();
     stopRelaying();
     // If this fails, the lease ends the membership, and the last records are handled again.
-    const left = within(this.#leaseMs, undefined, (inTime) => this.#sync({ leave: true }, inTime)).catch(ignore);
+    const left = within(this.#leaseMs, undefined, async (inTime) => {
+      await relayed(holder, inTime); // A sync that came after the leave would join anew.
+      return this.#sync({ leave: true }, inTime);
+    }).catch(ignore);
     // A caller who has stopped waits only briefly, but the attempt goes on, so that the streams need not wait for the lease.
     await withGrace(this.#leaseMs, this.#stop, (grace) => Promise.race([left, sleep(this.#leaseMs, grace)])).catch(ignore);
     return signal.reason;

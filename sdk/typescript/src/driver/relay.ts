@@ -59,12 +59,13 @@ export interface Holder {
 
 /** Has when the thread was last asked for each. */
 const holders = new YoungMap<Holder, { askedMs: number }>();
-const underWay = new Map<number, (result: Uint8Array) => void>();
+const underWay = new Map<number, { holder: Holder; granted(result: Uint8Array): void }>();
 let lastId = 0;
 /** It is null if there can be no thread, as in a bundle that lacks its file. Leases are then renewed by the event loop alone. */
 let thread: MessagePort | null | undefined;
 let isStarting = false;
-const started = new Bell();
+/** Rings at each report of the thread, and when that ends. */
+const heard = new Bell();
 let stopWatching: Function = ignore;
 let turnBeganMs: number | undefined;
 let lookedMs = 0;
@@ -72,7 +73,7 @@ let willLook = false;
 
 /** Is awaited before leases of this length are taken. */
 export async function prepareRelay(leaseMs: number, signal: AbortSignal): Promise<void> {
-  if (leaseMs < SHORT_LEASE_MS && startThread() && isStarting) await started.next(signal);
+  if (leaseMs < SHORT_LEASE_MS && startThread() && isStarting) await heard.next(signal);
 }
 
 /** Has a lease renewed during long turns, until what this gives is called. */
@@ -80,6 +81,11 @@ export function renewInLongTurns(holder: Holder): () => void {
   if (holders.size === 0) stopWatching = promiseHooks.onBefore(beforeContinuation);
   holders.set(holder, { askedMs: -Infinity });
   return () => void (holders.delete(holder) && holders.size === 0 && stopWatching());
+}
+
+/** Resolves once the thread has nothing more to send for this holder, or the signal aborts. */
+export async function relayed(holder: Holder, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted && [...underWay.values()].some((renewal) => renewal.holder === holder)) await heard.next(signal);
 }
 
 /** One callback can resume many handlers, so it looks before each continuation. The tick is for the last of them. */
@@ -113,10 +119,11 @@ function relayDue(turnMs: number): void {
     if (!renewal) continue;
     last.askedMs = now;
     const { recovered } = driver.connection.layout;
-    underWay.set(++lastId, (result) => {
+    const granted = (result: Uint8Array) => {
       // After a recovery, the grant may be that of nodes which were given up.
       if (driver.connection.layout.recovered === recovered) renewal.granted(now, fromBinary(ResultSchema, result).kind);
-    });
+    };
+    underWay.set(++lastId, { holder, granted });
     const command = toBinary(CommandSchema, create(CommandSchema, { slot: renewal.slot, effects: [{ kind: renewal.effect }] }));
     if (!errands.has(driver)) errands.set(driver, []);
     errands.get(driver)!.push({ id: lastId, command: new Uint8Array(command), leaseMs });
@@ -147,13 +154,13 @@ function startThread(): boolean {
 function threadEnded(): void {
   thread = null;
   underWay.clear();
-  started.ring();
+  heard.ring();
 }
 
 function hear({ id, result }: Report): void {
   isStarting = false;
-  started.ring();
-  if (result) underWay.get(id)?.(result);
+  heard.ring();
+  if (result) underWay.get(id)?.granted(result);
   underWay.delete(id);
 }
 
