@@ -154,15 +154,24 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
 | [AA1](bug-AA1-a-leader-with-a-long-round-trip.md) | A leader with a round trip of over half a second never served. |
 | [AA3](bug-AA3-a-slow-learner-gets-no-vote.md) | Under steady writes, a learner with a slow disk or a far link never got its vote. |
+| [BB1](bug-BB1-extensions-behind-writes.md) | A consumer's extensions waited behind its own client's writes. |
+| [BB2](bug-BB2-code-between-steps.md) | TypeScript did not pace a workflow's code between its steps. |
+| [BB3](bug-BB3-a-signal-after-a-rollback.md) | After a rollback, a signal that did not decode blocked a run. |
+| [BB4](bug-BB4-details-without-json.md) | In TypeScript, an error whose details have no JSON lost its code. |
+| [BB5](bug-BB5-forever-overflows.md) | A time-out of `Forever`, and a far time, overflowed. |
+| [BB6](bug-BB6-two-answers-of-keelsontest.md) | Two answers of `keelsontest` differed from a cluster's. |
 | [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
 | [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
 | [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
 | [CC1](bug-CC1-a-revoked-token-revokes-others.md) | A revoked admin token could still revoke other tokens. |
+| [CC2](bug-CC2-a-leader-that-takes-no-connections.md) | A leader that took no new connections kept its lead for ever. |
 | [CC3](bug-CC3-a-revocation-is-not-answered-in-time.md) | With a frozen node, `token revoke` often did not say that it had revoked. |
+| [CC4](bug-CC4-a-disk-that-a-vouch-gave-up.md) | A vouch counted a disk that an earlier vouch had given up. |
 | [E1](bug-E1-a-split-that-is-made-twice.md) | A vouch that gave up a split destroyed partitions that nobody had vouched for. |
 | [E2](bug-E2-a-vouch-that-gives-up-a-move.md) | A vouch for disks from before a move. |
 | [EE1](bug-EE1-handlers-that-are-resumed-together.md) | In TypeScript, handlers that one callback resumed still lost their leases. |
 | [EE2](bug-EE2-an-error-with-a-stack.md) | An error with its own marshaler and a stack blocked its run. |
+| [EE3](bug-EE3-a-member-that-has-left-joins-again.md) | In TypeScript, a member that had left joined again through the thread. |
 | [F1, F2](bug-F1-F2-a-backlog-starves-the-event-loop.md) | In TypeScript, a backlog and a synchronous handler starved every lease. |
 | [F3](bug-F3-an-error-too-large-for-headers.md) | Over gRPC, a failed swap of a large value had no code. |
 | [F4](bug-F4-runs-of-one-millisecond.md) | A page of runs had no bound. |
@@ -240,6 +249,10 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [L49](bug-L49-a-probe-that-proved-too-little.md) | The probe of a disk proved too little. |
 | [L50](bug-L50-the-time-outs-of-the-network.md) | In Go, the time-outs of `http.Client` and `net.Dialer` inside a step could be overrun. |
 | [L51](bug-L51-methods-that-come-from-elsewhere.md) | An arrow function hid a lost field, and an embedded pointer made `Get` panic. |
+| [L53](bug-L53-a-set-in-another-order.md) | A set that was written in another order looked like a dropped field. |
+| [L54](bug-L54-a-fraction-of-a-second.md) | `@every 1500ms` was cut to one second. |
+| [L60](bug-L60-changes-judged-by-a-stale-layout.md) | `cluster remove ADDRESS` and `cluster replicas` trusted one node's layout. |
+| [L61](bug-L61-a-damaged-heir.md) | A recovery chose a damaged heir over a whole one. |
 | [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
 | [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
