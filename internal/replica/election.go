@@ -16,6 +16,8 @@ type election struct {
 	turn       int64 // the tick of the next hurried campaign
 	// heldUntil is the tick up to which other members' disks may be what keeps an election from ending.
 	heldUntil int64
+	// arrivingUntil is the tick up to which the leader's heartbeats may be behind a large message.
+	arrivingUntil int64
 
 	// first is set by the Open of a Newborn, for its first start of Raft only.
 	first firstElection
@@ -86,6 +88,30 @@ func (r *Replica) Unreachable(node NodeID) {
 		}
 		r.hurry(rank)
 	}
+}
+
+// Arriving reports that more has come of a large message from a node. If that node leads, its heartbeats
+// wait behind the message, so this stands in for them and for their answers. It confirms no read, and no entry.
+func (r *Replica) Arriving(node NodeID) {
+	// A snapshot's chunks prove nothing, since they also come from a node that has ceased to lead.
+	if r.err != nil || r.muted() || r.incoming != nil {
+		return
+	}
+	defer r.catch()
+	s := r.raft.BasicStatus()
+	if s.RaftState != raft.StateFollower || s.Lead == raft.None || nodeOf(s.Lead) != node {
+		return
+	}
+	r.wake()
+	r.election.leaderSeen, r.election.arrivingUntil = r.ticks, r.ticks+electionTicks/2
+	// Raft takes a refusal at index 0 for a stale one, and notes only that its sender lives.
+	// The answer to a heartbeat would make a leader that is probing send the large message again.
+	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.home.member, To: &s.Lead, Term: new(s.GetTerm()), Reject: new(true)})
+}
+
+// awaitsMessage stops Raft's clock while a large message of the leader keeps coming.
+func (r *Replica) awaitsMessage() bool {
+	return r.soft.RaftState == raft.StateFollower && r.soft.Lead != raft.None && r.ticks < r.election.arrivingUntil
 }
 
 // isBehind reports whether applying up to index would keep a new leader from serving for long.

@@ -150,7 +150,7 @@ func (r *Replica) Tick() {
 	if r.standsAside() {
 		return
 	}
-	if !r.tickRest() && !r.awaitsVotes() {
+	if !r.tickRest() && !r.awaitsVotes() && !r.awaitsMessage() {
 		r.raft.Tick()
 	}
 	r.tickElection()

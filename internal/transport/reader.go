@@ -21,6 +21,8 @@ const (
 	keptMessages = 64
 	// slowMessageTime is how long a message has been arriving when it counts as slow.
 	slowMessageTime = 100 * time.Millisecond
+	// headwayBytes is how much more of a message must have come to count as headway.
+	headwayBytes = 32 << 10
 )
 
 var errBadLength = errors.New("peer sent a malformed message length")
@@ -50,6 +52,10 @@ type reader struct {
 	// onSlow is set by OnSlowMessage. begunAt is then when the unfinished message was first seen.
 	onSlow  func()
 	begunAt time.Time
+	// onHeadway is set by OnHeadway. headway is then how much of the unfinished message had come at its last headway.
+	onHeadway      func(time.Duration)
+	headway        int
+	firstHeadwayAt time.Time
 }
 
 func newReader(early []byte) reader { return reader{buf: bytes.Clone(early)} }
@@ -87,7 +93,7 @@ func (r *reader) split(borrow bool) (msgs [][]byte, err error) {
 		return nil, err
 	}
 	batch := r.buf[:end]
-	r.progressAt, r.begunAt = time.Time{}, time.Time{}
+	r.progressAt, r.begunAt, r.headway = time.Time{}, time.Time{}, 0
 	switch {
 	case count == 0:
 		r.drop(end, true)
@@ -160,6 +166,20 @@ func (r *reader) noteUnfinished() bool {
 		return false
 	}
 	return time.Since(r.begunAt) >= slowMessageTime
+}
+
+// noteHeadway is called before each read.
+func (r *reader) noteHeadway() {
+	if r.onHeadway == nil || len(r.buf) < r.headway+headwayBytes {
+		return
+	}
+	if r.headway == 0 {
+		r.firstHeadwayAt = time.Now()
+	}
+	r.headway = len(r.buf)
+	if age := time.Since(r.firstHeadwayAt); age >= slowMessageTime {
+		r.onHeadway(age)
+	}
 }
 
 // noteSignal takes a length that was written in n bytes, which is how the kinds of ping differ.

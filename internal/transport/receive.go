@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 )
 
 // Receive waits for messages and returns all that have arrived whole. Their
@@ -25,6 +26,10 @@ func (c *Conn) OnSlowMessage(f func()) { c.in.onSlow = f }
 
 // InSlowMessage tells any goroutine whether such a message is still unfinished, on a connection that lives.
 func (c *Conn) InSlowMessage() bool { return c.inSlow.Load() }
+
+// OnHeadway has f called, with the message's age, for each further 32 KiB of a message that is slow to arrive. Unlike OnSlowMessage,
+// it says nothing while no bytes come, and a silent peer is given up as soon as ever. It is for the goroutine that receives.
+func (c *Conn) OnHeadway(f func(age time.Duration)) { c.in.onHeadway = f }
 
 func (c *Conn) receive(borrow bool) ([][]byte, error) {
 	for {
@@ -52,6 +57,7 @@ func (c *Conn) receive(borrow bool) ([][]byte, error) {
 			return nil, c.abort(err)
 		}
 		c.noteSlowMessage()
+		c.in.noteHeadway()
 		c.in.err = c.read()
 	}
 }

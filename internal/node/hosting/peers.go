@@ -15,6 +15,8 @@ const (
 	peerDialTimeout = time.Second
 	// heldMessages bounds what is kept for a peer while it is being dialed. Raft repeats the rest.
 	heldMessages = 64
+	// arrivalTime bounds how long one message stands in for the heartbeats behind it. Past it, another node may have better links.
+	arrivalTime = 10 * time.Second
 )
 
 // peer is the way to the partition's replica on another node. Either side may dial, and both send
@@ -113,6 +115,11 @@ func (l *loop) servePeer(node uint32, conn *transport.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(l.ctx, func() { conn.Close() })()
 	l.post(func() { l.peer(node).connected(conn) })
+	conn.OnHeadway(func(age time.Duration) {
+		if age < arrivalTime {
+			l.post(func() { l.partition.Arriving(node) })
+		}
+	})
 	for {
 		messages, err := receiveFromPeer(conn)
 		if err != nil {

@@ -22,6 +22,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/slow"
@@ -50,6 +51,10 @@ type group struct {
 }
 
 func startGroup(t *testing.T, size, flushBytes int) *group {
+	return startGroupOver(t, size, flushBytes, (*group).dial)
+}
+
+func startGroupOver(t *testing.T, size, flushBytes int, connect func(g *group, from, to uint32) (*transport.Conn, error)) *group {
 	g := &group{t: t, answers: make(chan struct{}, mostKeys)}
 	init, nodes := new(api.Init), []uint32{1, 2, 3}[:size]
 	for _, node := range nodes {
@@ -72,8 +77,8 @@ func startGroup(t *testing.T, size, flushBytes int) *group {
 		if err := replica.Found(cfg.FS, cfg.Dir, node, nodes); err != nil {
 			t.Fatal(err)
 		}
-		dial := func(_ context.Context, to uint32) (*transport.Conn, error) { return g.dial(node, to) }
-		h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), DialPeer: dial}, layout)
+		dial := func(_ context.Context, to uint32) (*transport.Conn, error) { return connect(g, node, to) }
+		h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), DialPeer: dial, Gateway: gateway.New(node, layout, nil)}, layout)
 		t.Cleanup(h.Close)
 		g.replicas = append(g.replicas, h)
 	}

@@ -1,0 +1,27 @@
+# One large write on narrow links between nodes deposed leader after leader
+
+Found by a tester of the core, on real processes. It is [F7](bug-F7-F8-a-large-answer-on-a-narrow-link.md) once more, between replicas.
+
+## How it showed
+
+With 25 Mbit/s between three nodes, one append of 4 MB failed after 30 s and a dozen elections. Small writes beside it took up to 5 s, or timed out.
+
+## Cause
+
+Heartbeats wait behind the entry on the one connection to a peer. While it was on its way, the followers heard no leader, and the leader heard no followers. The entry then came with an old term, and the next leader met the same end.
+
+## Fix
+
+The transport reports each further 32 KiB of a message that is slow to arrive. If it comes from the leader, the follower stops Raft's clock for 300 ms, and tells the leader that it lives.
+It does so with a refusal at index 0, which Raft takes for a stale one. The answer to a heartbeat would have a probing leader send the entry again.
+
+No answer can be wrong for this. It only puts off an election, or a leader's stepping down. No read rests on either, since each is confirmed by a round of heartbeats or an entry, and the refusal acknowledges nothing.
+A replica in doubt, or with a stalled disk, stays silent as before. A leader cannot keep its place with a trickle: bytes must come at about 1 Mbit/s, and one message counts for 10 s at most.
+
+## Test
+
+`TestALargeEntryOnNarrowLinksDeposesItsLeaderOnlyIfItIsHopeless` has an election without the fix, and requires one if the links only trickle. No test reaches the bound of 10 s.
+
+## Cost
+
+No format has changed, and no kind of message is new. A leader that falls silent in the middle of a slow message is replaced up to 300 ms later. One whose own links are narrow can hold up its partition for 10 s with one entry, where it was deposed before.
