@@ -18,9 +18,13 @@ It does so with a refusal at index 0, which Raft takes for a stale one. The answ
 No answer can be wrong for this. It only puts off an election, or a leader's stepping down. No read rests on either, since each is confirmed by a round of heartbeats or an entry, and the refusal acknowledges nothing.
 A replica in doubt, or with a stalled disk, stays silent as before. A leader cannot keep its place with a trickle: bytes must come at about 1 Mbit/s, and one message counts for 10 s at most.
 
+That alone left 4 MB at 10 Mbit/s failing, with no election. The client sent the command again after 2.5 s, and each copy was logged and held up the next. So a copy of a command of 256 KiB or more,
+which comes while the first is in flight, is not logged, and gets the first one's answer. It has the same request id, so the log would have given it that answer too.
+
 ## Test
 
 `TestALargeEntryOnNarrowLinksDeposesItsLeaderOnlyIfItIsHopeless` has an election without the fix, and requires one if the links only trickle. No test reaches the bound of 10 s.
+`TestALargeCommandThatIsSentAgainOnItsWayIsLoggedOnce` has the copies.
 
 ## Cost
 

@@ -18,6 +18,13 @@ type answers struct {
 }
 
 func (a *answers) add(r *Request, answer *api.Answer) {
+	a.addFor(callerTag{r.caller, r.tag}, answer)
+	for _, twin := range r.twins {
+		a.addFor(twin, &api.Answer{Reply: answer.Reply, Index: answer.Index})
+	}
+}
+
+func (a *answers) addFor(r callerTag, answer *api.Answer) {
 	if a.byCaller == nil {
 		a.byCaller = map[Caller][]*api.Answer{}
 	}

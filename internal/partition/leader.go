@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -92,9 +93,26 @@ func (l *leader) submit(r *Request) {
 	}
 	if r.command.GetWaitMs() > 0 && !r.command.Abandoned {
 		l.submitPoll(r)
-	} else {
+	} else if !l.joinTwin(r) {
 		l.enqueueWithinLimit(r)
 	}
+}
+
+// joinTwin has a large command wait for the answer to an earlier copy, if one is in flight. Its client may have
+// tired of waiting for narrow links, on which each further copy would take as long again.
+func (l *leader) joinTwin(r *Request) bool {
+	if r.command == nil || len(r.body) < twinBytes {
+		return false
+	}
+	for _, b := range l.inFlight {
+		for _, first := range b.commands {
+			if len(first.twins) < maxTwins && bytes.Equal(first.body, r.body) { // The body has the request's id.
+				first.twins = append(first.twins, callerTag{r.caller, r.tag})
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (l *leader) enqueueWithinLimit(r *Request) {

@@ -15,6 +15,9 @@ const (
 	lightBytes = 1 << 10
 	// An entry of more than smallEntryBytes needs room in its node's memory. See Admission.
 	smallEntryBytes = 64 << 10
+	// A command of at least twinBytes shares its answer with up to maxTwins copies that come while it is in flight.
+	twinBytes = 256 << 10
+	maxTwins  = 16
 	// claimRepliesWork bounds what a leader reads to answer the claims among an entry's commands. The entry's budget does not, since
 	// it counts a run at the size that it had then, and a later command may make it grow after any number of copies of its claim.
 	claimRepliesWork = 2 * state.PhaseWork

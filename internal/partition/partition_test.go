@@ -173,3 +173,22 @@ func TestAnEntryIsAnsweredBeforeTheNextIsApplied(t *testing.T) {
 	want(t, "answers", caller.all, 3)
 	want(t, "late answers", caller.late, 0)
 }
+
+// On narrow links each copy would take as long as the first, and the client would give up on each in turn.
+func TestALargeCommandThatIsSentAgainOnItsWayIsLoggedOnce(t *testing.T) {
+	d := newDesk(t)
+	large := func() *api.Command {
+		return only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k", Value: make([]byte, 1<<20)}}})
+	}
+	cmd := large()
+	first := d.send(cmd)
+	again, other := d.send(cmd), d.send(large())
+	want(t, "answers before the disk has it", len(d.answers), 0)
+	d.commit()
+	want(t, "entry of the copy", d.answers[again].Index, d.answers[first].Index)
+	want(t, "reply to the copy", d.reply(again).String(), d.reply(first).String())
+	want(t, "entry of a like command with another id", d.answers[other].Index, d.answers[first].Index+1)
+	late := d.send(cmd)
+	d.commit()
+	want(t, "reply to a later copy", d.reply(late).String(), d.reply(first).String())
+}

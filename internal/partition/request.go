@@ -41,6 +41,9 @@ type Request struct {
 	arrivals []view.Arrival
 	reply    []byte
 
+	// twins are the copies of a large command that get its answer.
+	twins []callerTag
+
 	// since is when a command was queued, or a query arrived. deadline ends its time in a parkingLot.
 	since, deadline time.Duration
 	// Where it stands in the queue.
