@@ -25,3 +25,4 @@ Such an end reads two rows for each fork in the chain. Speed was not measured.
 ## Relatives
 
 A fork of a fork, and an end that is on its way for longer than the child's retention, are in the test. The source must still have its row when the end comes, so it must not have been replaced or removed by then.
+That is still open. `TestAForkGetsTheEndThatIsOnItsWayToASourceThatWasReplaced` shows it, and is expected to fail. The end would have to find the heir through the replaced run, and no code was tried.

@@ -12,4 +12,5 @@ Found by a tester of the clients, on real processes.
 
 **Cost.** None.
 
-**Relatives.** By reading, one case is left. If the wait has ended before the claim, as when it was open while the newer worker was lost, the history does not say whether that worker saw the signal. To set it aside could lose a call, so the run is blocked. The message now names the version that frees it.
+**Still open.** One case is left. If the wait has ended before the claim, as when it was open while the newer worker was lost, the history does not say whether that worker saw the signal. To set it aside could lose a call, so the run is blocked. The message now names the version that frees it.
+`TestAfterARollbackASignalForAWaitThatWasOpenIsSetAside` shows it, and is expected to fail. The partition knows whether the run had a holder when the wait ended, so a fix would record that in the event, for both SDKs to heed. No code was tried.

@@ -36,6 +36,7 @@ The floods ran for 14 to 20 s against 128 partitions, with all nodes and 1,000 b
 
 Under each of the other 22 kinds, for 10 s, one such node grew by at most 557 MiB, and answered everything within 2.7 s.
 One run of `spread-puts` for two minutes grew it by 1,072 MiB, to a peak of 1,488 MiB, which is a little over the aim of 1 GiB. About 650 MiB were in use near its end, and everything was answered within 1.6 s.
+That is a cost and no broken promise: the documents bound what is in use, and the rest is garbage and stored rows. No longer flood was run.
 
 ## Cost
 

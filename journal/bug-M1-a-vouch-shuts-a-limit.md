@@ -33,5 +33,6 @@ A message of the limits that leaves its partition writes a row on each side, whi
 ## Relatives
 
 A message that a partition sent to itself just before a split, and that the other half then loses in a vouch, has no number, and is not missed.
+That was read from the code. Two tries on the views, with a return that was sent just before the split, lost no room.
 
 The views' tests demand that a limit leaves no row behind when its work is done. They now leave out the three tables of these counts, which are meant to stay.

@@ -21,3 +21,4 @@ A doubt now carries the time of its loss, and the row covers only the losses bef
 - A request from a client whose clock is ahead was taken for new. One that is stamped over a second ahead of the partition's time now counts as ten minutes old, which is as long as it can have been retried.
   That leaves a clock which is ahead by more than the time from the first sending to the loss, and by less than a second more than the time to the repeat's arrival. Nothing in such a request tells it from a new one.
 - Whether a release covers *another* partition's loss is judged by two clocks. A loss that follows a release by less than their difference is taken as covered. A partition's own later loss never is.
+  That is still open. `TestAReleaseCoversNoLaterLossOfAPartitionWithASlowerClock` shows it, and is expected to fail. A release would have to name each partition's last loss in place of a time, and no code was tried.

@@ -24,4 +24,4 @@ None is known.
 
 ## Relatives
 
-- **Not mended:** if a step's request or outcome meets some other bug, or an operator refuses it, its run still waits.
+- If a step's request or outcome met some other bug, or an operator refused it, its run still waited. That is [V7](bug-V7-refused-messages.md), which is fixed.

@@ -21,3 +21,6 @@ Found by a tester of the fix for [I1](bug-I1-an-await-before-the-blocking-part.m
 **Cost.** The hook is called for each continuation of a promise in the process. In three runs each on a busy machine, a job took 126 to 204 µs of CPU where it took 144 to 182, and a step 126 to 144 µs where it took 101 to 137. A process that has had a long turn, or consumes with a lease under 3 s, keeps a thread, which took 0.3 s of CPU to start and 24 MB. It opens a connection for each batch of renewals. One that hangs just after a renewal was handed over can keep its lease for up to one lease longer, and one that loops through `process.nextTick` for twenty.
 
 **Relatives.** One block that outlasts a lease still loses it. So do blocks that add up where there can be no thread, as in a bundle without its file, or while a worker's lease is split, or in callbacks that settle no promise. A worker on a very crowded machine may lose its lease in its first long turn, while the thread starts. A step's own time-out still counts the time for which others block.
+
+**Still open.** Of those, the callbacks were reproduced: all 16 jobs became dead letters. `TestTypeScriptKeepsItsLeasesWhileCallbacksBlockThatSettleNoPromise` shows it, and is expected to fail. A hook on every callback would see them, at a cost to the whole process, and was not tried.
+A single long block cannot be told from a process that hangs, whose lease must end. A bundle without the file is a wrong installation, which the SDK's README warns of. The split of a lease and the slow start of the thread were not reproduced. Each costs a lease, and the holder is fenced.

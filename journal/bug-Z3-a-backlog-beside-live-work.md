@@ -26,3 +26,4 @@ A job that becomes ready with permits reads one more row, which was not timed. F
 ## Relatives
 
 Each route has its own half minute. So jobs that nobody pops, and that each have a route of their own, still take a turn of 5 s each beside live work. Only waiting can tell that such a route has no consumer.
+That is still open: 50 of the other key's 300 jobs were done after 90 s. `TestABacklogOnManyRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` shows it, and is expected to fail. Patience for each fairness key might mend it, and was not tried.

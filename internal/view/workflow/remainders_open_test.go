@@ -1,0 +1,111 @@
+//go:build open
+
+package workflow_test
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// P2b: home's clock is a minute behind the site's when it is recovered again, a second after the release.
+func TestAReleaseCoversNoLaterLossOfAPartitionWithASlowerClock(t *testing.T) {
+	c, w, h := afterLoss(t)
+	c.releaseRuns("")
+	c.at.Lag = minute
+	c.ok(c.try(&api.Command{Slot: api.NameSlot(namespace, in(site, "kid")), Effects: effects(&api.ReleaseRuns{})}))
+	c.at.Lag = 0
+	h.step("0", commit("read"))
+	w.giveUp()
+	c.pass(second)
+	c.survivor(home)()
+	h = c.worker(home, longLease).take()
+	h.step("1", child(in(site, "kid")))
+	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
+}
+
+// A1: the source's id is given to a new run before the answer to its child's start has come.
+func TestAForkGetsTheEndThatIsOnItsWayToASourceThatWasReplaced(t *testing.T) {
+	c, _, parent := story(t)
+	id, run := in(site, "child"), parent.id()
+	c.do(&api.Start{RunId: id, Workflow: flow})
+	c.worker(site, longLease).take().finish("done")
+	cmd := sharedChild(id)
+	cmd.Step.Sent[0].GetStart().IfEnded = useExisting
+	parent.step("0", cmd)
+	c.control(run, pause)
+	c.do(&api.Fork{RunId: run, NewRunId: run + "f", FromStep: 1})
+	c.do(&api.Start{RunId: run, Workflow: "other", IfEnded: replace})
+	c.settle()
+	fork := c.worker(home, longLease).take()
+	if event := fork.step("1", awaitChild(id)).Event; string(event.GetResult()) != "done" {
+		t.Fatalf("the wait has ended with the failure %v", event.GetFailure())
+	}
+}
+
+type messageRefuser struct{}
+
+func (messageRefuser) Enter(item view.Item) bool { return item.Kind == api.EntryItem_KIND_MESSAGE }
+
+// V7: a run ends behind a backlog of its own slot, so a message frees its order key. An operator refuses that.
+func TestAnOrderKeyGoesOnAfterTheMessageThatFreesItWasRefused(t *testing.T) {
+	c := newCluster(t)
+	w := c.worker(home, longLease)
+	for _, id := range []string{"first", "second"} {
+		c.do(&api.Push{Queue: jobs, OrderKey: in(home, "shipment"), RunId: in(home, id)})
+	}
+	h := w.take()
+	h.step("0", sending(commit("delete"), times(10, func(i int) proto.Message {
+		key := in(home, fmt.Sprint("k", i))
+		c.do(&api.Put{Key: key, Value: []byte(largest)})
+		return &api.Delete{Key: key}
+	})...))
+	h.finish("")
+	c.partitions[home].machine.Supervisor = messageRefuser{}
+	c.settle()
+	c.partitions[home].machine.Supervisor = nil
+	c.pass(60 * minute)
+	c.settle()
+	want(t, "runs of the key's next job", len(c.worker(home, longLease).claim(1)), 1)
+}
+
+// K16: the majority's refusal comes under the id of a half that was split off in the lost time, so home's marks do not overtake the heir.
+func TestAStepThatALostHalfHasRefusedIsNotAppliedTwice(t *testing.T) {
+	c, _, h := story(t)
+	gate, first, again := in(site, "gate"), in(site, "n"), in(third, "n")
+	attempt := commit("remote", add(first))
+	attempt.Conditions = []*api.Condition{wrap(new(api.Condition), &api.KeyCondition{Key: gate, Value: []byte("open")})}
+	c.do(&api.Put{Key: gate, Value: []byte("open")})
+	h.step("0", attempt)
+	majority, confirmed, counter := c.copyOf(site), c.copyOf(site), c.partitions[site].machine.Counter()
+	c.receive(c.unsent(home, site))
+	heir, term := c.copyOf(site), c.term
+
+	c.partitions[site].store, c.partitions[site].machine = majority, view.New(majority)
+	c.term++
+	whole := c.partitions[site].config
+	whole.Slot++ // The lower half keeps one slot, which nobody uses.
+	c.apply(site, &viewpb.Entry{Split: &viewpb.Split{Partition: 99, Slot: whole.Slot, SlotEnd: whole.SlotEnd}})
+	c.apply(site, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: 99, ClusterId: whole.ClusterId}}) // It goes on as the new half.
+	c.do(&api.Put{Key: gate, Value: []byte("shut")})
+	c.carry(home, site)
+	c.pass(2 * second)
+	c.receive(c.unsent(site, home))
+	want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+	h.step("0", commit("remote", add(again)))
+	c.carry(home, third)
+	c.carry(third, home)
+
+	if c.heardAfter(term, counter) {
+		heir = confirmed
+	}
+	c.recoverFrom(site, heir)
+	c.hearOfRecovery()
+	c.settle()
+	want(t, "the effects of both attempts", c.value(first)+c.value(again), "1")
+}
