@@ -76,11 +76,18 @@ func (r *Replica) judge(member uint64, past *replicapb.Past) *replicapb.Verdict 
 
 // judgeCaller also covers a member that only a void table has. No table will ever remove that one, so it would wait for good.
 func (r *Replica) judgeCaller(call *replicapb.RollCall) *replicapb.Verdict {
-	if r.leader.leading && !r.muted() && call.Past != nil && findMember(r.members, call.Member) == nil && r.isVoid(call.Members) &&
+	if r.leader.leading && !r.muted() && call.Past != nil && findMember(r.members, call.Member) == nil && r.isVoidMember(call) &&
 		eraOf(call.Past.LastTerm) < eraOf(r.applied.term) {
 		return &replicapb.Verdict{Member: call.Member, Past: call.Past, Diverged: true}
 	}
 	return r.judge(call.Member, call.Past)
+}
+
+// isVoidMember goes by the caller's id once a table of this history has replaced its void one.
+// A caller that knows a newer table than this replica's may have joined by right, so that one is left to a later leader.
+func (r *Replica) isVoidMember(call *replicapb.RollCall) bool {
+	return r.isVoid(call.Members) || call.Members.GetRecoveries() == r.members.GetRecoveries() &&
+		compareTables(call.Members, r.members) <= 0 && addedBy(call.Member) > r.members.GetVersion()
 }
 
 // checkPast reports whether Raft may count a member's answer. To an append from below its commit index,

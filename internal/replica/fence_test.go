@@ -259,3 +259,38 @@ func TestASnapshotOfAHistoryThatWasGivenUpIsNotInstalled(t *testing.T) {
 	g.settle()
 	g.requireFounder(2, 3)
 }
+
+// Node 4 joined in a move that the vouch gave up. A follower tells it of the group's table before the leader has heard its call.
+func TestAMemberThatAVouchGaveUpIsRebuiltThoughItHasHeardOfANewerTable(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	var member uint64
+	g.vouchWithoutNode1(func() {
+		for _, node := range []uint32{5, 6, 4} { // The vouched history will not reach the version that adds node 4.
+			g.place(1, 2, node)
+			g.awaitVoters(1, 1, 2, node)
+		}
+		g.write(2)
+		member = g.status(4).Member
+	})
+	g.givenUp[4] = member
+	g.placement = &replica.Placement{Version: g.told[4].Version, Nodes: g.ids}
+	g.place(2, 3, 4)
+	g.Run(time.Second)
+
+	leader, heard := g.awaitLeader(2, 3), false
+	g.watch(func(from, to uint32, m *replicapb.Message) bool {
+		if from != 4 || m.RollCall == nil {
+			return false
+		}
+		heard = heard || m.RollCall.Members.GetPlacement().GetVersion() == g.placement.Version
+		return to == leader && !heard
+	})
+	g.tell(4)
+	g.start(4)
+	g.await("node 4 to hear of the table", func() bool { return heard })
+	g.arrive()
+	g.settle()
+	if len(g.files(4, "diverged-")) == 0 {
+		t.Fatalf("node 4 has not kept its folder: %v", g.files(4, ""))
+	}
+}
