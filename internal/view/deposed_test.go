@@ -180,3 +180,27 @@ func TestElectionsTakeTheCounterPastNoLaterLeap(t *testing.T) {
 		})
 	}
 }
+
+// After a vouch, the heir's last entries are applied a round before the entry that ends their epoch. A stale read does not wait for that one.
+func TestAStaleReaderSkipsNoRecordBeforeAVouchHasEndedTheEpoch(t *testing.T) {
+	for tail := 1; tail <= 3; tail++ {
+		f := newFork(t)
+		f.both((*partition).appendOne)
+		f.majority.elect()
+		f.majority.appendOne()
+		for range tail {
+			f.heir.appendOne()
+		}
+		seen := f.majority.readAll()
+		q := query(&api.Read{Stream: "s", From: &api.Read_Offset{Offset: seen.NextOffset}, Epoch: &seen.Epoch, Provenance: seen.Provenance})
+		q.Consistency = api.Consistency_CONSISTENCY_STALE
+		meanwhile, _ := f.heir.ask(q)
+
+		f.heir.pass(10_000)
+		f.heir.term += 1 << format.EraBits
+		f.heir.settle()
+		if refusal := f.heir.readOn(meanwhile.GetRead()).Error; refusal.GetOffset() != 1 {
+			t.Errorf("with a tail of %d, the reader has not seen offset 1. It got %v, and then the error %v", tail, meanwhile, refusal)
+		}
+	}
+}

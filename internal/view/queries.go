@@ -45,7 +45,7 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 		changes, wait, err := kv.Changes(tx, slots, kind.Changes, q.Consistency)
 		return &api.Reply{Kind: &api.Reply_Changes{Changes: changes}}, wait, err
 	case *api.Query_Read:
-		read, wait, err := stream.Read(tx, kind.Read)
+		read, wait, err := stream.Read(tx, kind.Read, q.Consistency)
 		return &api.Reply{Kind: &api.Reply_Read{Read: read}}, wait, err
 	case *api.Query_DescribeStream:
 		return &api.Reply{Kind: &api.Reply_Stream{Stream: stream.Describe(tx, kind.DescribeStream)}}, 0, nil

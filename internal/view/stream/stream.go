@@ -109,17 +109,20 @@ func (s *stream) provenance(tx *state.Tx) api.Provenance {
 }
 
 // Read returns a page of records. If there are none yet, it gives the topic to wait on.
-func Read(tx *state.Tx, q *api.Read) (*api.ReadResult, state.Topic, *api.Error) {
+func Read(tx *state.Tx, q *api.Read, consistency api.Consistency) (*api.ReadResult, state.Topic, *api.Error) {
 	s := load(tx, q.Stream)
 	from, err := s.start(tx, q)
 	if err != nil {
 		return nil, 0, err
 	}
 	result := &api.ReadResult{NextOffset: from, End: s.End, Epoch: tx.LastLoss(), Provenance: s.provenance(tx).String()}
-	if from > s.End && q.GetEpoch() == result.Epoch {
-		result.Provenance = q.Provenance // This replica is behind the reader.
+	seen, _ := api.ParseProvenance(q.Provenance) // The query has passed its Check.
+	// A replica that has yet to reach the reader's term may hold a deposed leader's records, whose epoch a vouch is about to end.
+	missesTerm := consistency == api.Consistency_CONSISTENCY_STALE && seen.Term > tx.Term()
+	if (from > s.End || missesTerm) && q.GetEpoch() == result.Epoch { // This replica is behind the reader.
+		result.End, result.Provenance = min(s.End, from), q.Provenance
 	}
-	if from >= s.End {
+	if from >= result.End {
 		return result, s.topic(tx), nil
 	}
 	page := tx.Page(q.Limit)
