@@ -153,6 +153,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [A5](bug-A5-watch-cursor-after-a-quiet-time.md) | `keelson kv watch` gave a cursor that had left the window. |
 | [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
 | [AA1](bug-AA1-a-leader-with-a-long-round-trip.md) | A leader with a round trip of over half a second never served. |
+| [AA2](bug-AA2-a-large-entry-on-narrow-links.md) | One large write on narrow links between nodes deposed leader after leader. |
 | [AA3](bug-AA3-a-slow-learner-gets-no-vote.md) | Under steady writes, a learner with a slow disk or a far link never got its vote. |
 | [BB1](bug-BB1-extensions-behind-writes.md) | A consumer's extensions waited behind its own client's writes. |
 | [BB2](bug-BB2-code-between-steps.md) | TypeScript did not pace a workflow's code between its steps. |
@@ -178,6 +179,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [F5](bug-F5-cursors-and-unicode.md) | A watch's cursor depended on the runtime's Unicode tables. |
 | [F6](bug-F6-values-that-never-came-back.md) | The Go SDK accepted values that came back changed, or never. |
 | [F7, F8](bug-F7-F8-a-large-answer-on-a-narrow-link.md) | On a narrow link, a large answer never arrived, or cost a worker its lease. |
+| [FF1](bug-FF1-a-stale-reader-during-a-vouch.md) | During a vouch, a stale reader skipped a deposed leader's record. |
 | [FK1](bug-FK1-a-fork-sets-aside-its-sources-signal.md) | A terminated fork set aside a signal that its source had acted on. |
 | [G1, N3](bug-G1-N3-a-deploy-charges-twice-in-a-parallel.md) | A deploy made a call in a parallel step twice. |
 | [G2](bug-G2-awaiting-callers-starved-their-worker.md) | Callers who awaited runs kept their client's worker from claiming them. |
@@ -193,6 +195,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [G14, N5](bug-G14-N5-a-call-that-was-made-is-refused.md) | A call that had been made was reported as refused. |
 | [G14b](bug-G14b-results-that-are-kept-apart.md) | The calls of a wide parallel step blocked their run. |
 | [G15](bug-G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
+| [GG1](bug-GG1-a-given-up-member-that-has-heard-a-newer-table.md) | A member that a vouch had given up waited for good, once it had heard of a newer table. |
 | [H1](bug-H1-the-true-side-waits-for-a-stray.md) | After a power cut, the true nodes waited for one with another history. |
 | [H2](bug-H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
 | [H3, H7, lead 12](bug-H3-H7-lead12-ignored-parts-of-requests.md) | Parts of HTTP and gRPC requests were ignored. |
