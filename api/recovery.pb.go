@@ -288,7 +288,9 @@ type Holding struct {
 	// What its node's clock shows.
 	ClockMs int64 `protobuf:"varint,23,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The members that were silent at a vouch which it knows to have taken effect.
-	Fences        []*Fence `protobuf:"bytes,30,rep,name=fences,proto3" json:"fences,omitempty"`
+	Fences []*Fence `protobuf:"bytes,30,rep,name=fences,proto3" json:"fences,omitempty"`
+	// The last number that its state has given out.
+	Counter       uint64 `protobuf:"varint,31,opt,name=counter,proto3" json:"counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *Holding) GetFences() []*Fence {
 	return nil
 }
 
+func (x *Holding) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
 // Fence says that a member must be rebuilt if the term of its last entry is below some term.
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -487,7 +496,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
 	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x18\n" +
-	"\adamaged\x18\x03 \x01(\bR\adamaged\"\x8f\x03\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"\xa9\x03\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -505,7 +514,8 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\x10table_recoveries\x18\x15 \x01(\rR\x0ftableRecoveries\x12\x1b\n" +
 	"\ttable_era\x18\x16 \x01(\x04R\btableEra\x12\x19\n" +
 	"\bclock_ms\x18\x17 \x01(\x03R\aclockMs\x12)\n" +
-	"\x06fences\x18\x1e \x03(\v2\x11.keelson.v1.FenceR\x06fences\"5\n" +
+	"\x06fences\x18\x1e \x03(\v2\x11.keelson.v1.FenceR\x06fences\x12\x18\n" +
+	"\acounter\x18\x1f \x01(\x04R\acounter\"5\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
 	"\x05below\x18\x02 \x01(\x04R\x05belowB\x19Z\x17keelson.dev/keelson/apib\x06proto3"

@@ -15,8 +15,41 @@ A request with the name was therefore sent after the vouch, and no lost entry ca
 **Cost.** After each vouch, the requests that a partition sends to that site before the first answer comes take one more attempt, however much later that is. Format: a field in requests, outcomes and probes,
 and in a partition's head about 20 bytes for each site that it knows to have had a vouch.
 
-**Still open.** K16's rules for a next attempt at *another* site go by recoveries alone. If a vouch brings back a deposed leader's success at the first site, both attempts have effects. The run is paused, and the reason says so.
-`TestAVouchForADeposedLeaderDoesNotApplyAStepThatWentElsewhereTwice` is expected to fail.
+## A next attempt at another site
 
-No rule in the views can mend it: the old entry is applied before the first entry that tells of the vouch, and the other attempt may be recorded long before. The vouched replicas would have to drop their unconfirmed entries, as an overtaken heir does.
-They must not do so always, since a vouch for current disks would then lose acknowledged writes. So they would have to ask home, which may itself be waiting for the vouch, and then all cut their logs before any of them votes. That is a change to consensus, and was not built.
+**How it showed.** A request succeeded in a deposed leader's log. The majority refused it, and the step was done in another partition. A vouch for the deposed leader and an old disk then brought the success back, so both attempts had effects.
+
+**Cause.** A vouch commits all of the best log. An heir first asks whether another partition has heard from a later leader (K16), and a vouch did not.
+No rule in the views can mend that, since the old entry is applied before the first entry that tells of the vouch.
+
+**Fix.** The status, both kinds of vouch and the recovery now put the heir's question (`AskAllAndRecall`). They do so for each group that has an unproven replica and no leader, lacks a voter, and has unconfirmed entries in its best log.
+If that log is overtaken, all of the group's disks count as known to be old. The one test of a majority then fails, so `vouch --all` leaves the group out and `cluster recover` takes it, and its heir drops what is unconfirmed.
+A vouch for one node refuses that partition, and holds for the others. Raft and the replicas are unchanged.
+
+- **A vouch for a majority of current disks is not refused.** A message is sent only from a committed entry. Such a majority has that entry, so its best log ends in that term or a later one.
+  The logs are looked at again after the answer, since they may have elected the later leader meanwhile. K16's counter leaves out a majority that a recovery gave up.
+  If any message is from a later era, the answer counts as no, because a rival history that was given up may have the higher terms.
+- **There is one way out.** All the commands judge by the same test. A refusal saves nothing, so if the silent node returns, the group goes on by itself and loses nothing.
+- **Why not cut the logs at a vouch.** All replicas would have to do so before any of them votes, also those that are not in doubt. A recovery already has that rule.
+
+**Test.** `TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf` has whole nodes: an old disk, the same when the other partition has rebooted too, the silent node's return, current disks, and no later leader. The mutant is `vouch-trusts-an-overtaken-log`.
+`TestAVouchForADeposedLeaderDoesNotApplyAStepThatWentElsewhereTwice` has only views, and used to bring the entry back by its own hand. As in K16, it now does so unless home's marks say otherwise, so it shows only that those marks suffice.
+Its demand for a pause is now `TestARunIsPausedIfAVouchGivesItsStepEffectsAtTwoSites`. No test has a step on whole nodes, nor the second look, nor a rival era.
+
+**Cost.** Such a group needs a recovery where a vouch used to do. That removes the silent node for good, and drops entries that the heir did not know to be committed, even acknowledged ones.
+A vouch for one node first asks all nodes, and waits up to two seconds for one that hangs. While groups wait, a status asks each node once more for each. `Holding` has a new field. Entries, rows and files are unchanged.
+
+### What is left
+
+**If no replica that answers has applied a message from the later leader, no rule can be right.** Take two stories. In one the leader's last entry was committed by it and the silent node, and acknowledged, and the other disk is current but lagged.
+In the other that entry was replaced by the silent node and the other, whose disk was then put back. All that answers is the same in both. The first demands that the entry is kept, since a vouch for current disks loses nothing, and the second that it is dropped.
+Only waiting would serve both, and a vouch is the order not to wait. So the entry is kept, and the run is paused. This covers a home that is down, or has lost the refusal too.
+
+These were read from the code and not reproduced. The proof does not cover them, and in them too the entry is kept and the run is paused:
+
+- All of home's replicas that have the refusal are still opening, or have yet to apply it.
+- The old disk is vouched for by itself while the deposed leader is out of reach, and has no unconfirmed entry. The deposed leader then returns, and needs no vouch since it has not rebooted.
+- All voters answer, and most of their disks are old.
+- Some message is from a later era, or only a half that was split off in the lost time has sent one.
+
+A group of one that went on from an old disk without a vouch may be behind the marks of its own lost terms. If it then grows, a vouch for current disks can be refused until its term or its counter has passed those.

@@ -93,8 +93,15 @@ func (s *survey) assess(headless bool) (*api.Recovery, *api.Error) {
 // It judges by the newest table that any replica knows. A voter counts even while its disk is unproven. One whose disk is known
 // to be old counts only if every voter is there, since nothing but their reports can bring it back.
 func (g *group) hasQuorum(s *survey) bool {
-	var newest *api.Holding
-	var present, sound []uint64
+	newest, counted, sound := g.countDisks(s)
+	if lacksVoter(newest, counted) {
+		counted = sound
+	}
+	return isMajority(counted, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(counted, newest.OldVoters))
+}
+
+// countDisks gives the copy with the newest table, the members whose disks are there, and those of them that may be current.
+func (g *group) countDisks(s *survey) (newest *api.Holding, present, sound []uint64) {
 	for _, id := range g.Hosts() {
 		if r := s.nodes[id].replica(g.Id); r.GetHolding() != nil {
 			present = append(present, r.MemberId)
@@ -106,11 +113,12 @@ func (g *group) hasQuorum(s *survey) bool {
 			}
 		}
 	}
+	return newest, present, sound
+}
+
+func lacksVoter(table *api.Holding, present []uint64) bool {
 	absent := func(voter uint64) bool { return !slices.Contains(present, voter) }
-	if slices.ContainsFunc(slices.Concat(newest.GetVoters(), newest.GetOldVoters()), absent) {
-		present = sound
-	}
-	return isMajority(present, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(present, newest.OldVoters))
+	return slices.ContainsFunc(slices.Concat(table.GetVoters(), table.GetOldVoters()), absent)
 }
 
 // CompareTables puts the older first, as the replicas do. One that was given up may have the higher version.

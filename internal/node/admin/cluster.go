@@ -33,7 +33,7 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 		return nil, err
 	}
 	layout := m.Layout()
-	statuses := m.AskAll(checkingLinks(ctx), layout)
+	statuses, _ := m.AskAllAndRecall(checkingLinks(ctx), layout)
 	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
 	status.Standstill = placement.Standstill(layout, statuses)
 	for _, node := range layout.Nodes {
@@ -128,7 +128,8 @@ func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty
 	if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
 		return nil, err
 	}
-	return &api.Empty{}, m.Vouch(ctx, vouch.Partition)
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	return &api.Empty{}, m.Vouch(ctx, vouch.Partition, ok && call.RequestHeader().Get(recalledHeader) != "")
 }
 
 func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Empty, error) {

@@ -66,7 +66,7 @@ func replaceLayout(current, expected, next *api.Layout) *api.Error {
 func askUnderNewest(ctx context.Context, m *member.Member) (*api.Layout, placement.Statuses, error) {
 	for {
 		layout := m.Layout()
-		statuses := m.AskAll(ctx, layout)
+		statuses, _ := m.AskAllAndRecall(ctx, layout)
 		caughtUp := true
 		for _, status := range statuses {
 			caughtUp = caughtUp && (status.Error != "" || m.AwaitVersion(ctx, status.LayoutTimeline, status.LayoutVersion))

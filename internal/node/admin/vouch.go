@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/peers"
 )
+
+// recalledHeader marks the vouches that VouchAll passes on. It has asked about later leaders once for all of them.
+const recalledHeader = "Keelson-Recalled"
 
 // VouchAll can be repeated if it breaks off, since a group is part of the standstill until it has a leader.
 func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.Standstill, error) {
@@ -44,6 +49,8 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	failures := peers.Survey(waiting, func(r replica) error {
 		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 		defer cancel()
+		ctx, call := connect.NewClientContext(ctx)
+		call.RequestHeader().Set(recalledHeader, "true")
 		if _, err := s.Peers.Cluster(layout.Addr(r.node)).Vouch(ctx, &api.Vouch{Partition: &r.partition}); err != nil {
 			return fmt.Errorf("partition %d on node %d: %w", r.partition, r.node, peers.WithoutCode(err))
 		}

@@ -246,9 +246,14 @@ func (h *Hosted) HasMember(ctx context.Context) bool {
 	return h.Status(ctx).MemberId != 0
 }
 
+// AwaitStart returns once the replica has opened, or has failed to.
+func (h *Hosted) AwaitStart(ctx context.Context) {
+	h.await(ctx, func(l *loop) bool { return l != nil || !errors.Is(h.problem, errStarting) })
+}
+
 // Vouch passes on an operator's word for the disk.
 func (h *Hosted) Vouch(ctx context.Context) error {
-	h.await(ctx, func(l *loop) bool { return l != nil || !errors.Is(h.problem, errStarting) })
+	h.AwaitStart(ctx)
 	return h.call(ctx, func(l *loop) { l.partition.Vouch() })
 }
 

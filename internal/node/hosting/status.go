@@ -68,7 +68,7 @@ func (l *loop) status() *api.ReplicaStatus {
 			status.Behind = append(status.Behind, m.Node)
 		}
 	}
-	status.Holding, status.Format = holding(l.partition.Holding(), l.Wall()), l.partition.Format()
+	status.Holding, status.Format = holding(l.partition.Holding(), l.partition.Counter(), l.Wall()), l.partition.Format()
 	if s.Mismatch != "" {
 		status.Problem = s.Mismatch
 	}
@@ -78,7 +78,7 @@ func (l *loop) status() *api.ReplicaStatus {
 	return status
 }
 
-func holding(h *replica.Holding, clock time.Time) *api.Holding {
+func holding(h *replica.Holding, counter uint64, clock time.Time) *api.Holding {
 	if h == nil {
 		return nil
 	}
@@ -89,7 +89,7 @@ func holding(h *replica.Holding, clock time.Time) *api.Holding {
 	return &api.Holding{
 		Recoveries: h.Recoveries, LastTerm: h.LastTerm, LastIndex: h.LastIndex, Unconfirmed: h.Unconfirmed, TimeMs: h.Time / 1000,
 		Table: h.Table, TableRecoveries: h.TableRecoveries, TableEra: h.TableEra, Voters: h.Voters, OldVoters: h.OldVoters, Lost: h.Lost,
-		ClockMs: clock.UnixMilli(), Fences: fences,
+		ClockMs: clock.UnixMilli(), Fences: fences, Counter: counter,
 	}
 }
 

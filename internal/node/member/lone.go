@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/peers"
@@ -169,7 +170,8 @@ func receive[T any](ctx context.Context, from <-chan T) bool {
 
 // Vouch passes on an operator's word for the disk of one replica, or of all if partition is nil.
 // The latter also ends a halt. The replicas then start as they do after a restart.
-func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
+// It refuses the word for a partition that is overtaken, unless recalled says that the caller has ruled that out.
+func (m *Member) Vouch(ctx context.Context, partition *uint32, recalled bool) error {
 	if partition == nil && m.Halted() != "" {
 		m.cfg.Logger.Warn("an operator has chosen this node's history")
 		return m.setHalted("")
@@ -181,8 +183,22 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
 		}
 	}
 	var failed error
+	var overtaken, refused []uint32
 	for _, hosted := range all { // The directory comes first.
 		isDirectory := hosted == m.Replicas.Get(directory.ID)
+		if !isDirectory && !recalled {
+			for _, h := range all {
+				h.AwaitStart(ctx) // Until then it does not show what it holds.
+			}
+			_, overtaken = m.AskAllAndRecall(ctx, m.Layout())
+			if recalled = true; ctx.Err() != nil { // Silence that is only this request's end is no answer.
+				return ctx.Err()
+			}
+		}
+		if i := slices.IndexFunc(overtaken, func(id uint32) bool { return hosted == m.Replicas.Get(id) }); i >= 0 {
+			refused = append(refused, overtaken[i])
+			continue
+		}
 		alone := isDirectory && mayHaveOneVoter(m.Layout().Partition(directory.ID))
 		if alone {
 			m.lone.vouched.Store(true)
@@ -200,6 +216,9 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32) error {
 			signal(m.vouches)
 		}
 		failed = errors.Join(failed, err)
+	}
+	if failed == nil && len(refused) > 0 {
+		return api.Errorf(api.Code_CODE_CONFLICT, "the vouch is refused for partitions %v, and for no others: %s", refused, placement.Overtaken)
 	}
 	return failed
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
@@ -43,7 +46,7 @@ func (m *Member) refound(ctx context.Context, layout *api.Layout, p *api.Partiti
 		if hosted := m.Replicas.Get(p.Id); hosted != nil {
 			if holding, counter, err := hosted.Holding(ctx); err == nil && holding != nil && !asked {
 				at := &nodepb.Standpoint{ClusterId: layout.ClusterId, Partition: p.Id, Term: holding.LastTerm, Counter: counter}
-				asked, overtaken = true, holding.Unconfirmed > 0 && m.isOvertaken(ctx, layout, at)
+				asked, overtaken = true, holding.Unconfirmed > 0 && m.isOvertaken(ctx, layout.Nodes, at)
 			}
 			if asked && hosted.Refound(ctx, p.Recoveries, overtaken) {
 				return
@@ -59,13 +62,43 @@ func (m *Member) refound(ctx context.Context, layout *api.Layout, p *api.Partiti
 
 // isOvertaken asks all nodes whether the lost majority had a later leader than the heir knows of. That may have replaced the heir's last entries,
 // and other partitions may have acted on what it did in their place. A node that does not answer counts as having heard nothing.
-func (m *Member) isOvertaken(ctx context.Context, layout *api.Layout, at *nodepb.Standpoint) bool {
-	return slices.Contains(peers.Survey(layout.Nodes, func(node *api.Node) bool {
+func (m *Member) isOvertaken(ctx context.Context, nodes []*api.Node, at *nodepb.Standpoint) bool {
+	return slices.Contains(peers.Survey(nodes, func(node *api.Node) bool {
 		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
 		defer cancel()
 		recalled, _ := m.cfg.Peers.Succession(node.Addr).Recall(ctx, at)
 		return recalled.GetOvertaken()
 	}), true)
+}
+
+// AskAllAndRecall is AskAll, and also puts an heir's question for each group that a vouch might let go on. It lists those whose best log
+// is overtaken, and marks their disks as old in the statuses, so that they need a recovery. journal/bug-L32-a-vouched-site-repeats-a-request.md has the argument.
+func (m *Member) AskAllAndRecall(ctx context.Context, layout *api.Layout) (statuses placement.Statuses, overtaken []uint32) {
+	statuses = m.AskAll(ctx, layout)
+	answering := slices.DeleteFunc(slices.Clone(layout.Nodes), func(n *api.Node) bool { return statuses[n.Id].Error != "" })
+	ends := placement.UnconfirmedEnds(layout, statuses)
+	heard := peers.Survey(ends, func(end placement.LogEnd) bool {
+		heardAfter := func(term uint64) bool {
+			return m.isOvertaken(ctx, answering, &nodepb.Standpoint{ClusterId: layout.ClusterId, Partition: end.Partition, Term: term, Counter: end.Counter})
+		}
+		// A later era may be that of a rival history which was given up, and so says nothing against these disks.
+		lastOfEra := end.Term | (1<<format.EraBits - 1)
+		return heardAfter(end.Term) && !heardAfter(lastOfEra)
+	})
+	if !slices.Contains(heard, true) {
+		return statuses, nil
+	}
+	// These very replicas may have elected the later leader since they were asked. Only what they lack after the answer shows a loss.
+	maps.Copy(statuses, m.survey(ctx, answering))
+	still := placement.UnconfirmedEnds(layout, statuses)
+	for i, end := range ends {
+		sameTerm := func(now placement.LogEnd) bool { return now.Partition == end.Partition && now.Term == end.Term }
+		if heard[i] && slices.ContainsFunc(still, sameTerm) {
+			statuses.MarkOvertaken(end.Partition)
+			overtaken = append(overtaken, end.Partition)
+		}
+	}
+	return statuses, overtaken
 }
 
 // Recall answers an heir's question. A replica that is stuck is left out in time for the answer to arrive.

@@ -111,6 +111,9 @@ var bugs = []bug{
 	{"overtaken-heir-keeps-all", []edit{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
+	{"vouch-trusts-an-overtaken-log", []edit{
+		{"internal/node/member/succession.go", "if heard[i] && slices", "if false && heard[i] && slices"},
+	}},
 	{"reader-names-no-leader", []edit{
 		{"internal/view/stream/stream.go", "if seen.Term <= tail.Term {", "if true {"},
 	}},
@@ -250,6 +253,7 @@ var pointedTests = map[string]pointedTest{
 	"reader-names-no-leader":          {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"terms-share-numbers":             {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"forgotten-era-is-an-ancestor":    {"./internal/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
+	"vouch-trusts-an-overtaken-log":   {"./internal/node", "TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
