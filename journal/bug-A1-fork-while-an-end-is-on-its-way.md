@@ -20,9 +20,14 @@ A source passes an end that comes after the fork on to its heir. Messages betwee
 
 ## Cost
 
-Such an end reads two rows for each fork in the chain. Speed was not measured.
+Such an end reads three more rows, and one for a follower that is gone reads one. Format: the table `heirs`. Speed was not measured.
 
 ## Relatives
 
-A fork of a fork, and an end that is on its way for longer than the child's retention, are in the test. The source must still have its row when the end comes, so it must not have been replaced or removed by then.
-That is still open. `TestAForkGetsTheEndThatIsOnItsWayToASourceThatWasReplaced` shows it, and is expected to fail. The end would have to find the heir through the replaced run, and no code was tried.
+A fork of a fork, and an end that is on its way for longer than the child's retention, are in the test.
+
+## A source that is gone
+
+At first the end found the heir through the source's row, so the wait still failed if the source, or a fork in between, had been replaced or removed by then. A review of the limits in the guarantees found that.
+Now a fork with children has a row in the table `heirs` for each of its predecessors, named by the incarnation that an end is addressed to. A later fork takes those rows over, and they go with their fork's `Child` rows.
+`TestAForkGetsTheEndThatIsOnItsWayToASourceThatWasReplaced` failed without this. The first test has five more orders, with replaced and removed sources, and checks that no row is left.

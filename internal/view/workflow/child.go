@@ -3,6 +3,7 @@ package workflow
 import (
 	"bytes"
 	"cmp"
+	"encoding/hex"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -327,6 +328,31 @@ func (r *run) takeOverChildren(source *run, copied []*api.Event) {
 			r.putChild(start.Name, start.Uid, child)
 		}
 	}
+	if r.FirstChildTicket != 0 {
+		for _, incarnation := range r.Predecessors {
+			r.tx.Put(r.heirKey(incarnation), []byte(r.id))
+		}
+	}
+}
+
+// A row in heirs leads an end that is addressed to a fork's predecessor to that fork. It belongs to the fork, and goes
+// with its Child rows, since the predecessor may be replaced or removed while the end is on its way.
+func (r *run) heirKey(incarnation []byte) state.Key {
+	return r.tx.Key(heirs).Name(hex.EncodeToString(incarnation)).In(r.slot)
+}
+
+// heirOf gives the latest fork that has taken over children of a run that has, or had, this one's id. It gives nil if there is none.
+func (r *run) heirOf(incarnation []byte) *run {
+	id, _ := r.tx.Get(r.heirKey(incarnation))
+	heirID := cmp.Or(string(id), r.Heir) // A fork that was made in format 3 has no row.
+	if heirID == "" {
+		return nil
+	}
+	heir := load(r.tx, heirID)
+	if !slices.ContainsFunc(heir.Predecessors, func(p []byte) bool { return bytes.Equal(p, incarnation) }) {
+		return nil
+	}
+	return heir
 }
 
 // childsEnd gives a run's end if it has arrived, and otherwise makes sure that it will.
@@ -349,17 +375,18 @@ func (r *run) childsEnd(id, uid string) *pb.Arrival {
 func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	uid := follower.ChildUid
 	child := r.child(id, uid)
-	if child.GetTicket() != follower.Ticket || child.End != nil { // a recheck may have asked again
-		return
-	}
+	awaits := child.GetTicket() == follower.Ticket && child.End == nil // A recheck may have asked again.
+	replaced := !bytes.Equal(r.Incarnation, follower.Incarnation)
 	// A fork has asked for this end too, but may be told that there is no such run. This answer is the earlier one.
-	for r.Heir != "" {
-		heir := load(r.tx, r.Heir)
-		awaited := heir.child(id, uid)
-		if awaited == nil || awaited.End != nil {
-			break
+	if awaits && r.Heir != "" || !awaits && replaced {
+		if heir := r.heirOf(follower.Incarnation); heir != nil {
+			if awaited := heir.child(id, uid); awaited != nil && awaited.End == nil {
+				r, child, awaits = heir, awaited, true
+			}
 		}
-		r, child = heir, awaited
+	}
+	if !awaits {
+		return
 	}
 	end.TimeMs, child.End = r.tx.Now, new(pb.Tape)
 	r.setTail(child.End, r.tx.Encode(end))
@@ -410,6 +437,12 @@ func (r *run) leaveChildren() {
 func (r *run) forgetChildren() (rows int) {
 	if r.FirstChildTicket != 0 {
 		rows = r.sweepChildren(deletingRows, r.tx.Last(), r.tx.Key(Children).Name(r.id))
+		for _, incarnation := range r.Predecessors {
+			key := r.heirKey(incarnation)
+			if heir, _ := r.tx.Get(key); string(heir) == r.id {
+				r.tx.Delete(key)
+			}
+		}
 	}
 	r.FirstChildTicket = 0
 	return rows

@@ -92,6 +92,10 @@ func TestAForkGetsTheEndOfAChildThatIsLongGone(t *testing.T) {
 						case "fork":
 							c.do(&api.Fork{RunId: run, NewRunId: run + "f", FromStep: 1})
 							run += "f"
+						case "replace": // The latest fork's source gives way to a run that ends at once.
+							source := strings.TrimSuffix(run, "f")
+							c.do(&api.Start{RunId: source, Workflow: "other", IfEnded: replace})
+							c.control(source, terminate)
 						}
 						c.settle()
 					}
@@ -205,6 +209,8 @@ func TestAForkGetsTheEndThatIsOnItsWayToItsSource(t *testing.T) {
 	for _, order := range []string{
 		"other end start carry fork", "other end start fork", "other end start carry fork fork",
 		"other start carry end fork", "other start carry end expire fork", "start carry end expire fork fork",
+		"other end start fork replace replace", "other end start carry fork replace fork replace", "other end start fork fork replace",
+		"other end start carry fork expire", "start carry end expire fork replace fork expire",
 	} {
 		t.Run(order, func(t *testing.T) {
 			c, _, parent := story(t)
@@ -239,5 +245,24 @@ func TestAForkGetsTheEndThatIsOnItsWayToItsSource(t *testing.T) {
 			c.settle()
 			c.wantNoRows()
 		})
+	}
+}
+
+// The source's id is given to a new run before the answer to its child's start has come.
+func TestAForkGetsTheEndThatIsOnItsWayToASourceThatWasReplaced(t *testing.T) {
+	c, _, parent := story(t)
+	id, run := in(site, "child"), parent.id()
+	c.do(&api.Start{RunId: id, Workflow: flow})
+	c.worker(site, longLease).take().finish("done")
+	cmd := sharedChild(id)
+	cmd.Step.Sent[0].GetStart().IfEnded = useExisting
+	parent.step("0", cmd)
+	c.control(run, pause)
+	c.do(&api.Fork{RunId: run, NewRunId: run + "f", FromStep: 1})
+	c.do(&api.Start{RunId: run, Workflow: "other", IfEnded: replace})
+	c.settle()
+	fork := c.worker(home, longLease).take()
+	if event := fork.step("1", awaitChild(id)).Event; string(event.GetResult()) != "done" {
+		t.Fatalf("the wait has ended with the failure %v", event.GetFailure())
 	}
 }

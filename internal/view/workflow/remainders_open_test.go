@@ -29,25 +29,6 @@ func TestAReleaseCoversNoLaterLossOfAPartitionWithASlowerClock(t *testing.T) {
 	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
 }
 
-// A1: the source's id is given to a new run before the answer to its child's start has come.
-func TestAForkGetsTheEndThatIsOnItsWayToASourceThatWasReplaced(t *testing.T) {
-	c, _, parent := story(t)
-	id, run := in(site, "child"), parent.id()
-	c.do(&api.Start{RunId: id, Workflow: flow})
-	c.worker(site, longLease).take().finish("done")
-	cmd := sharedChild(id)
-	cmd.Step.Sent[0].GetStart().IfEnded = useExisting
-	parent.step("0", cmd)
-	c.control(run, pause)
-	c.do(&api.Fork{RunId: run, NewRunId: run + "f", FromStep: 1})
-	c.do(&api.Start{RunId: run, Workflow: "other", IfEnded: replace})
-	c.settle()
-	fork := c.worker(home, longLease).take()
-	if event := fork.step("1", awaitChild(id)).Event; string(event.GetResult()) != "done" {
-		t.Fatalf("the wait has ended with the failure %v", event.GetFailure())
-	}
-}
-
 type messageRefuser struct{}
 
 func (messageRefuser) Enter(item view.Item) bool { return item.Kind == api.EntryItem_KIND_MESSAGE }

@@ -26,5 +26,6 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
 	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
 	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
+	heirs:           {Name: "heirs", Parts: "nn"},
 	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},
 })

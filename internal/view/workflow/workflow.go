@@ -58,6 +58,7 @@ const (
 	Endings                                           // run id, a number
 	OldSignalKeys                                     // tape's number, the two halves of a key's hash
 	releases                                          // workflow, or none for all
+	heirs                                             // the incarnation of a run whose children a fork has taken over
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
