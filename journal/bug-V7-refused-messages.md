@@ -35,7 +35,8 @@ without loading the work or granting anything in that item (`TestALimitLosesNoRo
 
 Work whose own ask or grant was refused never began. Its ask is now sent again after five minutes, and the pause doubles with each failure, up to 21 hours. If the message meets the same bug,
 and that is one which kills the process, an operator has to refuse it again. `TestARunWhoseGrantWasRefusedStillBegins` and `TestARunAsksAgainLessAndLessOftenWhileItsAskOrGrantIsRefused` fail without this.
-A refused message that frees an order key leaves that key shut in the same way, which is still open. `TestAnOrderKeyGoesOnAfterTheMessageThatFreesItWasRefused` shows it, and is expected to fail.
-To free the key at the refusal would run the code that was refused, so it needs a later try, as an ask has. No code was tried.
+A refused message that frees an order key left that key shut in the same way. To free the key at the refusal would run the code that was refused, so that message is now sent again after the same pauses.
+`TestAnOrderKeyGoesOnAfterTheMessageThatFreesItWasRefused` failed without this, and `TestTheMessageThatFreesAnOrderKeyIsRepeatedLessAndLessOften` checks the pauses.
+It costs a field in the message and a kind of row on the agenda. That row only sends the message. As with an ask, an operator who refuses the row itself ends the retries.
 
 Each of the first six messages into each partition was also refused in turn, while a run with a child, a remote step and a visit was terminated, replaced twice or forked. The run always ended, and its successor began.

@@ -54,9 +54,14 @@ const (
 	maxRetryDoublings = 8
 )
 
+// RetryAt is when to repeat a message that has just failed, and had failed so many times before.
+func RetryAt(tx *state.Tx, failures uint32) int64 {
+	return tx.After(firstRetryMs << min(failures, maxRetryDoublings))
+}
+
 // retryLater counts a failure in the ask, and has it sent again from a slot of this partition.
 func retryLater(tx *state.Tx, ask *viewpb.LimitMessage_Ask, slot uint32) {
-	at := tx.After(firstRetryMs << min(ask.Failures, maxRetryDoublings))
+	at := RetryAt(tx, ask.Failures)
 	ask.Failures++
 	tx.Reschedule(state.Deadlines, tx.Key(Retries).Bytes(tx.Encode(ask)...).In(slot), 0, at)
 }

@@ -409,9 +409,11 @@ func (x *JobRow) GetInputDigest() []byte {
 
 // OrderPlace names the row of a job that is taken.
 type OrderPlace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Slot  uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// How often the message that vacates it has been refused, or has met a bug.
+	Failures      uint32 `protobuf:"varint,3,opt,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *OrderPlace) GetJob() uint64 {
 func (x *OrderPlace) GetSlot() uint32 {
 	if x != nil {
 		return x.Slot
+	}
+	return 0
+}
+
+func (x *OrderPlace) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
 	}
 	return 0
 }
@@ -653,11 +662,12 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"STATE_DEAD\x10\x05\x12\x0e\n" +
 	"\n" +
 	"STATE_HELD\x10\x06\x12\x0f\n" +
-	"\vSTATE_TAKEN\x10\a\"2\n" +
+	"\vSTATE_TAKEN\x10\a\"N\n" +
 	"\n" +
 	"OrderPlace\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04slot\x18\x02 \x01(\rR\x04slot\"\x84\x01\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1a\n" +
+	"\bfailures\x18\x03 \x01(\rR\bfailures\"\x84\x01\n" +
 	"\vQueueCounts\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\x03R\awaiting\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +

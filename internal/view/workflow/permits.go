@@ -43,6 +43,19 @@ func vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 	}
 }
 
+// vacateLater is for a place whose message could not be handled. To vacate it at once would run the code that has just failed.
+func vacateLater(tx *state.Tx, place *viewpb.OrderPlace) {
+	row := tx.Key(Vacancies).Uint(place.Job).Uint(uint64(place.Failures) + 1).In(place.Slot)
+	tx.Reschedule(state.Deadlines, row, 0, limit.RetryAt(tx, place.Failures))
+}
+
+// vacancyDue only sends the message again, since a message that fails is repeated, and a due row is not.
+func vacancyDue(tx *state.Tx, row state.Key) {
+	parts := row.Parts()
+	place := &viewpb.OrderPlace{Job: parts.Uint(), Failures: uint32(parts.Uint()), Slot: row.Slot()}
+	post(tx, place.Slot, &pb.Message{Kind: &pb.Message_Vacated{Vacated: place}})
+}
+
 // routeIn makes up a route of 32 binary digits that has a given slot. A CRC is linear, so each digit flips fixed bits of the slot,
 // and Gaussian elimination finds those to set. The CRC's polynomial is irreducible, so 32 digits reach every slot.
 func routeIn(namespace string, slot uint32) string {

@@ -3,10 +3,7 @@
 package workflow_test
 
 import (
-	"fmt"
 	"testing"
-
-	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view"
@@ -27,32 +24,6 @@ func TestAReleaseCoversNoLaterLossOfAPartitionWithASlowerClock(t *testing.T) {
 	h = c.worker(home, longLease).take()
 	h.step("1", child(in(site, "kid")))
 	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
-}
-
-type messageRefuser struct{}
-
-func (messageRefuser) Enter(item view.Item) bool { return item.Kind == api.EntryItem_KIND_MESSAGE }
-
-// V7: a run ends behind a backlog of its own slot, so a message frees its order key. An operator refuses that.
-func TestAnOrderKeyGoesOnAfterTheMessageThatFreesItWasRefused(t *testing.T) {
-	c := newCluster(t)
-	w := c.worker(home, longLease)
-	for _, id := range []string{"first", "second"} {
-		c.do(&api.Push{Queue: jobs, OrderKey: in(home, "shipment"), RunId: in(home, id)})
-	}
-	h := w.take()
-	h.step("0", sending(commit("delete"), times(10, func(i int) proto.Message {
-		key := in(home, fmt.Sprint("k", i))
-		c.do(&api.Put{Key: key, Value: []byte(largest)})
-		return &api.Delete{Key: key}
-	})...))
-	h.finish("")
-	c.partitions[home].machine.Supervisor = messageRefuser{}
-	c.settle()
-	c.partitions[home].machine.Supervisor = nil
-	c.pass(60 * minute)
-	c.settle()
-	want(t, "runs of the key's next job", len(c.worker(home, longLease).claim(1)), 1)
 }
 
 // K16: the majority's refusal comes under the id of a half that was split off in the lost time, so home's marks do not overtake the heir.

@@ -270,6 +270,8 @@ func DeadLetter(tx *state.Tx, body []byte, why *api.Error) {
 		load(tx, kind.Outcome.Step.Hold.RunId).dropOutcome(kind.Outcome)
 	case *pb.Message_Sent:
 		undeliveredEffect(tx, kind.Sent, why)
+	case *pb.Message_Vacated:
+		vacateLater(tx, kind.Vacated)
 	case *pb.Message_Notice:
 		notice := kind.Notice
 		if start := notice.GetStart(); start != nil {

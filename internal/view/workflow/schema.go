@@ -27,5 +27,6 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
 	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
 	heirs:           {Name: "heirs", Parts: "nn"},
+	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},
 })

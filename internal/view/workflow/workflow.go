@@ -59,6 +59,7 @@ const (
 	OldSignalKeys                                     // tape's number, the two halves of a key's hash
 	releases                                          // workflow, or none for all
 	heirs                                             // the incarnation of a run whose children a fork has taken over
+	Vacancies                                         // job, failures; it has no rows but on the agenda
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
@@ -88,6 +89,9 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		return removePast(tx, row)
 	case OldSignalKeys:
 		expireOldKey(tx, row)
+		return 1
+	case Vacancies:
+		vacancyDue(tx, row)
 		return 1
 	case Rechecks:
 		return recheckDue(tx, at)
