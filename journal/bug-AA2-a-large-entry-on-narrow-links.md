@@ -23,9 +23,9 @@ which comes while the first is in flight, is not logged, and gets the first one'
 
 ## Test
 
-`TestALargeEntryOnNarrowLinksDeposesItsLeaderOnlyIfItIsHopeless` has an election without the fix, and requires one if the links only trickle. No test reaches the bound of 10 s.
+`TestALargeEntryOnNarrowLinksDeposesASecondLeaderOnlyIfItIsHopeless` has an election without the fix, and requires one if the links only trickle. No test reaches the bound of 10 s.
 `TestALargeCommandThatIsSentAgainOnItsWayIsLoggedOnce` has the copies.
 
 ## Cost
 
-No format has changed, and no kind of message is new. A leader that falls silent in the middle of a slow message is replaced up to 300 ms later. One whose own links are narrow can hold up its partition for 10 s with one entry, where it was deposed before.
+No format has changed, and no kind of message is new. A leader that falls silent in the middle of a slow message is replaced up to 300 ms later. Since [JJ1](bug-JJ1-a-leader-with-a-narrow-card-kept-the-lead.md), all this holds only for the second slow leader in a row.

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -18,6 +20,9 @@ type election struct {
 	heldUntil int64
 	// arrivingUntil is the tick up to which the leader's heartbeats may be behind a large message.
 	arrivingUntil int64
+	// slowLeader is the last leader from which a message was slow to arrive, at slowAt. formerSlowAt is the last such time of another leader, or 0.
+	slowLeader           NodeID
+	slowAt, formerSlowAt time.Duration
 
 	// first is set by the Open of a Newborn, for its first start of Raft only.
 	first firstElection
@@ -90,8 +95,13 @@ func (r *Replica) Unreachable(node NodeID) {
 	}
 }
 
+// slowLeaderMemory is for how long one leader's slow message excuses those of the next.
+const slowLeaderMemory = 30 * time.Second
+
 // Arriving reports that more has come of a large message from a node. If that node leads, its heartbeats
 // wait behind the message, so this stands in for them and for their answers. It confirms no read, and no entry.
+//
+// It does so only if another leader has lately been slow too. Otherwise the narrow links may be this leader's own, and an election is the cure.
 func (r *Replica) Arriving(node NodeID) {
 	// A snapshot's chunks prove nothing, since they also come from a node that has ceased to lead.
 	if r.err != nil || r.muted() || r.incoming != nil {
@@ -103,7 +113,14 @@ func (r *Replica) Arriving(node NodeID) {
 		return
 	}
 	r.wake()
-	r.election.leaderSeen, r.election.arrivingUntil = r.ticks, r.ticks+electionTicks/2
+	e, now := &r.election, r.host.Mono()
+	if e.slowLeader != node {
+		e.slowLeader, e.formerSlowAt = node, e.slowAt
+	}
+	if e.slowAt = now; e.formerSlowAt == 0 || now > e.formerSlowAt+slowLeaderMemory {
+		return
+	}
+	e.leaderSeen, e.arrivingUntil = r.ticks, r.ticks+electionTicks/2
 	// Raft takes a refusal at index 0 for a stale one, and notes only that its sender lives.
 	// The answer to a heartbeat would make a leader that is probing send the large message again.
 	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.home.member, To: &s.Lead, Term: new(s.GetTerm()), Reject: new(true)})

@@ -87,8 +87,12 @@ func (g *group) broken(replicas uint32) *node {
 			return n
 		}
 	}
-	if len(g.stalled) > 0 && g.unsettled(replicas) {
-		return g.stalled[0]
+	// A replica that votes, and only cannot save the layout, is of use while another is not well.
+	allWell := !slices.ContainsFunc(g.members, func(n *node) bool { return !g.well(n) })
+	for _, n := range g.stalled {
+		if g.unsettled(replicas) && (allWell || !g.well(n)) {
+			return n
+		}
 	}
 	return nil
 }

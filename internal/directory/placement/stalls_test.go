@@ -174,3 +174,15 @@ func TestReplicasGoBackToAZoneThatReturnsWhileTheBalancerIsOff(t *testing.T) {
 		t.Errorf("%d groups are back in the zone, after %q", inZoneC(), w.notes)
 	}
 }
+
+func TestAVoterThatCannotSaveTheLayoutIsKeptWhileAnotherIsSilent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, "", "", "")
+	w.layout.Settings.BalanceAfterMs = 0
+	w.join("", "", "")
+	w.unsaved = map[uint32]bool{3: true}
+	w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1}))
+	w.run(int(w.layout.Settings.ReplaceAfterMs / second / 2))
+	w.down[2] = true
+	w.settle(patient) // Each layout is checked on the way.
+}

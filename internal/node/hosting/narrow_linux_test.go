@@ -5,7 +5,9 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -41,8 +43,8 @@ func (u upgrading) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return u.socket, bufio.NewReadWriter(bufio.NewReader(u.socket), nil), nil
 }
 
-// startNarrowGroup has three replicas, with a narrowSocket at each end of their links.
-func startNarrowGroup(t *testing.T, pause *atomic.Int64) *group {
+// startNarrowGroup has three replicas, with a narrowSocket at each end of their links. Each node has a pause of its own.
+func startNarrowGroup(t *testing.T, pauses *[3]atomic.Int64) *group {
 	return startGroupOver(t, 3, 0, func(g *group, from, to uint32) (*transport.Conn, error) {
 		g.mu.Lock()
 		peer := g.replicas[to-1]
@@ -51,12 +53,12 @@ func startNarrowGroup(t *testing.T, pause *atomic.Int64) *group {
 		go func() {
 			request, err := http.ReadRequest(bufio.NewReader(far))
 			if err != nil || peer.ServePeer(from, func() (*transport.Conn, error) {
-				return transport.Accept(upgrading{socket: narrowSocket{far, pause}}, request)
+				return transport.Accept(upgrading{socket: narrowSocket{far, &pauses[to-1]}}, request)
 			}) != nil {
 				far.Close()
 			}
 		}()
-		network := func(context.Context, string, string) (net.Conn, error) { return narrowSocket{near, pause}, nil }
+		network := func(context.Context, string, string) (net.Conn, error) { return narrowSocket{near, &pauses[from-1]}, nil }
 		return transport.Network(network).Dial(t.Context(), "node", "/", nil)
 	})
 }
@@ -68,7 +70,8 @@ func (g *group) elections() int {
 }
 
 // The clock is synctest's, so only the links and the replicas' own timers take time. The entry has 64 pieces.
-func TestALargeEntryOnNarrowLinksDeposesItsLeaderOnlyIfItIsHopeless(t *testing.T) {
+// All links are narrow, so a second leader does no better than the first. That one must get the time that it needs.
+func TestALargeEntryOnNarrowLinksDeposesASecondLeaderOnlyIfItIsHopeless(t *testing.T) {
 	for name, c := range map[string]struct {
 		idle, pause time.Duration
 		deposed     bool
@@ -79,19 +82,55 @@ func TestALargeEntryOnNarrowLinksDeposesItsLeaderOnlyIfItIsHopeless(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				var pause atomic.Int64
-				g := startNarrowGroup(t, &pause)
+				var pauses [3]atomic.Int64
+				narrow := func(pause time.Duration) {
+					for i := range pauses {
+						pauses[i].Store(int64(pause))
+					}
+				}
+				g := startNarrowGroup(t, &pauses)
 				g.put(1, 1, nil)
-				time.Sleep(c.idle) // A replica that has yet to prove its disk would not vote.
+				time.Sleep(time.Second) // A replica that has yet to prove its disk would not vote.
+				first := g.leader()
+				narrow(60 * time.Millisecond)
+				g.put(1, 1<<20, nil)
+				narrow(0)
+				time.Sleep(time.Second)
+				if g.leader() == first {
+					t.Fatal("the first leader was kept, though another might have had better links")
+				}
+
+				g.put(1, 1, nil)
+				time.Sleep(c.idle)
 				before, began := g.elections(), time.Now()
-				pause.Store(int64(c.pause))
+				narrow(c.pause)
 				g.put(1, 1<<20, nil)
 				if took := time.Since(began); g.elections() > before != c.deposed || took < 3*time.Second || took >= 5*time.Second != c.deposed {
 					t.Errorf("the write ended after %v and %d elections", took, g.elections()-before)
 				}
-				pause.Store(0)
+				narrow(0)
 				time.Sleep(time.Second)
 			})
 		})
 	}
+}
+
+func TestALeaderWhoseOwnLinksAreNarrowIsDeposedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pauses [3]atomic.Int64
+		g := startNarrowGroup(t, &pauses)
+		g.put(1, 1, nil)
+		time.Sleep(time.Second)
+		before, pause := g.elections(), &pauses[slices.Index(g.replicas, g.leader())]
+		pause.Store(int64(60 * time.Millisecond))
+		var putting sync.WaitGroup
+		putting.Go(func() { g.put(1, 1<<20, nil) })
+		time.Sleep(2 * time.Second)
+		if g.elections() == before {
+			t.Error("it still leads after 2 s")
+		}
+		pause.Store(0)
+		putting.Wait()
+		time.Sleep(time.Second)
+	})
 }
