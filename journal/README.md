@@ -215,6 +215,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [J5](bug-J5-stale-reads-after-a-vouch.md) | After a vouch that lost entries, running clients' stale reads were never answered. |
 | [J6](bug-J6-a-late-copy-of-a-command.md) | An operator's command that had failed over applied a second time. |
 | [J7](bug-J7-release-ignores-its-time-out.md) | `workflow release` ignored `--timeout`. |
+| [JJ1](bug-JJ1-a-leader-with-a-narrow-card-kept-the-lead.md) | A leader whose own links were narrow kept the lead. |
 | [K1](bug-K1-folder-left-behind.md) | A folder that was left behind voted. |
 | [K2](bug-K2-a-suspended-worker-runs-a-recorded-step.md) | A worker whose machine was suspended ran a recorded step again. |
 | [K4, lead 6, lead 7](bug-K4-lead6-lead7-forks.md) | A fork repeated a compensation that was under way. |
@@ -318,6 +319,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [W9](bug-W9-a-timely-signal-lost.md) | Beside a fast clock, a signal that was just in time lost to its deadline. |
 | [W10](bug-W10-a-late-confirmation-breaks-no-links.md) | A node that confirmed a revocation late kept its links to one that had not heard. |
 | [W11](bug-W11-a-recovery-waits-for-a-hundred-syncs.md) | On a slow disk, a recovery waited for a sync of each table, twice. |
+| [W12](bug-W12-a-voter-is-replaced-while-another-is-silent.md) | A working voter was replaced while another member was silent. |
 | [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
 | [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
 | [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |
