@@ -175,14 +175,17 @@ func TestReplicasGoBackToAZoneThatReturnsWhileTheBalancerIsOff(t *testing.T) {
 	}
 }
 
+// Node 2 falls silent at each moment around the one at which node 3 has stalled the split. The world checks each layout.
 func TestAVoterThatCannotSaveTheLayoutIsKeptWhileAnotherIsSilent(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 1, 3, "", "", "")
-	w.layout.Settings.BalanceAfterMs = 0
-	w.join("", "", "")
-	w.unsaved = map[uint32]bool{3: true}
-	w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1}))
-	w.run(int(w.layout.Settings.ReplaceAfterMs / second / 2))
-	w.down[2] = true
-	w.settle(patient) // Each layout is checked on the way.
+	for rounds := range 40 {
+		w := newWorld(t, 1, 3, "", "", "")
+		w.layout.Settings.BalanceAfterMs, w.layout.Settings.ReplaceAfterMs = 0, 20*second
+		w.join("", "", "")
+		w.unsaved = map[uint32]bool{3: true}
+		w.must(placement.Split(w.layout, nil, &api.Split{Partition: 1}))
+		w.run(rounds)
+		w.down[2] = true
+		w.run(60)
+	}
 }
