@@ -156,6 +156,11 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 			"the action must be cancel, terminate, pause or resume")
 	case *Effect_ReleaseRuns:
 		k.optionalName("workflow", kind.ReleaseRuns.Workflow)
+		end := uint32(0)
+		for _, covered := range kind.ReleaseRuns.Covers {
+			k.require(end < covered.GetSlotEnd() && covered.GetSlotEnd() <= Slots, "what a release covers must be the results of one round, in order")
+			end = covered.GetSlotEnd()
+		}
 	case *Effect_Fork:
 		k.name("run id", kind.Fork.RunId)
 		k.name("new run id", kind.Fork.NewRunId)

@@ -970,7 +970,10 @@ func (x *Control) GetUid() string {
 type ReleaseRuns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all workflows of the namespace.
-	Workflow      string `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Workflow string `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	// The results of a first round of this effect through all partitions, in order. They name the other partitions' losses
+	// that it covers. Without them, it adds only this partition's own losses to what the last release has covered.
+	Covers        []*ReleaseRunsResult `protobuf:"bytes,2,rep,name=covers,proto3" json:"covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,10 +1015,19 @@ func (x *ReleaseRuns) GetWorkflow() string {
 	return ""
 }
 
+func (x *ReleaseRuns) GetCovers() []*ReleaseRunsResult {
+	if x != nil {
+		return x.Covers
+	}
+	return nil
+}
+
 type ReleaseRunsResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the partition's slots end, and so where to send the next.
-	SlotEnd       uint32 `protobuf:"varint,1,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	SlotEnd uint32 `protobuf:"varint,1,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	// The partition's losses so far have no higher number than this, and its later ones have.
+	UpTo          uint64 `protobuf:"varint,2,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1053,6 +1065,13 @@ func (*ReleaseRunsResult) Descriptor() ([]byte, []int) {
 func (x *ReleaseRunsResult) GetSlotEnd() uint32 {
 	if x != nil {
 		return x.SlotEnd
+	}
+	return 0
+}
+
+func (x *ReleaseRunsResult) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
 	}
 	return 0
 }
@@ -2276,11 +2295,13 @@ const file_api_runs_proto_rawDesc = "" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
 	"\x10ACTION_TERMINATE\x10\x02\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x03\x12\x11\n" +
-	"\rACTION_RESUME\x10\x04\")\n" +
+	"\rACTION_RESUME\x10\x04\"`\n" +
 	"\vReleaseRuns\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\".\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x125\n" +
+	"\x06covers\x18\x02 \x03(\v2\x1d.keelson.v1.ReleaseRunsResultR\x06covers\"C\n" +
 	"\x11ReleaseRunsResult\x12\x19\n" +
-	"\bslot_end\x18\x01 \x01(\rR\aslotEnd\"X\n" +
+	"\bslot_end\x18\x01 \x01(\rR\aslotEnd\x12\x13\n" +
+	"\x05up_to\x18\x02 \x01(\x04R\x04upTo\"X\n" +
 	"\x04Fork\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1c\n" +
 	"\n" +
@@ -2467,23 +2488,24 @@ var file_api_runs_proto_depIdxs = []int32{
 	2,  // 3: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
 	9,  // 4: keelson.v1.Signal.start:type_name -> keelson.v1.Start
 	4,  // 5: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	27, // 6: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
-	5,  // 7: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
-	1,  // 8: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
-	0,  // 9: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
-	6,  // 10: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	20, // 11: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	8,  // 12: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	29, // 13: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
-	0,  // 14: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	21, // 15: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	28, // 16: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	17, // 17: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 6: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
+	27, // 7: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	5,  // 8: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
+	1,  // 9: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
+	0,  // 10: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
+	6,  // 11: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
+	20, // 12: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	8,  // 13: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	29, // 14: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	0,  // 15: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	21, // 16: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	28, // 17: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	17, // 18: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }

@@ -261,9 +261,6 @@ func (tx *Tx) TailOf(loss uint64) *viewpb.Tail {
 // Numbers that Next gave before the loss are not above it, and all later ones are.
 func (tx *Tx) LastLoss() uint64 { return tx.head.LastLoss }
 
-// LastLossMs is the time of the LastLoss.
-func (tx *Tx) LastLossMs() int64 { return tx.head.LastLossMs }
-
 // RepetitionAt is for a request that has existed since a time. If that is before the last loss, the lost history may have had it.
 func (tx *Tx) RepetitionAt(ms int64) *viewpb.Repetition {
 	return tx.RepeatedIf(tx.head.LastLoss != 0 && ms <= tx.head.LastLossMs)
@@ -274,7 +271,21 @@ func (tx *Tx) RepeatedIf(maybe bool) *viewpb.Repetition {
 	if !maybe {
 		return nil
 	}
-	return &viewpb.Repetition{LossMs: tx.head.LastLossMs}
+	return &viewpb.Repetition{Losses: tx.LossAt(tx.head.LastLoss)}
+}
+
+// LossAt names a loss by a number of this partition.
+func (tx *Tx) LossAt(number uint64) []*viewpb.Loss {
+	return []*viewpb.Loss{{Slot: tx.config.Slot, Number: number}}
+}
+
+// LatestLosses keeps each partition's latest loss of two lists, and changes neither.
+func LatestLosses(a, b []*viewpb.Loss) []*viewpb.Loss {
+	all := slices.Concat(a, b)
+	slices.SortFunc(all, func(x, y *viewpb.Loss) int {
+		return cmp.Or(cmp.Compare(x.Slot, y.Slot), cmp.Compare(y.Number, x.Number))
+	})
+	return slices.CompactFunc(all, func(x, y *viewpb.Loss) bool { return x.Slot == y.Slot })
 }
 
 // Either is the Repetition of a request that has two reasons for one.
@@ -282,7 +293,7 @@ func Either(a, b *viewpb.Repetition) *viewpb.Repetition {
 	if a == nil || b == nil {
 		return cmp.Or(a, b)
 	}
-	return &viewpb.Repetition{LossMs: max(a.LossMs, b.LossMs), MayDiffer: a.MayDiffer || b.MayDiffer}
+	return &viewpb.Repetition{Losses: LatestLosses(a.Losses, b.Losses), MayDiffer: a.MayDiffer || b.MayDiffer}
 }
 
 // Lost tells whether a number is one that a Leap has passed over.

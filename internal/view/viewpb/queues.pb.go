@@ -552,8 +552,8 @@ func (x *QueueCounts) GetHeld() int64 {
 // It is unset if none can have, and is never changed in place.
 type Repetition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time of the latest such loss. An operator's release covers the losses before it.
-	LossMs int64 `protobuf:"varint,1,opt,name=loss_ms,json=lossMs,proto3" json:"loss_ms,omitempty"`
+	// The latest such loss of each partition. An operator's release must cover them all.
+	Losses []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The lost request may have had the same origin and another content.
 	MayDiffer     bool `protobuf:"varint,2,opt,name=may_differ,json=mayDiffer,proto3" json:"may_differ,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -590,11 +590,11 @@ func (*Repetition) Descriptor() ([]byte, []int) {
 	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Repetition) GetLossMs() int64 {
+func (x *Repetition) GetLosses() []*Loss {
 	if x != nil {
-		return x.LossMs
+		return x.Losses
 	}
-	return 0
+	return nil
 }
 
 func (x *Repetition) GetMayDiffer() bool {
@@ -602,6 +602,60 @@ func (x *Repetition) GetMayDiffer() bool {
 		return x.MayDiffer
 	}
 	return false
+}
+
+// Loss names a restore, a recovery or a vouch without the help of a clock. It is never changed in place.
+type Loss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first slot of a partition, and a value of its counter that it had not reached before the loss.
+	Slot          uint32 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_queues_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_queues_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Loss) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Loss) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 var File_internal_view_viewpb_queues_proto protoreflect.FileDescriptor
@@ -673,12 +727,15 @@ const file_internal_view_viewpb_queues_proto_rawDesc = "" +
 	"\x06leased\x18\x02 \x01(\x03R\x06leased\x12\x12\n" +
 	"\x04dead\x18\x03 \x01(\x03R\x04dead\x12\x1b\n" +
 	"\tdead_from\x18\x04 \x01(\x04R\bdeadFrom\x12\x12\n" +
-	"\x04held\x18\x05 \x01(\x03R\x04held\"D\n" +
+	"\x04held\x18\x05 \x01(\x03R\x04held\"]\n" +
 	"\n" +
-	"Repetition\x12\x17\n" +
-	"\aloss_ms\x18\x01 \x01(\x03R\x06lossMs\x12\x1d\n" +
+	"Repetition\x12*\n" +
+	"\x06losses\x18\x03 \x03(\v2\x12.keelson.view.LossR\x06losses\x12\x1d\n" +
 	"\n" +
-	"may_differ\x18\x02 \x01(\bR\tmayDifferB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"may_differ\x18\x02 \x01(\bR\tmayDifferJ\x04\b\x01\x10\x02\"2\n" +
+	"\x04Loss\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06numberB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_queues_proto_rawDescOnce sync.Once
@@ -693,30 +750,32 @@ func file_internal_view_viewpb_queues_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_queues_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_view_viewpb_queues_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_view_viewpb_queues_proto_goTypes = []any{
 	(JobRow_State)(0),       // 0: keelson.view.JobRow.State
 	(*JobRow)(nil),          // 1: keelson.view.JobRow
 	(*OrderPlace)(nil),      // 2: keelson.view.OrderPlace
 	(*QueueCounts)(nil),     // 3: keelson.view.QueueCounts
 	(*Repetition)(nil),      // 4: keelson.view.Repetition
-	(*Doubt)(nil),           // 5: keelson.view.Doubt
-	(*Permit)(nil),          // 6: keelson.view.Permit
-	(*api.Trace)(nil),       // 7: keelson.v1.Trace
-	(*api.Undelivered)(nil), // 8: keelson.v1.Undelivered
+	(*Loss)(nil),            // 5: keelson.view.Loss
+	(*Doubt)(nil),           // 6: keelson.view.Doubt
+	(*Permit)(nil),          // 7: keelson.view.Permit
+	(*api.Trace)(nil),       // 8: keelson.v1.Trace
+	(*api.Undelivered)(nil), // 9: keelson.v1.Undelivered
 }
 var file_internal_view_viewpb_queues_proto_depIdxs = []int32{
 	0, // 0: keelson.view.JobRow.state:type_name -> keelson.view.JobRow.State
 	4, // 1: keelson.view.JobRow.repetition:type_name -> keelson.view.Repetition
-	5, // 2: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
-	6, // 3: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
-	7, // 4: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
-	8, // 5: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 2: keelson.view.JobRow.doubt:type_name -> keelson.view.Doubt
+	7, // 3: keelson.view.JobRow.permits:type_name -> keelson.view.Permit
+	8, // 4: keelson.view.JobRow.trace:type_name -> keelson.v1.Trace
+	9, // 5: keelson.view.JobRow.undelivered:type_name -> keelson.v1.Undelivered
+	5, // 6: keelson.view.Repetition.losses:type_name -> keelson.view.Loss
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_queues_proto_init() }
@@ -732,7 +791,7 @@ func file_internal_view_viewpb_queues_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_queues_proto_rawDesc), len(file_internal_view_viewpb_queues_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

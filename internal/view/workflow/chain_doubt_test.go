@@ -10,10 +10,16 @@ import (
 // releaseRuns is the part of `keelson workflow release` that stands.
 func (c *cluster) releaseRuns(workflow string) {
 	c.t.Helper()
+	c.releaseRound(&api.ReleaseRuns{Workflow: workflow, Covers: c.releaseRound(&api.ReleaseRuns{Workflow: workflow})})
+}
+
+func (c *cluster) releaseRound(release *api.ReleaseRuns) (results []*api.ReleaseRunsResult) {
+	c.t.Helper()
 	for slot := uint32(0); slot < api.Slots; {
-		reply := c.ok(c.try(&api.Command{Slot: slot, Effects: effects(&api.ReleaseRuns{Workflow: workflow})}))
-		slot = reply.Results[0].GetReleaseRuns().SlotEnd
+		result := c.ok(c.try(&api.Command{Slot: slot, Effects: effects(release)})).Results[0].GetReleaseRuns()
+		results, slot = append(results, result), result.SlotEnd
 	}
+	return results
 }
 
 // Each run makes a call and starts the next in another partition, a day later. Only an operator can say that none of them need be held.
@@ -88,4 +94,30 @@ func TestAReleaseCoversNoLaterLoss(t *testing.T) {
 	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
 	h.step("2", opening("charge"))
 	c.wantKeyInDoubt(h.id(), true)
+}
+
+// Home's clock is a minute behind the site's when it is recovered again, a second after the release.
+func TestAReleaseCoversNoLaterLossOfAPartitionWithASlowerClock(t *testing.T) {
+	c, w, h := afterLoss(t)
+	c.releaseRuns("")
+	c.at.Lag = minute
+	c.ok(c.try(&api.Command{Slot: api.NameSlot(namespace, in(site, "kid")), Effects: effects(&api.ReleaseRuns{})}))
+	c.releaseRuns("")
+	c.at.Lag = 0
+	h.step("0", commit("read"))
+	w.giveUp()
+	c.pass(second)
+	c.survivor(home)()
+	h = c.worker(home, longLease).take()
+	h.step("1", child(in(site, "kid")))
+	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
+}
+
+func TestAReleaseThatIsCutShortTakesNothingBack(t *testing.T) {
+	c, _, h := afterLoss(t)
+	h.step("0", child(in(site, "kid")))
+	c.settle()
+	c.releaseRuns("")
+	c.releaseRound(new(api.ReleaseRuns))
+	want(t, "held", c.isHeld(site, true), false)
 }

@@ -50,7 +50,7 @@ func (r *run) pauseIfKeyInDoubt(cmd *api.Command) (paused bool) {
 		"no other request under those keys, and otherwise fork it from this step, which gives it new ones", api.KeyInDoubt, cmd.Step.Name))
 	why.Causes = []*api.Cause{{Code: api.KeyInDoubtCode}}
 	r.pause(why)
-	r.DoubtMs, r.Released = r.latestLossMs(), true
+	r.Doubts, r.Released = r.losses(), true
 	r.endDoubt() // Whoever resumes the run has decided.
 	r.save()
 	return true
@@ -60,12 +60,12 @@ func (r *run) endDoubt() {
 	r.LossSeen, r.StartedAgain, r.MayHaveDiverged = r.tx.LastLoss(), false, false
 }
 
-// latestLossMs is the time of the latest loss that has put the run in doubt.
-func (r *run) latestLossMs() int64 {
+// losses are those that have put the run in doubt.
+func (r *run) losses() []*viewpb.Loss {
 	if r.LossSeen < r.tx.LastLoss() {
-		return max(r.DoubtMs, r.tx.LastLossMs())
+		return state.LatestLosses(r.Doubts, r.tx.LossAt(r.tx.LastLoss()))
 	}
-	return r.DoubtMs
+	return r.Doubts
 }
 
 func releaseKey(tx *state.Tx, workflow string) state.Key {
@@ -74,22 +74,39 @@ func releaseKey(tx *state.Tx, workflow string) state.Key {
 
 // ReleaseRuns keeps this partition's runs from being paused over the losses so far. Both halves of a split inherit that.
 func ReleaseRuns(tx *state.Tx, release *api.ReleaseRuns) *api.ReleaseRunsResult {
-	tx.Save(releaseKey(tx, release.Workflow), &pb.Release{LossSeen: tx.LastLoss(), UpToMs: max(tx.Now+tx.Lag, tx.LastLossMs())})
-	return &api.ReleaseRunsResult{SlotEnd: tx.Config().SlotEnd}
+	key := releaseKey(tx, release.Workflow)
+	var row pb.Release
+	tx.Load(key, &row)
+	row.LossSeen, row.UpTo = tx.LastLoss(), tx.Next()
+	if len(release.Covers) > 0 {
+		row.Covers = release.Covers
+	}
+	tx.Save(key, &row)
+	return &api.ReleaseRunsResult{SlotEnd: tx.Config().SlotEnd, UpTo: row.UpTo}
+}
+
+// isCovered compares a loss only with a number of its own partition. Each loss takes the counter past all that it has given out.
+func isCovered(tx *state.Tx, loss *viewpb.Loss, release *pb.Release) bool {
+	if tx.Owns(loss.Slot) {
+		return loss.Number <= release.UpTo
+	}
+	i := slices.IndexFunc(release.Covers, func(covered *api.ReleaseRunsResult) bool { return loss.Slot < covered.SlotEnd })
+	return i >= 0 && loss.Number <= release.Covers[i].UpTo
 }
 
 // obeyRelease ends a doubt that an operator has decided. A release of one workflow says nothing of the runs that this one starts.
 func (r *run) obeyRelease() {
 	covers := func(workflow string) bool {
 		var release pb.Release
-		return r.tx.Load(releaseKey(r.tx, workflow), &release) && release.LossSeen == r.tx.LastLoss() && r.latestLossMs() <= release.UpToMs
+		return r.tx.Load(releaseKey(r.tx, workflow), &release) && release.LossSeen == r.tx.LastLoss() &&
+			!slices.ContainsFunc(r.losses(), func(loss *viewpb.Loss) bool { return !isCovered(r.tx, loss, &release) })
 	}
 	switch inDoubt := r.repeatsLostSteps(); {
 	case (inDoubt || r.Released) && covers(""):
-		r.DoubtMs, r.Released = 0, false
+		r.Doubts, r.Released = nil, false
 		r.endDoubt()
 	case inDoubt && covers(r.Workflow):
-		r.DoubtMs, r.Released = r.latestLossMs(), true
+		r.Doubts, r.Released = r.losses(), true
 		r.endDoubt()
 	}
 }
@@ -113,15 +130,15 @@ func (r *run) childStart(start *api.Start) *pb.Notice {
 // repetition is that of a step of this run. A commit may have read other data than before, and so may start a run with another input.
 func (r *run) repetition(kind api.StepKind, place *api.Place) (repetition *viewpb.Repetition) {
 	if inDoubt := r.repeatsLostSteps(); inDoubt || r.Released {
-		repetition = &viewpb.Repetition{LossMs: r.latestLossMs(), MayDiffer: inDoubt && kind != api.StepKind_STEP_KIND_CHILD}
+		repetition = &viewpb.Repetition{Losses: r.losses(), MayDiffer: inDoubt && kind != api.StepKind_STEP_KIND_CHILD}
 	}
-	if ms := r.openAt(place).GetLostAtMs(); ms != 0 {
-		return state.Either(repetition, &viewpb.Repetition{LossMs: ms, MayDiffer: true})
+	if number := r.openAt(place).GetLostAt(); number != 0 {
+		return state.Either(repetition, &viewpb.Repetition{Losses: r.tx.LossAt(number), MayDiffer: true})
 	}
 	return repetition
 }
 
 // inheritDoubt is for a run that has just started.
 func (r *run) inheritDoubt(start *viewpb.Repetition) {
-	r.StartedAgain, r.MayHaveDiverged, r.DoubtMs = start != nil, start.GetMayDiffer(), start.GetLossMs()
+	r.StartedAgain, r.MayHaveDiverged, r.Doubts = start != nil, start.GetMayDiffer(), start.GetLosses()
 }

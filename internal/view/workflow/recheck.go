@@ -298,7 +298,7 @@ func (r *run) giveUpOn(probe *pb.Probe) {
 // closeAsLost frees the place of a remote step for another attempt. doubtful says that it may have had its effects all the same.
 func (r *run) closeAsLost(o *pb.Open, doubtful bool) {
 	r.clearSite(o) // What has closed the step came behind all that its site had for it.
-	o.Step.Remote, o.ReservedBytes, o.LostUnder, o.LostAtMs = false, 0, r.Epoch, r.tx.Now
+	o.Step.Remote, o.ReservedBytes, o.LostUnder, o.LostAt = false, 0, r.Epoch, r.tx.Last()+1
 	o.Refusal = api.Errorf(api.Code_CODE_CONFLICT, "the step was lost when a partition was recovered")
 	r.addNews()
 	// If the worker has finished the run, the end was only waiting for this step, and is taken back.

@@ -10,22 +10,6 @@ import (
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
-// P2b: home's clock is a minute behind the site's when it is recovered again, a second after the release.
-func TestAReleaseCoversNoLaterLossOfAPartitionWithASlowerClock(t *testing.T) {
-	c, w, h := afterLoss(t)
-	c.releaseRuns("")
-	c.at.Lag = minute
-	c.ok(c.try(&api.Command{Slot: api.NameSlot(namespace, in(site, "kid")), Effects: effects(&api.ReleaseRuns{})}))
-	c.at.Lag = 0
-	h.step("0", commit("read"))
-	w.giveUp()
-	c.pass(second)
-	c.survivor(home)()
-	h = c.worker(home, longLease).take()
-	h.step("1", child(in(site, "kid")))
-	want(t, "held in a partition that has lost nothing", c.isHeld(site, true), true)
-}
-
 // K16: the majority's refusal comes under the id of a half that was split off in the lost time, so home's marks do not overtake the heir.
 func TestAStepThatALostHalfHasRefusedIsNotAppliedTwice(t *testing.T) {
 	c, _, h := story(t)

@@ -55,7 +55,7 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 	}
 	step.Place, tx.Origin = barePlace(tx, step.Place), visit.Origin
 	if tx.Repetition = visit.Repetition; visit.Began < tx.LastLoss() {
-		tx.Repetition = state.Either(tx.Repetition, &viewpb.Repetition{LossMs: tx.LastLossMs(), MayDiffer: true})
+		tx.Repetition = state.Either(tx.Repetition, &viewpb.Repetition{Losses: tx.LossAt(tx.LastLoss()), MayDiffer: true})
 	}
 	if step.CloseAt != "" {
 		cutVisitShort(tx, key, execute)

@@ -142,8 +142,8 @@ type Run struct {
 	MayHaveDiverged bool `protobuf:"varint,112,opt,name=may_have_diverged,json=mayHaveDiverged,proto3" json:"may_have_diverged,omitempty"`
 	// It has been paused for that reason, or its workflow has been released. The runs that it starts are still in doubt.
 	Released bool `protobuf:"varint,124,opt,name=released,proto3" json:"released,omitempty"`
-	// With started_again or released: the time of the latest loss that it is about.
-	DoubtMs int64 `protobuf:"varint,125,opt,name=doubt_ms,json=doubtMs,proto3" json:"doubt_ms,omitempty"`
+	// With started_again or released: the losses that it is about.
+	Doubts []*viewpb.Loss `protobuf:"bytes,126,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	// Of a fork: its source may have made a call that no history shows, and nobody has been told yet.
 	CallInDoubt bool `protobuf:"varint,140,opt,name=call_in_doubt,json=callInDoubt,proto3" json:"call_in_doubt,omitempty"`
 	// Of a fork: the step from which it was forked, if a signal in the step before has remained its source's to act on or set aside.
@@ -661,11 +661,11 @@ func (x *Run) GetReleased() bool {
 	return false
 }
 
-func (x *Run) GetDoubtMs() int64 {
+func (x *Run) GetDoubts() []*viewpb.Loss {
 	if x != nil {
-		return x.DoubtMs
+		return x.Doubts
 	}
-	return 0
+	return nil
 }
 
 func (x *Run) GetCallInDoubt() bool {
@@ -1396,8 +1396,8 @@ type Open struct {
 	LostUnder uint64 `protobuf:"varint,12,opt,name=lost_under,json=lostUnder,proto3" json:"lost_under,omitempty"`
 	// Of a remote step: its Request.recovered.
 	Recovered uint64 `protobuf:"varint,30,opt,name=recovered,proto3" json:"recovered,omitempty"`
-	// When a recovery closed an attempt at it, which may have started runs.
-	LostAtMs int64 `protobuf:"varint,124,opt,name=lost_at_ms,json=lostAtMs,proto3" json:"lost_at_ms,omitempty"`
+	// The partition's next number when a recovery closed an attempt at it, which may have started runs.
+	LostAt uint64 `protobuf:"varint,124,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	// Of a wait for a signal: its timer counts from when the wait began, so only its event can tell the code when that ends.
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	// Of a wait: a signal has come while the time was uncertain, perhaps after the deadline. This is when to look again.
@@ -1534,9 +1534,9 @@ func (x *Open) GetRecovered() uint64 {
 	return 0
 }
 
-func (x *Open) GetLostAtMs() int64 {
+func (x *Open) GetLostAt() uint64 {
 	if x != nil {
-		return x.LostAtMs
+		return x.LostAt
 	}
 	return 0
 }
@@ -2193,8 +2193,9 @@ type Release struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Head.last_loss at the time. A later loss in this partition voids it.
 	LossSeen uint64 `protobuf:"varint,1,opt,name=loss_seen,json=lossSeen,proto3" json:"loss_seen,omitempty"`
-	// It covers the losses of other partitions up to this time.
-	UpToMs        int64 `protobuf:"varint,2,opt,name=up_to_ms,json=upToMs,proto3" json:"up_to_ms,omitempty"`
+	// It covers this partition's losses up to this number, and those of the others that ReleaseRuns.covers has named.
+	UpTo          uint64                   `protobuf:"varint,3,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	Covers        []*api.ReleaseRunsResult `protobuf:"bytes,4,rep,name=covers,proto3" json:"covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2236,18 +2237,25 @@ func (x *Release) GetLossSeen() uint64 {
 	return 0
 }
 
-func (x *Release) GetUpToMs() int64 {
+func (x *Release) GetUpTo() uint64 {
 	if x != nil {
-		return x.UpToMs
+		return x.UpTo
 	}
 	return 0
+}
+
+func (x *Release) GetCovers() []*api.ReleaseRunsResult {
+	if x != nil {
+		return x.Covers
+	}
+	return nil
 }
 
 var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xb5\x17\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xcc\x17\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2323,8 +2331,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tloss_seen\x18n \x01(\x04R\blossSeen\x12#\n" +
 	"\rstarted_again\x18o \x01(\bR\fstartedAgain\x12*\n" +
 	"\x11may_have_diverged\x18p \x01(\bR\x0fmayHaveDiverged\x12\x1a\n" +
-	"\breleased\x18| \x01(\bR\breleased\x12\x19\n" +
-	"\bdoubt_ms\x18} \x01(\x03R\adoubtMs\x12#\n" +
+	"\breleased\x18| \x01(\bR\breleased\x12*\n" +
+	"\x06doubts\x18~ \x03(\v2\x12.keelson.view.LossR\x06doubts\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x121\n" +
 	"\x14after_sources_signal\x18\xa0\x01 \x01(\rR\x12afterSourcesSignal\x12)\n" +
 	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x128\n" +
@@ -2332,7 +2340,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x16earlier_overflow_bytes\x18\x90\x01 \x01(\x04R\x14earlierOverflowBytes\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
 	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequestsB\x10\n" +
-	"\x0e_input_version\"k\n" +
+	"\x0e_input_versionJ\x04\b}\x10~\"k\n" +
 	"\fRefusedPlace\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x04R\trecovered\x12\x14\n" +
@@ -2382,7 +2390,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xbb\x04\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xb6\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2399,9 +2407,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\arequest\x18\v \x01(\x04R\arequest\x12\x1d\n" +
 	"\n" +
 	"lost_under\x18\f \x01(\x04R\tlostUnder\x12\x1c\n" +
-	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x1c\n" +
-	"\n" +
-	"lost_at_ms\x18| \x01(\x03R\blostAtMs\x12\x1a\n" +
+	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x17\n" +
+	"\alost_at\x18| \x01(\x04R\x06lostAt\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\x12,\n" +
 	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
@@ -2454,10 +2461,11 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\aRecheck\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
-	"\flost_entries\x18\x03 \x01(\bR\vlostEntries\"@\n" +
+	"\flost_entries\x18\x03 \x01(\bR\vlostEntries\"x\n" +
 	"\aRelease\x12\x1b\n" +
-	"\tloss_seen\x18\x01 \x01(\x04R\blossSeen\x12\x18\n" +
-	"\bup_to_ms\x18\x02 \x01(\x03R\x06upToMsB7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
+	"\tloss_seen\x18\x01 \x01(\x04R\blossSeen\x12\x13\n" +
+	"\x05up_to\x18\x03 \x01(\x04R\x04upTo\x125\n" +
+	"\x06covers\x18\x04 \x03(\v2\x1d.keelson.v1.ReleaseRunsResultR\x06coversJ\x04\b\x02\x10\x03B7Z5keelson.dev/keelson/internal/view/workflow/workflowpbb\x06proto3"
 
 var (
 	file_internal_view_workflow_workflowpb_rows_proto_rawDescOnce sync.Once
@@ -2473,38 +2481,40 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 
 var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
-	(*Run)(nil),               // 0: keelson.view.workflow.Run
-	(*RefusedPlace)(nil),      // 1: keelson.view.workflow.RefusedPlace
-	(*KeptTimeout)(nil),       // 2: keelson.view.workflow.KeptTimeout
-	(*Losses)(nil),            // 3: keelson.view.workflow.Losses
-	(*Mailbox)(nil),           // 4: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),      // 5: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil),     // 6: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),      // 7: keelson.view.workflow.PendingStart
-	(*Tape)(nil),              // 8: keelson.view.workflow.Tape
-	(*Branch)(nil),            // 9: keelson.view.workflow.Branch
-	(*Open)(nil),              // 10: keelson.view.workflow.Open
-	(*Ending)(nil),            // 11: keelson.view.workflow.Ending
-	(*Arrival)(nil),           // 12: keelson.view.workflow.Arrival
-	(*Child)(nil),             // 13: keelson.view.workflow.Child
-	(*Follower)(nil),          // 14: keelson.view.workflow.Follower
-	(*Lease)(nil),             // 15: keelson.view.workflow.Lease
-	(*Cursor)(nil),            // 16: keelson.view.workflow.Cursor
-	(*Schedule)(nil),          // 17: keelson.view.workflow.Schedule
-	(*Recheck)(nil),           // 18: keelson.view.workflow.Recheck
-	(*Release)(nil),           // 19: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),      // 20: keelson.view.Doubt
-	(*api.Failure)(nil),       // 21: keelson.v1.Failure
-	(*viewpb.Permit)(nil),     // 22: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil), // 23: keelson.view.OrderPlace
-	(*api.Trace)(nil),         // 24: keelson.v1.Trace
-	(*api.Place)(nil),         // 25: keelson.v1.Place
-	(api.RunStatus)(0),        // 26: keelson.v1.RunStatus
-	(*api.Start)(nil),         // 27: keelson.v1.Start
-	(*viewpb.Repetition)(nil), // 28: keelson.view.Repetition
-	(*api.OpenStep)(nil),      // 29: keelson.v1.OpenStep
-	(*api.Error)(nil),         // 30: keelson.v1.Error
-	(*api.Schedule)(nil),      // 31: keelson.v1.Schedule
+	(*Run)(nil),                   // 0: keelson.view.workflow.Run
+	(*RefusedPlace)(nil),          // 1: keelson.view.workflow.RefusedPlace
+	(*KeptTimeout)(nil),           // 2: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),                // 3: keelson.view.workflow.Losses
+	(*Mailbox)(nil),               // 4: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),          // 5: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil),         // 6: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),          // 7: keelson.view.workflow.PendingStart
+	(*Tape)(nil),                  // 8: keelson.view.workflow.Tape
+	(*Branch)(nil),                // 9: keelson.view.workflow.Branch
+	(*Open)(nil),                  // 10: keelson.view.workflow.Open
+	(*Ending)(nil),                // 11: keelson.view.workflow.Ending
+	(*Arrival)(nil),               // 12: keelson.view.workflow.Arrival
+	(*Child)(nil),                 // 13: keelson.view.workflow.Child
+	(*Follower)(nil),              // 14: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 15: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 16: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 17: keelson.view.workflow.Schedule
+	(*Recheck)(nil),               // 18: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 19: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 20: keelson.view.Doubt
+	(*api.Failure)(nil),           // 21: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 22: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 23: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 24: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 25: keelson.view.Loss
+	(*api.Place)(nil),             // 26: keelson.v1.Place
+	(api.RunStatus)(0),            // 27: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 28: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 29: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 30: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 31: keelson.v1.Error
+	(*api.Schedule)(nil),          // 32: keelson.v1.Schedule
+	(*api.ReleaseRunsResult)(nil), // 33: keelson.v1.ReleaseRunsResult
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -2525,33 +2535,35 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	24, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	8,  // 18: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
-	1,  // 19: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	25, // 20: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	20, // 21: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	25, // 22: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	8,  // 23: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	26, // 24: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	27, // 25: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	24, // 26: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	14, // 27: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	28, // 28: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 29: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	29, // 30: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	30, // 31: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	20, // 32: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	26, // 33: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	21, // 34: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	21, // 35: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	24, // 36: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	8,  // 37: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 38: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	31, // 39: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	8,  // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
+	1,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
+	26, // 21: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	20, // 22: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	26, // 23: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	8,  // 24: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	27, // 25: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	28, // 26: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	24, // 27: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	14, // 28: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	29, // 29: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 30: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	30, // 31: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	31, // 32: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	20, // 33: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	27, // 34: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	21, // 35: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	21, // 36: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	24, // 37: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	8,  // 38: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 39: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	32, // 40: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	33, // 41: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }

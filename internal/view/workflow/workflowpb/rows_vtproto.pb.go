@@ -150,12 +150,31 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
-	if m.DoubtMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DoubtMs))
-		i--
-		dAtA[i] = 0x7
-		i--
-		dAtA[i] = 0xe8
+	if len(m.Doubts) > 0 {
+		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Doubts[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Doubts[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.Released {
 		i--
@@ -1531,8 +1550,8 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.LostAtMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAtMs))
+	if m.LostAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAt))
 		i--
 		dAtA[i] = 0x7
 		i--
@@ -2325,10 +2344,34 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UpToMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpToMs))
+	if len(m.Covers) > 0 {
+		for iNdEx := len(m.Covers) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Covers[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Covers[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if m.UpTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpTo))
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x18
 	}
 	if m.LossSeen != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LossSeen))
@@ -2612,8 +2655,17 @@ func (m *Run) SizeVT() (n int) {
 	if m.Released {
 		n += 3
 	}
-	if m.DoubtMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DoubtMs))
+	if len(m.Doubts) > 0 {
+		for _, e := range m.Doubts {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if len(m.KeptTimeouts) > 0 {
 		for _, e := range m.KeptTimeouts {
@@ -2992,8 +3044,8 @@ func (m *Open) SizeVT() (n int) {
 	if m.UndecidedUntilMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndecidedUntilMs))
 	}
-	if m.LostAtMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAtMs))
+	if m.LostAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAt))
 	}
 	if m.BeganInTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeganInTerm))
@@ -3256,8 +3308,20 @@ func (m *Release) SizeVT() (n int) {
 	if m.LossSeen != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LossSeen))
 	}
-	if m.UpToMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpToMs))
+	if m.UpTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpTo))
+	}
+	if len(m.Covers) > 0 {
+		for _, e := range m.Covers {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5087,11 +5151,11 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Released = bool(v != 0)
-		case 125:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
 			}
-			m.DoubtMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5101,11 +5165,34 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DoubtMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubts = append(m.Doubts, &viewpb.Loss{})
+			if unmarshal, ok := interface{}(m.Doubts[len(m.Doubts)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Doubts[len(m.Doubts)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptTimeouts", wireType)
@@ -7300,9 +7387,9 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 			}
 		case 124:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostAtMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAt", wireType)
 			}
-			m.LostAtMs = 0
+			m.LostAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7312,7 +7399,7 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LostAtMs |= int64(b&0x7F) << shift
+				m.LostAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8844,11 +8931,11 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpToMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UpTo", wireType)
 			}
-			m.UpToMs = 0
+			m.UpTo = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8858,11 +8945,53 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UpToMs |= int64(b&0x7F) << shift
+				m.UpTo |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Covers = append(m.Covers, &api.ReleaseRunsResult{})
+			if unmarshal, ok := interface{}(m.Covers[len(m.Covers)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Covers[len(m.Covers)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10709,11 +10838,11 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Released = bool(v != 0)
-		case 125:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtMs", wireType)
+		case 126:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
 			}
-			m.DoubtMs = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10723,11 +10852,34 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DoubtMs |= int64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubts = append(m.Doubts, &viewpb.Loss{})
+			if unmarshal, ok := interface{}(m.Doubts[len(m.Doubts)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Doubts[len(m.Doubts)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptTimeouts", wireType)
@@ -12940,9 +13092,9 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 124:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LostAtMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAt", wireType)
 			}
-			m.LostAtMs = 0
+			m.LostAt = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12952,7 +13104,7 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LostAtMs |= int64(b&0x7F) << shift
+				m.LostAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14500,11 +14652,11 @@ func (m *Release) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 2:
+		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UpToMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UpTo", wireType)
 			}
-			m.UpToMs = 0
+			m.UpTo = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14514,11 +14666,53 @@ func (m *Release) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UpToMs |= int64(b&0x7F) << shift
+				m.UpTo |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Covers = append(m.Covers, &api.ReleaseRunsResult{})
+			if unmarshal, ok := interface{}(m.Covers[len(m.Covers)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Covers[len(m.Covers)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
