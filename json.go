@@ -127,58 +127,66 @@ func droppedPart[T any](data []byte, decoded T) string {
 	if err != nil || bytes.Equal(data, again) || json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
 		return ""
 	}
-	// A set may be written in another order each time, so a part that has only moved to another element is not missing.
-	had, has := map[string]int{}, map[string]int{}
-	countParts(had, "input", before, false)
-	countParts(has, "input", after, true)
-	return missingPart("input", before, after, func(path string) bool { return has[path] < had[path] })
+	// A set may be written in another order each time, so a value that has only moved to another element is not missing.
+	lost := map[jsonPart]int{}
+	countParts(lost, "input", before, 1)
+	countParts(lost, "input", after, -1)
+	return missingPart("input", before, after, lost)
 }
 
-// countParts counts the values at each path, over all the elements of arrays. Without all, it leaves out objects and what is empty or zero.
-func countParts(counts map[string]int, path string, value any, all bool) {
-	significant := false
+// A jsonPart is a value at a path that leaves out the indexes of arrays. An array's length stands for its value, and nil for any that is not zero.
+type jsonPart struct {
+	path  string
+	value any
+}
+
+// countParts adds n to the count of each part of a value.
+func countParts(counts map[jsonPart]int, path string, value any, n int) {
 	switch value := value.(type) {
 	case nil:
-		return
 	case map[string]any:
 		for name, field := range value {
-			countParts(counts, path+"."+name, field, all)
+			countParts(counts, path+"."+name, field, n)
 		}
 	case []any:
-		significant = len(value) > 0
+		countParts(counts, path, len(value), n)
 		for _, element := range value {
-			countParts(counts, path+"[]", element, all)
+			countParts(counts, path+"[]", element, n)
 		}
 	default:
-		significant = !reflect.ValueOf(value).IsZero()
-	}
-	if all || significant {
-		counts[path]++
+		if !reflect.ValueOf(value).IsZero() {
+			counts[jsonPart{path, value}] += n
+			counts[jsonPart{path, nil}] += n
+		}
 	}
 }
 
-func missingPart(path string, before, after any, isRarer func(path string) bool) string {
+func missingPart(path string, before, after any, lost map[jsonPart]int) string {
+	isRarer := func(value any) bool { return lost[jsonPart{path, value}] > 0 || lost[jsonPart{path, nil}] > 0 }
 	switch before := before.(type) {
 	case nil:
 	case map[string]any:
 		fields, _ := after.(map[string]any)
 		for _, name := range slices.Sorted(maps.Keys(before)) {
-			if part := missingPart(path+"."+name, before[name], fields[name], isRarer); part != "" {
+			if part := missingPart(path+"."+name, before[name], fields[name], lost); part != "" {
 				return part
 			}
 		}
 	case []any:
-		if len(before) > 0 && after == nil && isRarer(path) {
-			return path
-		}
 		elements, _ := after.([]any)
+		if len(before) > 0 && after == nil {
+			if isRarer(len(before)) {
+				return path
+			}
+			elements = make([]any, len(before)) // Another element has an array as long, which must then have these values.
+		}
 		for i := range min(len(before), len(elements)) {
-			if part := missingPart(path+"[]", before[i], elements[i], isRarer); part != "" {
+			if part := missingPart(path+"[]", before[i], elements[i], lost); part != "" {
 				return part
 			}
 		}
 	default:
-		if after == nil && !reflect.ValueOf(before).IsZero() && isRarer(path) {
+		if after == nil && !reflect.ValueOf(before).IsZero() && isRarer(before) {
 			return path
 		}
 	}

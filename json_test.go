@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -378,6 +379,25 @@ func TestAPartThatMovesWithinASetIsNotTakenForDropped(t *testing.T) {
 	} {
 		if got := droppedPart([]byte(stored), stops); got != want {
 			t.Errorf("%s: got %q, want %q", stored, got, want)
+		}
+	}
+}
+
+func TestAnotherElementsValueDoesNotHideADroppedPart(t *testing.T) {
+	type road struct{ Kind string }
+	for _, c := range []struct {
+		stored string
+		toll   any
+	}{
+		{`[{"Kind":"road","Toll":50},{"Toll":0}]`, 0},
+		{`[{"Kind":"road","Toll":50},{}]`, 0},
+		{`[{"Kind":"road","Toll":50},{}]`, 7},
+		{`[{"Kind":"road","Toll":[50]},{"Toll":[]}]`, []int{}},
+		{`[{"Kind":"road","Toll":[50]},{}]`, []int{7}},
+	} {
+		legs := []any{road{"road"}, struct{ Toll any }{c.toll}}
+		if got := droppedPart([]byte(c.stored), legs); !strings.HasPrefix(got, "input[].Toll") {
+			t.Errorf("%s, with a toll of %v in the second leg: got %q", c.stored, c.toll, got)
 		}
 	}
 }

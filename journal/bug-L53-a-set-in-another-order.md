@@ -6,8 +6,12 @@ Found by a tester of the clients, by reading.
 
 **Cause.** The check compared arrays element by element.
 
-**Fix.** A part counts as dropped only if fewer elements have it than had.
+**Fix.** A value counts as dropped only if fewer elements than before have that value in that field, or fewer have any but zero there. The TypeScript SDK has no such check, since it keeps the fields that its types do not name.
 
-**Test.** `TestAPartThatMovesWithinASetIsNotTakenForDropped`.
+**A hole in the first fix.** A second reader found it. That fix counted the elements that had the field, whatever its value. In an array of mixed types, one type's `Toll: 0` then hid that another type's `Toll: 50` was dropped, and so did a default that the new code filled in. Zero values are now left out on both sides, and each value is counted too.
 
-**Cost.** An input that is not written back byte for byte is walked twice more. Code that drops a field from one element and adds it to another is no longer caught.
+**Test.** `TestAPartThatMovesWithinASetIsNotTakenForDropped` and `TestAnotherElementsValueDoesNotHideADroppedPart`.
+
+**Cost.** An input that is not written back byte for byte is walked twice more. Code that drops a value from one element and adds the same value to another is no longer caught. A value that both moves within a set and is written in another form still blocks the run.
+
+**Relatives.** The check still begins with the elements at the same index. As before, it can miss a dropped field if a set's new order puts an element that has the field in that place.
