@@ -166,3 +166,29 @@ func TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream(t *testing.T) {
 		t.Error(said)
 	}
 }
+
+// The branches of a parallel step begin in one loop, with no continuation between them. In all they block for longer than a lease.
+func TestTypeScriptKeepsItsLeaseWhileBranchesBlockBeforeTheirFirstSteps(t *testing.T) {
+	said := inTypeScript(t, cluster.Options{Nodes: 1, Partitions: 1}).run("node", "--input-type=module", "--eval", `
+		import { connect, queue, runWorker, workflow } from "keelson";
+		const client = await connect();
+		// So that a crowded machine is not too slow, a short lease has the thread started first.
+		await queue("first").push(client, 0);
+		await new Promise((resolve) => queue("first").consume(client, resolve, { leaseMs: 2000 }));
+		let plays = 0;
+		const finish = () => (console.log("plays:", plays), process.exit());
+		const branch = async (run) => {
+			Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 100);
+			await run.call("quote", () => {});
+		};
+		const busy = workflow("busy", async (run) => {
+			if (++plays > 1) finish();
+			await run.parallel("carriers", Array(45).fill(branch));
+		});
+		void runWorker(client, [busy]);
+		await busy.execute(client, "r");
+		finish();`)
+	if !strings.Contains(said, "plays: 1\n") {
+		t.Errorf("the run was to be played once, but: %s", said)
+	}
+}

@@ -1,6 +1,7 @@
 import { isMessage } from "@bufbuild/protobuf";
 import { drained, never, paced, turnDue } from "../async.js";
 import { MAX_BRANCHES, MAX_NAME_BYTES } from "../driver/limits.js";
+import { noteProgress } from "../driver/relay.js";
 import { refused } from "../failure.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { StepKind } from "../gen/api/runs_pb.js";
@@ -123,6 +124,7 @@ export class Branch {
       (_, index) => new Branch(this.run, armPath(step.place, index), this, `${step.keyPath}\t${index}\t`),
     );
     const play = async (arm: Branch, index: number) => {
+      noteProgress(); // No continuation lies between the beginnings of two arms.
       await code(index, arm);
       arm.end();
       if (--running > 0) this.run.branched(-1); // The last arm passes its life back to the branch that forked.
