@@ -13,9 +13,9 @@ import (
 // Nothing here is needed for a right answer. After a refusal, after any other news of the run, or
 // after remoteStepPatience, the reply leaves as it is, and the worker asks the views.
 
-// holdBack reports false if the reply should be sent now.
+// holdBack reports false if the reply should be sent now. A parked request can be withdrawn, and its twins would then get no answer.
 func (l *leader) holdBack(r *Request, reply []byte, topic state.Topic) bool {
-	if topic == 0 || l.remoteSteps.len() >= parkedRequests {
+	if topic == 0 || len(r.twins) > 0 || l.remoteSteps.len() >= parkedRequests {
 		return false
 	}
 	r.reply, r.topic = reply, topic
