@@ -163,7 +163,7 @@ func (c *courier) channelTo(to *api.Partition) *channel {
 
 // send sends the channel's next batch.
 func (c *courier) send(ch *channel) {
-	batch := &viewpb.RelayBatch{Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd, Format: c.Format()}
+	batch := &viewpb.RelayBatch{Slot: ch.to.Slot, SlotEnd: ch.to.SlotEnd, Format: c.Format(), Splits: c.views.Config().Splits}
 	if ch.sent > 0 {
 		last := ch.queue[ch.sent-1]
 		batch.After, batch.AfterFrom, batch.AfterTerm = last.Number, last.From, last.Term

@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // trip is a held run in one partition, and a key in another.
@@ -184,4 +186,33 @@ func TestAStepIsNotHeldBackPastASplit(t *testing.T) {
 	p.home.submit(back)
 	p.home.commit()
 	p.wantOpen("the step whose run is now in the other half", tag)
+}
+
+func TestABatchSaysWhereItsSenderWasSplit(t *testing.T) {
+	p := newTrip(t)
+	const middle = api.Slots / 2
+	p.home.p.SetLayout(&api.Layout{Version: 2, Settings: api.DefaultSettings(), Partitions: []*api.Partition{
+		{Id: 1, SlotEnd: middle - 1}, {Id: 3, Parent: 1, Slot: middle - 1, SlotEnd: middle}, {Id: 2, Slot: middle, SlotEnd: api.Slots},
+	}})
+	for _, end := p.home.p.Slots(); end == middle; _, end = p.home.p.Slots() {
+		p.home.commit()
+	}
+	p.leave(p.add("", 0, 9))
+	var batch viewpb.RelayBatch
+	want(t, "error", batch.UnmarshalVT(p.home.lastBatch().Relay), nil)
+	want(t, "splits", len(batch.Splits), 1)
+	want(t, "partition", batch.Splits[0].Partition, 1)
+	want(t, "term", batch.Splits[0].Term, p.home.p.Status().Term)
+}
+
+// A client that sends a step again withdraws the first copy, or has lost its connection.
+func TestTheCopyOfALargeStepIsAnsweredThoughTheFirstIsWithdrawn(t *testing.T) {
+	p := newTrip(t)
+	cmd := p.add("", 0, 9)
+	cmd.Effects = []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: p.key, Value: make([]byte, 300<<10)}}}}
+	first, again := p.home.send(cmd), p.home.send(cmd)
+	p.home.commit()
+	p.home.p.Submit(partition.Decode(p.home, &api.Call{Tag: first}))
+	p.home.pass(time.Minute)
+	p.wantOpen("the copy is told that the step is open", again)
 }

@@ -67,13 +67,18 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 	if batch.Format > tx.Format {
 		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the batch has format %d, and the partition is still at %d", batch.Format, tx.Format)
 	}
-	if batch.After > mark(tx, batch.AfterFrom, batch.AfterTerm) {
+	if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {
 		return api.Errorf(api.Code_CODE_CONFLICT, "message %d of partition %d has not arrived yet", batch.After, batch.AfterFrom)
 	}
+	for _, split := range batch.Splits {
+		if from := splitOf(split.Partition); split.Number > mark(tx, from, split.Term) {
+			setMark(tx, from, split.Term, split.Number)
+		}
+	}
 	for rest := batch.Messages; len(rest) > 0; {
-		from, term := rest[0].From, rest[0].Term
+		from, term := sender(rest[0].From), rest[0].Term
 		applied := mark(tx, from, term)
-		for ; len(rest) > 0 && rest[0].From == from && rest[0].Term == term; rest = rest[1:] {
+		for ; len(rest) > 0 && sender(rest[0].From) == from && rest[0].Term == term; rest = rest[1:] {
 			if tx.PhaseSpent() {
 				setMark(tx, from, term, applied)
 				return errNoBudget
@@ -91,24 +96,35 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 
 // HeardAfter tells whether a message has been applied that a partition sent in a later term than term, with a number above counter.
 // The number leaves out the terms of a majority that an earlier recovery has given up, since the counter has leapt past theirs.
-func HeardAfter(tx *state.Tx, from uint32, term, counter uint64) bool {
-	for _, value := range tx.Scan(inboxKey(tx, from, term+1), tx.BareKey(state.Inbox).Uint(uint64(from)).End()) {
-		if binary.BigEndian.Uint64(value) > counter {
-			return true
+//
+// A split counts as such a message once a batch of either half has come. The new half's own terms would prove nothing,
+// since they are later than the split's even if the old half has kept its leader.
+func HeardAfter(tx *state.Tx, partition uint32, term, counter uint64) bool {
+	for _, from := range []sender{sender(partition), splitOf(partition)} {
+		for _, value := range tx.Scan(inboxKey(tx, from, term+1), tx.BareKey(state.Inbox).Uint(uint64(from)).End()) {
+			if binary.BigEndian.Uint64(value) > counter {
+				return true
+			}
 		}
 	}
 	return false
 }
 
+// sender is whose marks a row of the inbox has: a partition's id, or splitOf that.
+type sender uint64
+
+// splitOf keeps the marks of a partition's splits apart from those of its messages, which they must not raise.
+func splitOf(partition uint32) sender { return 1<<32 | sender(partition) }
+
 // mark is the highest number that has been applied from one term of a partition.
-func mark(tx *state.Tx, from uint32, term uint64) uint64 {
+func mark(tx *state.Tx, from sender, term uint64) uint64 {
 	if value, ok := tx.Get(inboxKey(tx, from, term)); ok {
 		return binary.BigEndian.Uint64(value)
 	}
 	return 0
 }
 
-func setMark(tx *state.Tx, from uint32, term, number uint64) {
+func setMark(tx *state.Tx, from sender, term, number uint64) {
 	tx.Put(inboxKey(tx, from, term), binary.BigEndian.AppendUint64(nil, number))
 }
 
@@ -116,6 +132,6 @@ func outboxKey(tx *state.Tx, number uint64) state.Key {
 	return tx.BareKey(state.Outbox).Uint(number).In(state.WholePartition)
 }
 
-func inboxKey(tx *state.Tx, from uint32, term uint64) state.Key {
+func inboxKey(tx *state.Tx, from sender, term uint64) state.Key {
 	return tx.BareKey(state.Inbox).Uint(uint64(from)).Uint(term).In(state.WholePartition)
 }

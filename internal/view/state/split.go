@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -57,6 +58,8 @@ func (tx *Tx) Configure(config *viewpb.Config) {
 func (tx *Tx) Cede(split *viewpb.Split) {
 	next := proto.CloneOf(&tx.config)
 	next.SlotEnd, next.Ceded = split.Slot, split
+	others := slices.DeleteFunc(next.Splits, func(s *viewpb.SplitPoint) bool { return s.Partition == next.Partition })
+	next.Splits = append(others, &viewpb.SplitPoint{Partition: next.Partition, Term: tx.Term(), Number: tx.Last() + 1})
 	tx.saveConfig(next)
 	tx.head.SweepFrom = Key{byte(firstSwept)}
 }

@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -287,7 +287,9 @@ type Config struct {
 	// If it is not the one that the state knows, the state has been restored from a backup.
 	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// As in the layout.
-	RestoredMs    int64 `protobuf:"varint,80,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	RestoredMs int64 `protobuf:"varint,80,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// The last split of this partition, and of each that it has come from. Only the state has them.
+	Splits        []*SplitPoint `protobuf:"bytes,7,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,76 @@ func (x *Config) GetRestoredMs() int64 {
 	return 0
 }
 
+func (x *Config) GetSplits() []*SplitPoint {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// SplitPoint is where in its history a partition has committed a split.
+type SplitPoint struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The term of the split's entry.
+	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The number that the partition would have given out next.
+	Number        uint64 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPoint) Reset() {
+	*x = SplitPoint{}
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPoint) ProtoMessage() {}
+
+func (x *SplitPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
+func (*SplitPoint) Descriptor() ([]byte, []int) {
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SplitPoint) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SplitPoint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SplitPoint) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Head is the one row that every entry writes.
 type Head struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -454,7 +526,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +538,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +551,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Head) GetCounter() uint64 {
@@ -727,7 +799,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +811,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +824,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tail) GetEpoch() uint64 {
@@ -788,7 +860,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +872,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +885,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Vouch) GetSlot() uint32 {
@@ -851,7 +923,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +935,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +948,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -916,7 +988,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1000,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1013,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -983,7 +1055,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1067,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1080,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -1037,7 +1109,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1121,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1134,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -1106,7 +1178,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1190,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1203,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -1173,7 +1245,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1257,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1270,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1261,14 +1333,16 @@ type RelayBatch struct {
 	AfterTerm uint64          `protobuf:"varint,10,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	Messages  []*RelayMessage `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The sender's. A receiver that has yet to be raised to it refuses the batch.
-	Format        uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,11,opt,name=format,proto3" json:"format,omitempty"`
+	// As in the sender's Config. They tell the receiver how far the partitions had come that the sender was split from.
+	Splits        []*SplitPoint `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1354,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_view_viewpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1367,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1345,6 +1419,13 @@ func (x *RelayBatch) GetFormat() uint32 {
 	return 0
 }
 
+func (x *RelayBatch) GetSplits() []*SplitPoint {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
 var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
@@ -1366,7 +1447,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
-	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xb7\x02\n" +
+	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xe9\x02\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1379,7 +1460,13 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vrestored_ms\x18P \x01(\x03R\n" +
-	"restoredMs\"\xc0\t\n" +
+	"restoredMs\x120\n" +
+	"\x06splits\x18\a \x03(\v2\x18.keelson.view.SplitPointR\x06splits\"V\n" +
+	"\n" +
+	"SplitPoint\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc0\t\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1472,7 +1559,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
 	"VIEW_LIMIT\x10\x01\x12\x0e\n" +
 	"\n" +
-	"VIEW_QUEUE\x10\x02\"\xdf\x01\n" +
+	"VIEW_QUEUE\x10\x02\"\x91\x02\n" +
 	"\n" +
 	"RelayBatch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1484,7 +1571,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"after_term\x18\n" +
 	" \x01(\x04R\tafterTerm\x126\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1a.keelson.view.RelayMessageR\bmessages\x12\x16\n" +
-	"\x06format\x18\v \x01(\rR\x06formatB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
+	"\x06format\x18\v \x01(\rR\x06format\x120\n" +
+	"\x06splits\x18\x06 \x03(\v2\x18.keelson.view.SplitPointR\x06splitsB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"
 
 var (
 	file_internal_view_viewpb_entry_proto_rawDescOnce sync.Once
@@ -1499,40 +1587,43 @@ func file_internal_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
 	(*Split)(nil),             // 2: keelson.view.Split
 	(*Config)(nil),            // 3: keelson.view.Config
-	(*Head)(nil),              // 4: keelson.view.Head
-	(*Tail)(nil),              // 5: keelson.view.Tail
-	(*Vouch)(nil),             // 6: keelson.view.Vouch
-	(*LateFlow)(nil),          // 7: keelson.view.LateFlow
-	(*Doubt)(nil),             // 8: keelson.view.Doubt
-	(*Agreement)(nil),         // 9: keelson.view.Agreement
-	(*Session)(nil),           // 10: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 11: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 12: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 13: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 14: keelson.v1.Settings
+	(*SplitPoint)(nil),        // 4: keelson.view.SplitPoint
+	(*Head)(nil),              // 5: keelson.view.Head
+	(*Tail)(nil),              // 6: keelson.view.Tail
+	(*Vouch)(nil),             // 7: keelson.view.Vouch
+	(*LateFlow)(nil),          // 8: keelson.view.LateFlow
+	(*Doubt)(nil),             // 9: keelson.view.Doubt
+	(*Agreement)(nil),         // 10: keelson.view.Agreement
+	(*Session)(nil),           // 11: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 12: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 13: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 14: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 15: keelson.v1.Settings
 }
 var file_internal_view_viewpb_entry_proto_depIdxs = []int32{
 	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
 	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	14, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	15, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
 	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	9,  // 4: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
-	7,  // 5: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	6,  // 6: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
-	5,  // 7: keelson.view.Head.tails:type_name -> keelson.view.Tail
-	0,  // 8: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	12, // 9: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 4: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
+	10, // 5: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	8,  // 6: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	7,  // 7: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	6,  // 8: keelson.view.Head.tails:type_name -> keelson.view.Tail
+	0,  // 9: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	13, // 10: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	4,  // 11: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_viewpb_entry_proto_init() }
@@ -1540,14 +1631,14 @@ func file_internal_view_viewpb_entry_proto_init() {
 	if File_internal_view_viewpb_entry_proto != nil {
 		return
 	}
-	file_internal_view_viewpb_entry_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_view_viewpb_entry_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_viewpb_entry_proto_rawDesc), len(file_internal_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -232,7 +232,7 @@ func (c *cluster) wasWoken(topic state.Topic) bool { return slices.Contains(c.wo
 // unsent gives the messages that one partition has for another.
 func (c *cluster) unsent(from, to int) *viewpb.RelayBatch {
 	config := c.partitions[to].config
-	batch := &viewpb.RelayBatch{Slot: config.Slot, SlotEnd: config.SlotEnd}
+	batch := &viewpb.RelayBatch{Slot: config.Slot, SlotEnd: config.SlotEnd, Splits: c.partitions[from].machine.Config().Splits}
 	c.partitions[from].machine.Unsent(0, func(m *viewpb.RelayMessage) bool {
 		if owner(m.Slot) == to {
 			batch.Messages = append(batch.Messages, m)

@@ -5,6 +5,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 // The site's deposed leader logs a request, which succeeds there. The majority logs a rival's write first, and refuses it.
@@ -133,4 +134,64 @@ func TestAStepThatGoesElsewhereAfterARecoveryWaitsForItsFormerSite(t *testing.T)
 			c.wantStatus(h.id(), running)
 		})
 	}
+}
+
+func TestAStepThatALostHalfHasRefusedIsNotAppliedTwice(t *testing.T) { refuseInALostHalf(t, 1) }
+
+// The majority's refusal comes under the id of a half that was split off in the lost time, so many terms after the heir's last entry.
+func refuseInALostHalf(t *testing.T, termsLater int) {
+	c, _, h := story(t)
+	gate, first, again := in(site, "gate"), in(site, "n"), in(third, "n")
+	attempt := commit("remote", add(first))
+	attempt.Conditions = []*api.Condition{wrap(new(api.Condition), &api.KeyCondition{Key: gate, Value: []byte("open")})}
+	c.do(&api.Put{Key: gate, Value: []byte("open")})
+	h.step("0", attempt)
+	majority, confirmed, counter := c.copyOf(site), c.copyOf(site), c.partitions[site].machine.Counter()
+	c.term += 2
+	c.receive(c.unsent(home, site))
+	heir, term := c.copyOf(site), c.term
+
+	c.partitions[site].store, c.partitions[site].machine = majority, view.New(majority)
+	c.term = uint64(int(term) + termsLater)
+	whole := c.partitions[site].config
+	whole.Slot++ // The lower half keeps one slot, which nobody uses.
+	c.apply(site, &viewpb.Entry{Split: &viewpb.Split{Partition: 99, Slot: whole.Slot, SlotEnd: whole.SlotEnd}})
+	c.term = term + 2
+	c.apply(site, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: 99, ClusterId: whole.ClusterId}}) // It goes on as the new half.
+	c.do(&api.Put{Key: gate, Value: []byte("shut")})
+	c.carry(home, site)
+	c.pass(2 * second)
+	c.receive(c.unsent(site, home))
+	want(t, "refusal", c.ok(h.await("0")).GetStep().GetRefusal().GetCode(), api.Code_CODE_CONFLICT)
+	h.step("0", commit("remote", add(again)))
+	c.carry(home, third)
+	c.carry(third, home)
+
+	if c.heardAfter(term, counter) {
+		heir = confirmed
+	}
+	c.recoverFrom(site, heir)
+	c.hearOfRecovery()
+	c.settle()
+	want(t, "the effects of both attempts", c.value(first)+c.value(again), "1")
+}
+
+// An heir whose log ends in the term of the split has only lagged, and all of its entries may have been acknowledged.
+func TestTheTermsOfANewHalfDoNotOvertakeTheOldOnesHeir(t *testing.T) {
+	c, _, h := story(t)
+	c.do(&api.Put{Key: in(site, "k")})
+	c.term++
+	h.step("0", commit("remote", add(in(site, "n"))))
+	whole, term, counter := c.partitions[site].config, c.term, c.partitions[site].machine.Counter()
+	whole.Slot++
+	c.apply(site, &viewpb.Entry{Split: &viewpb.Split{Partition: 99, Slot: whole.Slot, SlotEnd: whole.SlotEnd}})
+	c.term += 2
+	c.apply(site, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: 99, ClusterId: whole.ClusterId}})
+	c.carry(home, site)
+	c.pass(2 * second)
+	c.receive(c.unsent(site, home))
+	want(t, "the new half was heard", c.partitions[home].machine.HeardAfter(99, term, counter), true)
+	want(t, "overtaken in the split's term", c.heardAfter(term, counter), false)
+	want(t, "overtaken in the term before", c.heardAfter(term-1, counter), true)
+	want(t, "overtaken with a counter past the split's", c.heardAfter(term-1, c.partitions[site].machine.Counter()), false)
 }
