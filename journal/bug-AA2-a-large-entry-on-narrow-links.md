@@ -20,11 +20,12 @@ A replica in doubt, or with a stalled disk, stays silent as before. A leader can
 
 That alone left 4 MB at 10 Mbit/s failing, with no election. The client sent the command again after 2.5 s, and each copy was logged and held up the next. So a copy of a command of 256 KiB or more,
 which comes while the first is in flight, is not logged, and gets the first one's answer. It has the same request id, so the log would have given it that answer too.
+A second reader of that found that a step for another partition was then parked with its copies, and that they got no answer if the first was withdrawn or its connection closed. A step with copies is now answered at once.
 
 ## Test
 
 `TestALargeEntryOnNarrowLinksDeposesASecondLeaderOnlyIfItIsHopeless` has an election without the fix, and requires one if the links only trickle. No test reaches the bound of 10 s.
-`TestALargeCommandThatIsSentAgainOnItsWayIsLoggedOnce` has the copies.
+`TestALargeCommandThatIsSentAgainOnItsWayIsLoggedOnce` has the copies, and `TestTheCopyOfALargeStepIsAnsweredThoughTheFirstIsWithdrawn` the step.
 
 ## Cost
 

@@ -42,7 +42,28 @@ If one has, the heir is *overtaken*. It applies only what it knows to be committ
 
 **Cost.** An overtaken heir also drops entries that had been acknowledged, if it had not heard of their commit. That is at most the number that the report calls unconfirmed. Each heir asks every node once, and waits up to two seconds for one that is silent. Nodes have a new call.
 
-**What is left.** The heir keeps its entries if no replica that answers has applied such a message. Home has then lost the refusal too, or has it only in unconfirmed entries of its own, or it came from a half that was split off in the lost time.
-The first two are within what home's own recovery says may be lost. The third is still open. `TestAStepThatALostHalfHasRefusedIsNotAppliedTwice` shows it, and is expected to fail. The heir would have to ask about the halves of its partition too, which was not tried. The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
+**What is left.** The heir keeps its entries if no replica that answers has applied such a message. Home has then lost the refusal too, or has it only in unconfirmed entries of its own, or it came from a half whose split does not overtake the heir (see below).
+The first two are within what home's own recovery says may be lost. The third is still open. The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
 
 Having home act on a refusal only when *every* replica of the site has it would close all three. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.
+
+## A refusal from a half that was split off in the lost time
+
+Found by a review of the limits in the guarantees.
+
+**Cause.** The new half sends under its own id, so home had no mark from a later term of the heir's partition.
+
+**Why the heir does not ask about the halves.** A half's terms begin above that of its split, even if the old half keeps its leader. An heir that had only lagged, or that has the split in its log, would drop acknowledged entries.
+
+**Fix.** A split notes its partition, its entry's term and the next number in the state, and both halves inherit that. Every batch carries these notes, one for the sender and each partition that it has come from.
+The receiver keeps them as marks, apart from those of messages, and the heir's question covers both kinds. A note is sent only from a committed entry of that term, so it proves what a message of that term would, and the argument above is unchanged.
+A vouch asks the same question.
+
+**Test.** `TestAStepThatALostHalfHasRefusedIsNotAppliedTwice` fails without it. `TestTheTermsOfANewHalfDoNotOvertakeTheOldOnesHeir` has the heirs that must keep their entries, and `TestABatchSaysWhereItsSenderWasSplit` the leader's part.
+The mutant is `split-overtakes-no-heir`. No test has this on whole nodes.
+
+**Cost.** For each such note, about 15 bytes in each batch, one read where it arrives, and one row there that stays. The config's row and the batch have a new field, in format 4.
+
+**What is left.** A leader logs the split by itself. The next one has not heard of the new layout, logs the request by itself, and is the heir. In between, the first is elected again and commits its split.
+The split's term is then below the heir's, and the new half cannot know in which term it was committed. `TestAStepThatAHalfFromAnEarlierTermHasRefusedIsNotAppliedTwice` shows it, and is expected to fail.
+The note would need the split's index too, and the heir would have to see that its log lacks that entry. That was not built.

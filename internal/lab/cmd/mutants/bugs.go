@@ -111,6 +111,9 @@ var bugs = []bug{
 	{"overtaken-heir-keeps-all", []edit{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
+	{"split-overtakes-no-heir", []edit{
+		{"internal/view/relay/relay.go", "{sender(partition), splitOf(partition)}", "{sender(partition)}"},
+	}},
 	{"vouch-trusts-an-overtaken-log", []edit{
 		{"internal/node/member/succession.go", "if heard[i] && slices", "if false && heard[i] && slices"},
 	}},
@@ -254,6 +257,7 @@ var pointedTests = map[string]pointedTest{
 	"terms-share-numbers":             {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"forgotten-era-is-an-ancestor":    {"./internal/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
 	"vouch-trusts-an-overtaken-log":   {"./internal/node", "TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf"},
+	"split-overtakes-no-heir":         {"./internal/view/workflow", "TestAStepThatALostHalfHasRefusedIsNotAppliedTwice"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
