@@ -144,7 +144,7 @@ var bugs = []bug{
 		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
 	}},
 	{"relay-skips-a-batch", []edit{
-		{"internal/view/relay/relay.go", "if batch.After > mark(tx, batch.AfterFrom, batch.AfterTerm) {", "if false {"},
+		{"internal/view/relay/relay.go", "if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "if false {"},
 	}},
 	{"outbox-never-drains", []edit{
 		{"internal/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
