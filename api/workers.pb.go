@@ -644,6 +644,8 @@ type Activation struct {
 	OpenCallsFirst bool `protobuf:"varint,72,opt,name=open_calls_first,json=openCallsFirst,proto3" json:"open_calls_first,omitempty"`
 	// The highest version among this worker, and the earlier holders that may have begun a call which is not recorded.
 	NewestVersion uint32 `protobuf:"varint,73,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// Earlier holders with a higher version than this worker's have seen at most so many events of the history. Unset means all.
+	SeenByNewer *uint32 `protobuf:"varint,77,opt,name=seen_by_newer,json=seenByNewer,proto3,oneof" json:"seen_by_newer,omitempty"`
 	// After a continue-as-new: the version of the code that has made the input. Unless its own is higher,
 	// a worker must block the run if it would drop a part of the input in decoding it.
 	InputVersion *uint32 `protobuf:"varint,74,opt,name=input_version,json=inputVersion,proto3,oneof" json:"input_version,omitempty"`
@@ -810,6 +812,13 @@ func (x *Activation) GetOpenCallsFirst() bool {
 func (x *Activation) GetNewestVersion() uint32 {
 	if x != nil {
 		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Activation) GetSeenByNewer() uint32 {
+	if x != nil && x.SeenByNewer != nil {
+		return *x.SeenByNewer
 	}
 	return 0
 }
@@ -2211,7 +2220,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd6\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x91\a\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2234,13 +2243,15 @@ const file_api_workers_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\rR\aversion\x12#\n" +
 	"\rneeds_version\x18G \x01(\rR\fneedsVersion\x12(\n" +
 	"\x10open_calls_first\x18H \x01(\bR\x0eopenCallsFirst\x12%\n" +
-	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x12(\n" +
-	"\rinput_version\x18J \x01(\rH\x00R\finputVersion\x88\x01\x01\x12,\n" +
+	"\x0enewest_version\x18I \x01(\rR\rnewestVersion\x12'\n" +
+	"\rseen_by_newer\x18M \x01(\rH\x00R\vseenByNewer\x88\x01\x01\x12(\n" +
+	"\rinput_version\x18J \x01(\rH\x01R\finputVersion\x88\x01\x01\x12,\n" +
 	"\x12open_commits_first\x18K \x01(\bR\x10openCommitsFirst\x12(\n" +
 	"\x10refuse_new_calls\x18L \x01(\bR\x0erefuseNewCalls\x126\n" +
 	"\n" +
 	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
 	"prefetchedB\x10\n" +
+	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_version\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +
 	"\tisolation\x18\x01 \x01(\x0e2$.keelson.v1.ProbationTerms.IsolationR\tisolation\x12\x1b\n" +

@@ -590,6 +590,13 @@ func (m *Activation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
+	if m.SeenByNewer != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SeenByNewer))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.RefuseNewCalls {
 		i--
 		if m.RefuseNewCalls {
@@ -2227,6 +2234,9 @@ func (m *Activation) SizeVT() (n int) {
 	}
 	if m.RefuseNewCalls {
 		n += 3
+	}
+	if m.SeenByNewer != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SeenByNewer))
 	}
 	if len(m.Prefetched) > 0 {
 		for _, e := range m.Prefetched {
@@ -4490,6 +4500,26 @@ func (m *Activation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefuseNewCalls = bool(v != 0)
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenByNewer", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenByNewer = &v
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)
@@ -9012,6 +9042,26 @@ func (m *Activation) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RefuseNewCalls = bool(v != 0)
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeenByNewer", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SeenByNewer = &v
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prefetched", wireType)

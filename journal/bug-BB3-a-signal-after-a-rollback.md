@@ -10,7 +10,9 @@ Found by a tester of the clients, on real processes.
 
 **Test.** `TestAfterARollbackASignalThatTheNewerWorkerCannotHaveSeenIsSetAside`, and the last test of `rollback-branch.test.ts`.
 
-**Cost.** None.
+**A wait that was open.** At first the run was still blocked if the wait had ended before the claim, as when it was open while the newer worker was lost. The history did not say whether that worker saw the signal.
+A mark in the event would not do, since another newer worker may claim the run afterwards, act on the signal and be lost too. So the run counts the events that are recorded while nobody holds it,
+and an activation says in `seen_by_newer` how much of the history any holder with a higher version can have seen. Both SDKs set aside a signal beyond that.
+`TestAfterARollbackASignalForAWaitThatWasOpenIsSetAside` failed without this, and `rollback-branch.test.ts` has its twin. `TestAnActivationSaysHowMuchNewerHoldersHaveSeen` checks the count.
 
-**Still open.** One case is left. If the wait has ended before the claim, as when it was open while the newer worker was lost, the history does not say whether that worker saw the signal. To set it aside could lose a call, so the run is blocked. The message now names the version that frees it.
-`TestAfterARollbackASignalForAWaitThatWasOpenIsSetAside` shows it, and is expected to fail. The partition knows whether the run had a holder when the wait ended, so a fix would record that in the event, for both SDKs to heed. No code was tried.
+**Cost.** Two fields in a run's row, and one in an activation. A signal that came while the lost worker still had its lease blocks the run as before, since that worker may have acted on it.

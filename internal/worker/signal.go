@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/api"
 )
@@ -27,7 +28,7 @@ func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.
 				b.Mismatch(misfit)
 			}
 			// A newer worker that was lost here may have decoded it, and begun a call. None has if the wait has only now ended.
-			if r := b.run; !b.advanced && r.NewestVersion > r.worker.versionOf(r.Workflow) {
+			if r := b.run; !b.advanced && r.NewestVersion > r.worker.versionOf(r.Workflow) && !unseenByNewer(r.Activation, event) {
 				b.Mismatch(fmt.Sprintf("%s; a lost worker with version %d may have acted on it, so that version or a later one must judge it",
 					misfit, r.NewestVersion))
 			}
@@ -37,6 +38,13 @@ func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.
 			wait = &api.Wait{Signal: wait.Signal, UntilMs: new(event.DeadlineMs)}
 		}
 	}
+}
+
+// unseenByNewer tells whether an event was recorded after the last holder with a higher version had gone.
+func unseenByNewer(a *api.Activation, event Outcome) bool {
+	return a.SeenByNewer != nil && slices.ContainsFunc(a.History[min(int(*a.SeenByNewer), len(a.History)):], func(e *api.Event) bool {
+		return e.Place.GetBranch() == event.branch && e.Place.GetNumber() == event.number
+	})
 }
 
 func (b *Branch) setAside(signal string, why *api.Failure) {

@@ -334,6 +334,9 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
+		if !r.repeatsLostSteps() { // A claim that was lost may have seen more.
+			a.SeenByNewer = r.SeenByNewer
+		}
 		a.InputVersion = r.InputVersion
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts()
 		a.RefuseNewCalls = r.isFull() && !r.Unsettled && !a.OpenCallsFirst

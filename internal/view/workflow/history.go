@@ -30,6 +30,9 @@ func (r *run) record(event *api.Event) {
 	if place.Branch == "" && r.Lease != 0 {
 		r.Unsettled = false // The holder has got past every place at which a former one may have begun a call.
 	}
+	if r.Lease == 0 && r.Unsettled {
+		r.UnheldSteps++
+	}
 	r.Steps++
 	r.tx.Tally.Steps++
 	if event.Kind == api.StepKind_STEP_KIND_CALL && event.Failure == nil {

@@ -134,6 +134,7 @@ func (r *run) continueAsNew() {
 	r.DueSinceMs = r.tx.Now
 	r.Trace, r.Unseen = nil, 0
 	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
+	r.UnheldSteps, r.SeenByNewer = 0, nil
 	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
 	r.Ending, r.Wanted = nil, true
 }

@@ -22,7 +22,13 @@ import (
 
 // adoptVersion sets the version for a holder that has this one.
 func (r *run) adoptVersion(version uint32) {
-	r.HolderVersion = version
+	// Between any holder and a later one with a lower version, there is a claim that lowers the version. So only those move the mark.
+	if !r.Unsettled {
+		r.SeenByNewer = nil
+	} else if version < r.HolderVersion {
+		r.SeenByNewer = new(r.Steps - r.UnheldSteps)
+	}
+	r.HolderVersion, r.UnheldSteps = version, 0
 	if r.Unsettled {
 		r.Version, r.NewestVersion = min(r.Version, version), max(r.NewestVersion, version)
 	} else {

@@ -234,8 +234,9 @@ export class Run<In = never> {
         const misfit = `what it has read at step ${placeName(place!)} does not fit the code: ${messageOf(why)}`;
         if (branch.passed) return branch.run.mismatch(misfit);
         // A newer worker that was lost here may have decoded it, and begun a call. None has if the wait has only now ended.
-        const { newestVersion } = branch.run.activation;
-        if (!branch.advanced && newestVersion > branch.run.codeVersion) {
+        const { newestVersion, seenByNewer, history } = branch.run.activation;
+        const unseen = history.slice(seenByNewer ?? history.length).some((later) => placeName(later.place!) === placeName(place!));
+        if (!branch.advanced && !unseen && newestVersion > branch.run.codeVersion) {
           const advice = `a lost worker with version ${newestVersion} may have acted on it, so that version or a later one must judge it`;
           return branch.run.mismatch(`${misfit}; ${advice}`);
         }

@@ -128,3 +128,40 @@ test("after a rollback, a signal that the newer worker cannot have seen is set a
   assert.equal((await until(client, "l", (run) => run.failure ?? run.endedAt)).failure, undefined);
   assert.deepEqual(await load(0).result(client, "l"), [7]);
 });
+
+test("after a rollback, a signal for a wait that was open is set aside", async (t) => {
+  const client = await open(t);
+  const offer = signal(
+    "offer",
+    checked((price) => (typeof price === "number" ? price : assert.fail("it is no price"))),
+  );
+  let posting = false;
+  const load = (version: number) =>
+    workflow(
+      "load",
+      (run) =>
+        run.parallel("both", [
+          async (run) => {
+            await run.call("post", async ({ signal }) => {
+              posting = true;
+              if (version === 1) await once(signal, "abort");
+              signal.throwIfAborted();
+            });
+          },
+          (run) => run.wait(offer),
+        ]),
+      { version },
+    );
+  const [logger, rollback] = [{ warn() {}, error() {} }, new AbortController()];
+  const serving = runWorker(client, [load(1)], { logger, signal: rollback.signal });
+  await load(1).start(client, "l", undefined);
+  await eventually(() => posting);
+  await until(client, "l", (run) => run.openSteps.some((step) => step.signal === "offer"));
+  rollback.abort();
+  await serving;
+  await signal<boolean>("offer").send(client, "l", true);
+  await offer.send(client, "l", 7);
+  void runWorker(client, [load(0)], { logger });
+  assert.equal((await until(client, "l", (run) => run.failure ?? run.endedAt)).failure, undefined);
+  assert.equal((await load(0).result(client, "l"))[1], 7);
+});

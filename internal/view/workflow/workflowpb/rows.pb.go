@@ -90,7 +90,11 @@ type Run struct {
 	NewestVersion uint32 `protobuf:"varint,74,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// That of its present holder, or of the last.
 	HolderVersion uint32 `protobuf:"varint,143,opt,name=holder_version,json=holderVersion,proto3" json:"holder_version,omitempty"`
-	Paused        bool   `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The events that were recorded since its last holder went. They are counted only while it is unsettled.
+	UnheldSteps uint32 `protobuf:"varint,190,opt,name=unheld_steps,json=unheldSteps,proto3" json:"unheld_steps,omitempty"`
+	// See Activation.seen_by_newer.
+	SeenByNewer *uint32 `protobuf:"varint,191,opt,name=seen_by_newer,json=seenByNewer,proto3,oneof" json:"seen_by_newer,omitempty"`
+	Paused      bool    `protobuf:"varint,27,opt,name=paused,proto3" json:"paused,omitempty"`
 	// Why it is paused or blocked.
 	Trouble *api.Failure `protobuf:"bytes,28,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Set once a cancel was asked for.
@@ -454,6 +458,20 @@ func (x *Run) GetNewestVersion() uint32 {
 func (x *Run) GetHolderVersion() uint32 {
 	if x != nil {
 		return x.HolderVersion
+	}
+	return 0
+}
+
+func (x *Run) GetUnheldSteps() uint32 {
+	if x != nil {
+		return x.UnheldSteps
+	}
+	return 0
+}
+
+func (x *Run) GetSeenByNewer() uint32 {
+	if x != nil && x.SeenByNewer != nil {
+		return *x.SeenByNewer
 	}
 	return 0
 }
@@ -2255,7 +2273,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xcc\x17\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xac\x18\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2301,7 +2319,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\rneeds_version\x18H \x01(\rR\fneedsVersion\x12\x1c\n" +
 	"\tunsettled\x18I \x01(\bR\tunsettled\x12%\n" +
 	"\x0enewest_version\x18J \x01(\rR\rnewestVersion\x12&\n" +
-	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12\x16\n" +
+	"\x0eholder_version\x18\x8f\x01 \x01(\rR\rholderVersion\x12\"\n" +
+	"\funheld_steps\x18\xbe\x01 \x01(\rR\vunheldSteps\x12(\n" +
+	"\rseen_by_newer\x18\xbf\x01 \x01(\rH\x00R\vseenByNewer\x88\x01\x01\x12\x16\n" +
 	"\x06paused\x18\x1b \x01(\bR\x06paused\x12-\n" +
 	"\atrouble\x18\x1c \x01(\v2\x13.keelson.v1.FailureR\atrouble\x12+\n" +
 	"\x06cancel\x18\x1d \x01(\v2\x13.keelson.v1.FailureR\x06cancel\x125\n" +
@@ -2335,11 +2355,12 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06doubts\x18~ \x03(\v2\x12.keelson.view.LossR\x06doubts\x12#\n" +
 	"\rcall_in_doubt\x18\x8c\x01 \x01(\bR\vcallInDoubt\x121\n" +
 	"\x14after_sources_signal\x18\xa0\x01 \x01(\rR\x12afterSourcesSignal\x12)\n" +
-	"\rinput_version\x18\x8d\x01 \x01(\rH\x00R\finputVersion\x88\x01\x01\x128\n" +
+	"\rinput_version\x18\x8d\x01 \x01(\rH\x01R\finputVersion\x88\x01\x01\x128\n" +
 	"\boverflow\x18\x8e\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\boverflow\x125\n" +
 	"\x16earlier_overflow_bytes\x18\x90\x01 \x01(\x04R\x14earlierOverflowBytes\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
 	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequestsB\x10\n" +
+	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"k\n" +
 	"\fRefusedPlace\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
