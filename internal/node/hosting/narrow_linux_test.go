@@ -58,7 +58,9 @@ func startNarrowGroup(t *testing.T, pauses *[3]atomic.Int64) *group {
 				far.Close()
 			}
 		}()
-		network := func(context.Context, string, string) (net.Conn, error) { return narrowSocket{near, &pauses[from-1]}, nil }
+		network := func(context.Context, string, string) (net.Conn, error) {
+			return narrowSocket{near, &pauses[from-1]}, nil
+		}
 		return transport.Network(network).Dial(t.Context(), "node", "/", nil)
 	})
 }
