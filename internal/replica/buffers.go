@@ -10,8 +10,9 @@ import (
 // However short its node is, a replica may have this many bytes of changes. A smaller flush would free little for its syncs.
 const minFlushBytes = 256 << 10
 
-// A follower needs room in its node's memory to apply an entry of more than smallEntryBytes.
-const smallEntryBytes = 64 << 10
+// A follower needs room in its node's memory to apply an entry of more than smallEntryBytes. That must exceed what a leader
+// proposes without asking for room, which is 64 KiB and their framing. Otherwise followers would fall ever further behind.
+const smallEntryBytes = 96 << 10
 
 // Buffers are the bytes of memory that a replica holds because of writes.
 type Buffers struct {

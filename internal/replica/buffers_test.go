@@ -25,3 +25,17 @@ func TestFollowersThatMayNotApplyStillCommitAndElect(t *testing.T) {
 	g.start(leader)
 	g.settle()
 }
+
+// A leader needs no turn for commands of 64 KiB, to which the entry's framing adds.
+func TestFollowersNeedNoRoomForAnEntryThatNeededNoneOnTheLeader(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	g.settle()
+	for _, id := range g.others(g.awaitLeader(g.running()...)) {
+		p := g.procs[id]
+		p.Do(func() { p.r.AdmitAppliesWith(func() bool { return false }) })
+	}
+	g.padding = 72 << 10
+	g.write(5)
+	g.settle()
+}
