@@ -205,10 +205,12 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [H9](bug-H9-watch-cursor.md) | `keelson kv watch` printed a cursor beyond a change that it had failed to print. |
 | [H12](bug-H12-dev-after-a-removal.md) | `keelson dev` never started again after `cluster remove`. |
 | [H13](bug-H13-forks-keep-children.md) | A fork lost a child's result. |
+| [HH1](bug-HH1-followers-need-a-turn-that-the-leader-does-not.md) | Followers needed a turn for entries that their leader made without one. |
 | [I1](bug-I1-an-await-before-the-blocking-part.md) | In TypeScript, one await before a handler's blocking part starved every lease. |
 | [I2](bug-I2-a-restore-onto-a-removed-machine.md) | A restore onto a machine that had been removed hung. |
 | [I3](bug-I3-a-marshaler-without-its-unmarshaler.md) | The Go SDK accepted a type that can be written and not read. |
 | [I4](bug-I4-an-answer-that-comes-in-bursts.md) | A large answer that came in bursts never arrived. |
+| [II1](bug-II1-branches-that-begin-in-one-block.md) | TypeScript began all the branches of a parallel step in one block. |
 | [J2, U4](bug-J2-U4-an-epoch-of-another-history.md) | An epoch of an abandoned history was taken for an ancestor. |
 | [J3](bug-J3-zones-with-the-balancer-off.md) | With the balancer off, a zone that returned never got its replicas back. |
 | [J4](bug-J4-cluster-wait-and-groups-of-two.md) | `cluster wait` succeeded for groups of two. |
