@@ -16,6 +16,9 @@ import (
 // recalledHeader marks the vouches that VouchAll passes on. It has asked about later leaders once for all of them.
 const recalledHeader = "Keelson-Recalled"
 
+// vouchTime bounds the vouch for one replica. That for the directory syncs several times before it answers.
+const vouchTime = 5 * peers.AskTime
+
 // VouchAll can be repeated if it breaks off, since a group is part of the standstill until it has a leader.
 func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.Standstill, error) {
 	m, err := s.Member()
@@ -47,7 +50,7 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	}
 	s.Logger.Warn("an operator has vouched for every replica that waits", "replicas", len(waiting), "without", standstill.Silent)
 	failures := peers.Survey(waiting, func(r replica) error {
-		ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
+		ctx, cancel := context.WithTimeout(ctx, vouchTime)
 		defer cancel()
 		ctx, call := connect.NewClientContext(ctx)
 		call.RequestHeader().Set(recalledHeader, "true")
