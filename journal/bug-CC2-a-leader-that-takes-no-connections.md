@@ -24,3 +24,8 @@ Ending a peer's links when its certificate expires would have stopped a cluster 
 
 **Relatives.** The lead moves after 2 to 6 s if connections are refused, and by the same limits after about 20 s if they hang. A follower needs a third node to show that it can be reached itself.
 So if the only other node of three is down too, or has the same fault, the lead stays.
+
+**Still open.** `TestALeaderThatTakesNoNewConnectionsHandsOverWhileTheThirdNodeIsDown` shows that case. It takes two faults among three nodes, and no answer is wrong.
+The test passes if the follower connects to itself directly. That was tried and kept out: such a connection does not leave the machine, so it passes a firewall that stops all others.
+Two nodes behind the same rule would then each find the other at fault, and pass the lead back and forth. The follower's failed attempts look the same whether one port is shut or both are.
+Only the leader could tell, by connecting to whoever asks before it hands over, and an expired certificate would need a test of its own. That needs a new kind of request, and was not built.
