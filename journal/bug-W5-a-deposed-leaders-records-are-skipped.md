@@ -43,5 +43,4 @@ A reader that has seen two later leaders' records may get the heir's last few ag
 
 - **An offset that a program keeps with its epoch, but without its provenance,** can still skip a deposed leader's records. `TestAnOffsetWithoutItsProvenanceSkipsNoRecordOfADeposedLeader` is expected to fail.
   The heir's disk and the request are the same as when the record was committed, and the tests of K6 demand that such a reader is not sent back over it. So no rule can serve both. The offset in a `truncated` error has no provenance either, until the next answer.
-- **Numbers** are not kept apart where the counter cannot step: while it is beyond its mark after a leap with a wrong clock, or if a partition's very first entry was in the tail. Nor are they if a tail gives out more than the step.
-  The first was then reproduced, and is the known issue W5b. `TestADeposedLeadersVersionsAreItsOwnAfterALeapByAFastClock` shows it, and is expected to fail. A step beyond the mark could take the counter past a later leap, so none was tried.
+- **Numbers,** by reading, are not kept apart if a partition's very first entry was in the tail, or if a tail gives out more than the step. Where the mark leaves no room, that is [only 250,000](bug-W5b-no-step-beyond-the-mark.md).

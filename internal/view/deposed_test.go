@@ -204,3 +204,35 @@ func TestAStaleReaderSkipsNoRecordBeforeAVouchHasEndedTheEpoch(t *testing.T) {
 		}
 	}
 }
+
+// An election must step the counter even while a leap by a fast clock has left it beyond its mark.
+func TestADeposedLeadersVersionsAreItsOwnAfterALeapByAFastClock(t *testing.T) {
+	put := func(p *partition) uint64 { return p.do(effect(&api.Put{Key: "k"})).GetPut().Version }
+	eachLoss(t, "versions", func(t *testing.T, f fork, lose func()) {
+		f.both(func(p *partition) {
+			p.Leap(replica.LeapSize, 0, 0, p.at.Now+time.Hour.Milliseconds())
+			p.elect()
+			put(p)
+		})
+		f.majority.elect()
+		lost, back := put(f.majority), put(f.heir)
+		lose()
+		if next := put(f.heir); back >= lost || next <= lost {
+			t.Errorf("the lost version is %d, the one that came back %d, and the next %d", lost, back, next)
+		}
+	})
+}
+
+// The heir has heard of many terms since its last entry. All clocks are right.
+func TestTermsFromBeforeARecoveryTakeTheCounterPastNoLaterLeap(t *testing.T) {
+	f := newFork(t)
+	f.both((*partition).appendOne)
+	f.both(func(p *partition) { p.pass(100_000) })
+	f.majority.Leap(replica.LeapSize, 0, 0, f.majority.at.Now)
+	f.majority.term += 100
+	f.majority.settle()
+	f.heir.Leap(replica.LeapSize, 0, 0, f.heir.at.Now+1)
+	if lost := f.majority.Counter(); lost >= f.heir.Counter() {
+		t.Errorf("the lost counter was %d, and the heir's is %d", lost, f.heir.Counter())
+	}
+}

@@ -97,11 +97,20 @@ func (tx *Tx) Begin(at Time, term uint64) {
 // termLeap is more numbers than the entries that a leader has in flight give out.
 const termLeap = 10_000_000
 
+// leastTermLeap is what a term may add even beyond the mark. That is less than a number for each microsecond that terms last,
+// so a later leap passes it as it does numbers that were given out.
+const leastTermLeap = 250_000
+
 // passDeposedLeaders passes over the numbers of entries that the leaders of earlier terms have logged in vain, since a recovery or
 // a vouch may yet bring those back. It stops at the mark that a leap would go to now, so that any later leap or restore passes it.
+// If a wrong clock has left no room below the mark, it takes the least step.
 func (tx *Tx) passDeposedLeaders(terms uint64, nowMs int64) {
 	counter := tx.head.Counter
-	tx.head.Counter = max(counter, min(counter+terms*termLeap, counterMark(counter, uint64(nowMs)*1000)))
+	least := counter + terms*leastTermLeap
+	if n := len(tx.head.Tails); n > 0 && tx.head.Tails[n-1].Term == tx.head.Term && counter == tx.head.LastLoss {
+		least = counter // These terms came before a recovery, whose leap has passed their numbers and used up their time.
+	}
+	tx.head.Counter = min(counter+terms*termLeap, max(least, counterMark(counter, uint64(nowMs)*1000)))
 }
 
 // End finishes an entry, and returns the topics that it woke.
