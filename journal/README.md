@@ -196,6 +196,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [G14b](bug-G14b-results-that-are-kept-apart.md) | The calls of a wide parallel step blocked their run. |
 | [G15](bug-G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
 | [GG1](bug-GG1-a-given-up-member-that-has-heard-a-newer-table.md) | A member that a vouch had given up waited for good, once it had heard of a newer table. |
+| [GG2](bug-GG2-a-vouch-on-a-slow-disk.md) | On a slow disk, the first `cluster vouch --all` broke off. |
 | [H1](bug-H1-the-true-side-waits-for-a-stray.md) | After a power cut, the true nodes waited for one with another history. |
 | [H2](bug-H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
 | [H3, H7, lead 12](bug-H3-H7-lead12-ignored-parts-of-requests.md) | Parts of HTTP and gRPC requests were ignored. |
@@ -316,6 +317,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [W3](bug-W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |
 | [W4](bug-W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |
 | [W5](bug-W5-a-deposed-leaders-records-are-skipped.md) | After a recovery from a deposed leader, a reader skipped records. |
+| [W5b](bug-W5b-no-step-beyond-the-mark.md) | After a leap by a fast clock, a deposed leader's write had the version of a lost one. |
 | [W6](bug-W6-two-kills-after-a-reboot.md) | After a reboot, two kills from outside quarantined a sound replica. |
 | [W8](bug-W8-a-newcomer-halts.md) | A node of the true side stopped its replicas because its saved layout was a little old. |
 | [W9](bug-W9-a-timely-signal-lost.md) | Beside a fast clock, a signal that was just in time lost to its deadline. |
