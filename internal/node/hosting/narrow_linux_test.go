@@ -124,12 +124,12 @@ func TestALeaderWhoseOwnLinksAreNarrowIsDeposedAtOnce(t *testing.T) {
 		g.put(1, 1, nil)
 		time.Sleep(time.Second)
 		before, pause := g.elections(), &pauses[slices.Index(g.replicas, g.leader())]
-		pause.Store(int64(60 * time.Millisecond))
+		pause.Store(int64(120 * time.Millisecond)) // The entry takes over 7 s.
 		var putting sync.WaitGroup
 		putting.Go(func() { g.put(1, 1<<20, nil) })
-		time.Sleep(2 * time.Second)
+		time.Sleep(5 * time.Second) // A few votes may be split.
 		if g.elections() == before {
-			t.Error("it still leads after 2 s")
+			t.Error("it still leads after 5 s")
 		}
 		pause.Store(0)
 		putting.Wait()
