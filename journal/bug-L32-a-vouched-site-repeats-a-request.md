@@ -43,7 +43,7 @@ A vouch for one node first asks all nodes, and waits up to two seconds for one t
 
 **If no replica that answers has applied a message from the later leader, no rule can be right.** Take two stories. In one the leader's last entry was committed by it and the silent node, and acknowledged, and the other disk is current but lagged.
 In the other that entry was replaced by the silent node and the other, whose disk was then put back. All that answers is the same in both. The first demands that the entry is kept, since a vouch for current disks loses nothing, and the second that it is dropped.
-Only waiting would serve both, and a vouch is the order not to wait. So the entry is kept, and the run is paused. This covers a home that is down, or has lost the refusal too.
+Only waiting would serve both, and a vouch is the order not to wait. So the entry is kept, and the run is paused. This covers a home that is down, or has lost the refusal too. `TestAVouchThatHomeCannotWarnOfDoesNotApplyAStepTwice` is expected to fail.
 
 These were read from the code and not reproduced. The proof does not cover them, and in them too the entry is kept and the run is paused:
 
