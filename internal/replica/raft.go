@@ -102,6 +102,10 @@ func (r *Replica) drain() {
 		}
 		r.startWrite()
 	}
+	// Raft reports no change if it has heard from the leader again since Unreachable made it forget.
+	if r.err == nil && r.soft.Lead == raft.None {
+		r.soft.Lead = r.raft.BasicStatus().Lead
+	}
 	r.startWrite()
 }
 
