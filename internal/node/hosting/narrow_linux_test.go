@@ -65,10 +65,12 @@ func startNarrowGroup(t *testing.T, pauses *[3]atomic.Int64) *group {
 	})
 }
 
-func (g *group) elections() int {
+func (g *group) elections() int { return g.logged("became leader") }
+
+func (g *group) logged(text string) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return strings.Count(g.log.String(), "became leader")
+	return strings.Count(g.log.String(), text)
 }
 
 // The clock is synctest's, so only the links and the replicas' own timers take time. The entry has 64 pieces.
@@ -124,12 +126,17 @@ func TestALeaderWhoseOwnLinksAreNarrowIsDeposedAtOnce(t *testing.T) {
 		g.put(1, 1, nil)
 		time.Sleep(time.Second)
 		before, pause := g.elections(), &pauses[slices.Index(g.replicas, g.leader())]
+		deposed := g.logged("no longer leading")
 		pause.Store(int64(120 * time.Millisecond)) // The entry takes over 7 s.
 		var putting sync.WaitGroup
 		putting.Go(func() { g.put(1, 1<<20, nil) })
-		time.Sleep(5 * time.Second) // A few votes may be split.
+		time.Sleep(2 * time.Second)
+		if g.logged("no longer leading") == deposed {
+			t.Error("it still leads after 2 s")
+		}
+		time.Sleep(3 * time.Second) // A few votes may be split.
 		if g.elections() == before {
-			t.Error("it still leads after 5 s")
+			t.Error("no other leads after 5 s")
 		}
 		pause.Store(0)
 		putting.Wait()
