@@ -66,6 +66,7 @@ Testers left these later, mostly from reading the fixes.
 | 60 | `cluster remove ADDRESS` and the `--force` check of `cluster replicas` trust one node's layout, which may be stale. | Both reproduced, and [fixed](bug-L60-changes-judged-by-a-stale-layout.md). |
 | 61 | `cluster recover` ignores known damage when it picks an heir. | Reproduced, and [fixed](bug-L61-a-damaged-heir.md) for a tie. A damaged copy that has more is still the heir, and the report says that it is damaged. |
 | 62 | The link check of `cluster wait` never passes above about 330 ms of round trip. | True, and no bug of the check: Raft's own dial has the same second for the same three round trips of TLS. With delays that stood for 250 and 310 ms the wait passed, also after a restart. With 360 ms it named a link, and a node that was restarted all the same could not rejoin its group. docs/limits.md now has that limit. |
+| 74 | `make verify` takes a drill's vouch on another cluster as an excuse for a refused offset. | Real in a forged record, and fixed: `keptRecordsCanBeRead` had matched the fault's name by its prefix. It hid nothing, since the drills begin after the load's last read. |
 
 These come from reading the latest fixes, and have not been tried yet.
 
@@ -82,4 +83,3 @@ These come from reading the latest fixes, and have not been tried yet.
 | 71 | A learner that slowly falls behind can get its vote (AA3). |
 | 72 | A TypeScript member that is stopped after a long turn, while its node refuses new connections, had four records handled again. The cause was not found. |
 | 73 | A preload in `NODE_OPTIONS` that fails in the worker thread turns TypeScript's relay off without a word (YY3). |
-| 74 | `make verify` takes a drill's vouch on another cluster as an excuse for a refused offset (`keptRecordsCanBeRead`). |

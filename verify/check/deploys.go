@@ -96,10 +96,10 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 	}
 }
 
-// vouchesInARunsLife gives the vouches that may each hold a run once, since a lost history could have had it. Those of the
-// drills were for other clusters. A courier's start is not recorded under its id, so the Unix nanosecond at which it began stands in.
+// vouchesInARunsLife gives the vouches that may each hold a run once, since a lost history could have had it.
+// A courier's start is not recorded under its id, so the Unix nanosecond at which it began stands in.
 func vouchesInARunsLife(h *history) func(id string, began int64) []*record.Op {
-	vouches := where(h.ops[record.Fault], func(fault *record.Op) bool { return fault.Name == record.Vouch })
+	vouches := h.vouches()
 	requests := groupBy(h.of("", record.Start, record.Launch, record.Fork), name)
 	return func(id string, began int64) []*record.Op {
 		return where(vouches, func(vouch *record.Op) bool {

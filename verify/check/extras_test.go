@@ -96,6 +96,10 @@ var extraForgeries = []forgery{
 		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.Wipe)})
 		s.then(record.Op{Kind: record.Read, Name: record.Logs, Outcome: record.NotApplied, Code: "truncated"})
 	}},
+	{"a read is refused after a drill's vouch for another cluster", keptRecordsCanBeRead, func(s *story) {
+		s.then(record.Op{Kind: record.Fault, Name: either(s, record.Vouch, record.VouchForOldDisk)})
+		s.then(record.Op{Kind: record.Read, Name: record.Logs, Outcome: record.NotApplied, Code: "truncated"})
+	}},
 	{"a read with its epoch is refused", keptRecordsCanBeRead, func(s *story) {
 		s.then(record.Op{Kind: record.Fault, Name: record.Vouch})
 		s.then(record.Op{Kind: record.Read, Name: record.Logs, Key: either(s, "", "1"), Outcome: record.NotApplied, Code: "truncated"})

@@ -39,6 +39,11 @@ func (h *history) audited(prefix string, kind record.Kind) []*record.Op {
 	return where(acked(h.of(prefix, kind)), func(op *record.Op) bool { return op.Client == record.Auditor })
 }
 
+// vouches lists those for the load's cluster. A drill's has a longer name, and was for another cluster.
+func (h *history) vouches() []*record.Op {
+	return where(h.ops[record.Fault], func(fault *record.Op) bool { return fault.Name == record.Vouch })
+}
+
 // slack is how much sooner than asked a time may end: log time counts milliseconds, a leader's clock
 // may gain one part in a thousand, and log time may jump to other machines' clocks.
 func (h *history) slack(span time.Duration) time.Duration {

@@ -76,7 +76,7 @@ func recordsAreKeptForTheirAge(h *history, f *finding) {
 
 // The logs keep all of their records, and the load's vouches lose none. So only an offset without its epoch is refused, and only after a vouch.
 func keptRecordsCanBeRead(h *history, f *finding) {
-	vouches := h.of(record.Vouch, record.Fault)
+	vouches := h.vouches()
 	for _, read := range h.of(record.Logs, record.Read) {
 		f.require(read.Code != "truncated" || read.Key == "" && vouches != nil && vouches[0].Start < read.End, "%v", read)
 	}
