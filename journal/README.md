@@ -326,6 +326,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [W10](bug-W10-a-late-confirmation-breaks-no-links.md) | A node that confirmed a revocation late kept its links to one that had not heard. |
 | [W11](bug-W11-a-recovery-waits-for-a-hundred-syncs.md) | On a slow disk, a recovery waited for a sync of each table, twice. |
 | [W12](bug-W12-a-voter-is-replaced-while-another-is-silent.md) | A working voter was replaced while another member was silent. |
+| [W13](bug-W13-a-command-gives-up-at-one-nodes-doubt.md) | An operator's command gave up when one node could not tell its outcome, though others could. |
 | [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
 | [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
 | [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |

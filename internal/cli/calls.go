@@ -98,6 +98,8 @@ func callAny[Service, Request, Response any](
 			mayHaveApplied = mayHaveApplied || called && !failedToDial(err)
 		case refusal.Code == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown, errors.As(err, new(trust.Mismatch)):
 			unable = refusal
+		case refusal.Code == api.Code_CODE_UNAVAILABLE && mayBeCopied(request) && !hasStages(request):
+			unable, mayHaveApplied = refusal, true // The next node finds the change in the layout, or makes it.
 		default:
 			refusal.OutcomeUnknown = refusal.OutcomeUnknown || mayHaveApplied
 			return response, refusal
@@ -123,6 +125,15 @@ func mayBeCopied(request any) bool {
 		return !r.Confirm
 	}
 	return true
+}
+
+// hasStages is true of a request that is more than one change. If it breaks off, its node says how to go on.
+func hasStages(request any) bool {
+	switch request.(type) {
+	case *api.Init, *api.Refuse:
+		return true
+	}
+	return false
 }
 
 // changes tells whether an operator's request does more than ask.

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -82,5 +84,38 @@ func TestAVouchOrARecoveryThatMayHaveBeenSentGoesToNoSecondNode(t *testing.T) {
 		if n := copies.Swap(0); n != 1 || !errors.As(err, &refusal) || !refusal.OutcomeUnknown {
 			t.Errorf("%s was sent %d times, and gives %v", args[0], n, err)
 		}
+	}
+}
+
+// The first node loses the directory in the middle of the change, as one does from which the directory moves away.
+func TestACommandGoesOnToTheNextNodeIfOneCannotTellWhetherItApplied(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: c.Addrs[0]})
+	var doubts atomic.Int32 // how many copies are still to be answered so
+	doubtful := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if path.Base(r.URL.Path) != "Configure" || doubts.Add(-1) < 0 {
+			node.ServeHTTP(w, r)
+			return
+		}
+		node.ServeHTTP(httptest.NewRecorder(), r)
+		wire := connect.NewError(connect.CodeUnavailable, errors.New("the directory is out of reach"))
+		detail, _ := connect.NewErrorDetail(&api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true})
+		wire.AddDetail(detail)
+		_ = connect.NewErrorWriter().Write(w, r, wire)
+	})
+	first, second := httptest.NewServer(doubtful), httptest.NewServer(doubtful)
+	defer first.Close()
+	defer second.Close()
+	addrs := first.Listener.Addr().String() + "," + second.Listener.Addr().String()
+
+	doubts.Store(1)
+	if err := runCluster(t.Context(), "configure", "--stream-retention", "1h", "--addr", addrs); err != nil {
+		t.Errorf("the second node could have answered, and the command gives %v", err)
+	}
+	doubts.Store(2)
+	err := runCluster(t.Context(), "configure", "--stream-retention", "2h", "--addr", addrs)
+	if refusal := new(api.Error); !errors.As(err, &refusal) || !refusal.OutcomeUnknown {
+		t.Errorf("neither node can tell, and the command gives %v", err)
 	}
 }
