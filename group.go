@@ -290,6 +290,9 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 		default:
 		}
 	}
+	// sentBackFrom is the place that the reader has had to leave, until it gets a record. missed is an offset that it was sent back to in vain.
+	var sentBackFrom *streamPlace
+	var missed *uint64
 	for {
 		next := r.next.Load()
 		from := ReadOptions{Offset: new(next.offset), Epoch: new(next.epoch), Provenance: next.provenance}
@@ -297,13 +300,27 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 			from = ReadOptions{}
 		}
 		for record, err := range unprefixed.Follow(ctx, m.client, stream, from) {
-			// To go back, as after a recovery, skips nothing.
-			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) && (m.opts.SkipTruncated || gone.Offset < r.next.Load().offset) {
-				fromFirst = gone.Offset > r.next.Load().offset
-				r.moveTo(gone.Offset, gone.Epoch, "")
+			if gone, ok := errors.AsType[*Error](err); ok && errors.Is(err, ErrTruncated) {
+				at := r.next.Load()
+				switch {
+				case gone.Offset < at.offset: // To go back, as after a recovery, skips nothing.
+					if sentBackFrom = at; missed != nil && gone.Offset <= *missed {
+						sentBackFrom = nil
+					}
+					r.moveTo(gone.Offset, gone.Epoch, "")
+				case m.opts.SkipTruncated:
+					r.moveTo(gone.Offset, gone.Epoch, "")
+				case sentBackFrom != nil: // Retention has removed that record since. Only the stream knows whether the group needs it.
+					r.next.Store(sentBackFrom)
+					sentBackFrom, missed = nil, new(at.offset)
+				default:
+					return err
+				}
+				fromFirst = m.opts.SkipTruncated && gone.Offset > at.offset
 				break
 			}
 			if err == nil {
+				sentBackFrom, missed = nil, nil
 				r.moveTo(record.Offset, record.Epoch, record.Provenance)
 				select {
 				case <-r.saved: // Otherwise a handler that kills its process would let the stream begin anew each time.

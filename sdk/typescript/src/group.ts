@@ -245,10 +245,14 @@ class Member<R extends { offset: number }> {
       fromFirst = info.firstOffset < info.end;
       this.#syncSoon?.abort(OVER);
     }
+    // The place that the reader has had to leave, until it gets a record, and an offset that it was sent back to in vain.
+    let sentBackFrom: [next: number, epoch: bigint, provenance: string] | undefined;
+    let missed = -1;
     for (let handling = false; ;) {
       try {
         const seen = { epoch: reader.epoch, provenance: reader.provenance };
         for await (const record of this.#of.follow(stream, fromFirst ? undefined : reader.next, seen, signal)) {
+          [sentBackFrom, missed] = [undefined, -1];
           [reader.next, reader.epoch, reader.provenance] = [record.offset, seen.epoch, seen.provenance];
           // Otherwise a handler that kills its process would let the stream begin anew each time.
           while (!reader.saved && !signal.aborted) await this.#synced.next(signal);
@@ -262,8 +266,18 @@ class Member<R extends { offset: number }> {
         }
       } catch (error) {
         const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";
-        // To go back, as after a recovery, skips nothing.
-        if (!truncated || (!this.#of.skipTruncated && error.offset >= reader.next)) throw error;
+        if (!truncated) throw error;
+        if (error.offset < reader.next) {
+          // To go back, as after a recovery, skips nothing.
+          sentBackFrom = error.offset > missed ? [reader.next, reader.epoch, reader.provenance] : undefined;
+        } else if (!this.#of.skipTruncated) {
+          if (!sentBackFrom) throw error;
+          // Retention has removed that record since. Only the stream knows whether the group needs it.
+          missed = reader.next;
+          [reader.next, reader.epoch, reader.provenance] = sentBackFrom;
+          sentBackFrom = undefined;
+          continue;
+        }
         fromFirst = error.offset > reader.next;
         [reader.next, reader.epoch, reader.provenance] = [error.offset, error.refusal?.epoch ?? 0n, ""];
       }
