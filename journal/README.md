@@ -267,6 +267,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
 | [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
+| [N2d](bug-N2d-a-renewal-that-is-late-after-the-time-out.md) | In Go, a renewal that was late only after a time-out excused that time-out. |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
 | [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
 | [O3](bug-O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |

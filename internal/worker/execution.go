@@ -177,6 +177,13 @@ func (e *execution) wasHeldUp() bool {
 	return stalled || soonest <= 0 && e.step.run.lease.timeLeft() <= 0
 }
 
+// wasHeldUpAtDeadline is wasHeldUp for code that is abandoned, which happens stopGrace after its time was up.
+// A lease that has fallen into doubt only since then has cost the code none of its time.
+func (e *execution) wasHeldUpAtDeadline() bool {
+	_, soonest, stalled := e.read()
+	return stalled || e.step.run.lease.timeLeft() <= soonest
+}
+
 // untilAbandoned is how soon the code may have to be abandoned.
 func (e *execution) untilAbandoned() time.Duration {
 	_, soonest, _ := e.read()
@@ -222,7 +229,7 @@ func (e *execution) replaceBranch() {
 	})
 	attempt := Attempt{Failure: r.worker.EncodeFailure(fmt.Errorf(
 		"the attempt took longer than %v, and its code did not return when its context ended: %w", e.policy.Timeout, context.DeadlineExceeded))}
-	attempt.heldUp = e.wasHeldUp()
+	attempt.heldUp = e.wasHeldUpAtDeadline()
 	s.attempted(attempt)
 	if s.confirm() != nil {
 		s.standDown() // The attempt does not count, and the next activation makes another.
