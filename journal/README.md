@@ -262,6 +262,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [L60](bug-L60-changes-judged-by-a-stale-layout.md) | `cluster remove ADDRESS` and `cluster replicas` trusted one node's layout. |
 | [L61](bug-L61-a-damaged-heir.md) | A recovery chose a damaged heir over a whole one. |
 | [L64](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) | A group stopped if retention removed the record that it had just been sent back to. |
+| [L65](bug-L65-stream-read-names-no-provenance.md) | `keelson stream read` advised an epoch without its provenance. |
 | [LL1](bug-LL1-a-follower-forgets-its-leader.md) | A follower said for ever that it had no leader, though it followed one. |
 | [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
 | [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |

@@ -49,12 +49,29 @@ func TestAReadNamesTheEpochOfItsOffsets(t *testing.T) {
 	s.ok("restore " + dir)
 	s.ok("stream append events two three")
 	said, err := s.run(io.Discard, "stream read events")
-	flag := regexp.MustCompile(`--epoch \d+`).FindString(said)
+	flag := regexp.MustCompile(`--epoch \d+ --provenance \S+`).FindString(said)
 	if err != nil || flag == "" {
 		t.Fatalf("it said %q, and gave %v", said, err)
 	}
 	var out bytes.Buffer
 	if said, err := s.run(&out, "stream read events --offset 2 "+flag); err != nil || said != "" || !strings.Contains(out.String(), "three") {
 		t.Errorf("going on printed %q, said %q, and gave %v", out.String(), said, err)
+	}
+}
+
+// The provenance is needed after the first loss, so a script must be told of it before there has been any.
+func TestAReadNamesTheProvenanceOfItsOffsetsInTheFirstEpochToo(t *testing.T) {
+	s := newShell(t)
+	s.ok("stream append events one")
+	var info bytes.Buffer
+	if _, err := s.run(&info, "stream info events"); err != nil {
+		t.Fatal(err)
+	}
+	flags := "--epoch 0 --provenance " + regexp.MustCompile(`provenance: +(\S+)`).FindStringSubmatch(info.String())[1]
+	if said, err := s.run(io.Discard, "stream read events"); err != nil || !strings.HasSuffix(said, flags+"\n") {
+		t.Errorf("it said %q, and gave %v", said, err)
+	}
+	if said, err := s.run(io.Discard, "stream read events --offset 1 "+flags); err != nil || said != "" {
+		t.Errorf("going on said %q, and gave %v", said, err)
 	}
 }

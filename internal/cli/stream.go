@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"sync"
 	"time"
 
@@ -71,7 +72,7 @@ func (g *globals) streamRead() *cobra.Command {
 		})
 	cmd.Flags().Uint64Var(&offset, "offset", 0, "begin here (default: at the first record kept)")
 	cmd.Flags().Uint64Var(&epoch, "epoch", 0, "the epoch that --offset is from, which it may need after a recovery, a restore or a vouch")
-	cmd.Flags().StringVar(&provenance, "provenance", "", "the provenance that stream info gave with that epoch, by which a deposed leader's records are not skipped")
+	cmd.Flags().StringVar(&provenance, "provenance", "", "the provenance that came with that epoch, by which a deposed leader's records are not skipped")
 	cmd.Flags().StringVar(&since, "since", "", "begin at a time (2027-01-04T16:00:00Z) or an age (10m)")
 	cmd.Flags().BoolVarP(&follow, "follow", "f", false, "wait for new records")
 	cmd.Flags().BoolVar(&stale, "stale", false, "let a follower answer")
@@ -81,16 +82,20 @@ func (g *globals) streamRead() *cobra.Command {
 }
 
 func (s *session) printRecords(read *api.Read, stale, follow bool, limit int) error {
-	epoch := read.GetEpoch()
+	epoch, provenance := read.GetEpoch(), read.Provenance
 	for page, err := range pace(s, s.Records(s.ctx, s.namespace, consistency(stale), read, follow)) {
 		if err != nil && follow {
 			return s.unlessInterrupted(err)
 		} else if err != nil {
 			return err
 		}
-		if page.Epoch != epoch {
-			epoch = page.Epoch
-			s.cmd.PrintErrln("To go on from an offset below, add: --epoch", epoch)
+		if page.Epoch != epoch || page.Provenance != provenance {
+			epoch, provenance = page.Epoch, page.Provenance
+			flags := fmt.Sprint("--epoch ", epoch)
+			if provenance != "" {
+				flags += " --provenance " + provenance
+			}
+			s.cmd.PrintErrln("To go on from an offset below, add:", flags)
 		}
 		for _, record := range page.Records {
 			err := s.print(record, "%d\t%s\t%s", record.Offset, stamp(record.TimeMs), printable(record.Data))
