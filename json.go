@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math/big"
 	"reflect"
@@ -161,6 +162,46 @@ func countParts(counts map[jsonPart]int, path string, value any, n int) {
 	}
 }
 
+// movedElements yields the old and the new index of each element that seems to have moved within an array.
+// An element is known by the rarest of its parts that are still there.
+func movedElements(before, after []any) iter.Seq2[int, int] {
+	partsOf := func(element any) map[jsonPart]int {
+		parts := map[jsonPart]int{}
+		countParts(parts, "", element, 1)
+		return parts
+	}
+	return func(yield func(int, int) bool) {
+		if len(before) < 2 {
+			return
+		}
+		holders := map[jsonPart][]int{}
+		for j, element := range after {
+			for part := range partsOf(element) {
+				holders[part] = append(holders[part], j)
+			}
+		}
+		for i, element := range before {
+			rarest, to := len(after)+1, i
+			for part := range partsOf(element) {
+				found := holders[part]
+				if part.value == nil || len(found) == 0 || len(found) > rarest {
+					continue
+				}
+				j := found[0]
+				if _, stays := slices.BinarySearch(found, i); stays {
+					j = i
+				}
+				if len(found) < rarest || j == i || to != i && j < to { // A tie must not depend on the map's order.
+					rarest, to = len(found), j
+				}
+			}
+			if to != i && !yield(i, to) {
+				return
+			}
+		}
+	}
+}
+
 func missingPart(path string, before, after any, lost map[jsonPart]int) string {
 	isRarer := func(value any) bool { return lost[jsonPart{path, value}] > 0 || lost[jsonPart{path, nil}] > 0 }
 	switch before := before.(type) {
@@ -182,6 +223,11 @@ func missingPart(path string, before, after any, lost map[jsonPart]int) string {
 		}
 		for i := range min(len(before), len(elements)) {
 			if part := missingPart(path+"[]", before[i], elements[i], lost); part != "" {
+				return part
+			}
+		}
+		for i, j := range movedElements(before, elements) {
+			if part := missingPart(path+"[]", before[i], elements[j], lost); part != "" {
 				return part
 			}
 		}

@@ -401,3 +401,25 @@ func TestAnotherElementsValueDoesNotHideADroppedPart(t *testing.T) {
 		}
 	}
 }
+
+func TestAnElementThatTakesAnothersPlaceDoesNotHideADroppedPart(t *testing.T) {
+	type (
+		road  struct{ Kind, Currency string }
+		ferry struct {
+			Kind, Currency string
+			Toll           any
+		}
+	)
+	for _, toll := range []any{0, 7} {
+		stored := `[{"Kind":"road","Currency":"EUR","Toll":50},{"Kind":"ferry","Currency":"EUR"}]`
+		legs := reordered[any]{road{"road", "EUR"}, ferry{"ferry", "EUR", toll}}
+		if got := droppedPart([]byte(stored), legs); got != "input[].Toll" {
+			t.Errorf("with a toll of %v for the ferry: got %q", toll, got)
+		}
+	}
+	// A value that is only written in another form is not dropped, though another element has no such field.
+	stored := `[{"Kind":"ferry","Currency":"EUR","Toll":"50"},{"Kind":"road","Currency":"EUR"}]`
+	if got := droppedPart([]byte(stored), []any{ferry{"ferry", "EUR", 50}, road{"road", "EUR"}}); got != "" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -14,4 +14,6 @@ Found by a tester of the clients, by reading.
 
 **Cost.** An input that is not written back byte for byte is walked twice more. Code that drops a value from one element and adds the same value to another is no longer caught. A value that both moves within a set and is written in another form still blocks the run.
 
-**Relatives.** The check still begins with the elements at the same index. As before, it can miss a dropped field if a set's new order puts an element that has the field in that place.
+**An element in another's place (lead 67).** The check compared only the elements at the same index. So it missed a dropped field if a set's new order put an element there that had the field, as zero or with a default.
+Each element is now also compared with the one that it seems to have become, which it finds by the rarest of its values that are still there. `TestAnElementThatTakesAnothersPlaceDoesNotHideADroppedPart` fails without that. It costs two more walks of each array in such an input.
+An element that keeps no value to tell it from the others is still compared by its index, since nothing tells its move from a change in place.

@@ -68,6 +68,7 @@ Testers left these later, mostly from reading the fixes.
 | 62 | The link check of `cluster wait` never passes above about 330 ms of round trip. | True, and no bug of the check: Raft's own dial has the same second for the same three round trips of TLS. With delays that stood for 250 and 310 ms the wait passed, also after a restart. With 360 ms it named a link, and a node that was restarted all the same could not rejoin its group. docs/limits.md now has that limit. |
 | 64 | A group that is sent back to a stream's first record stops for good if retention removes that record before its next read (W5). | Reproduced with a proxy, and [fixed](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) in both SDKs. |
 | 65 | `keelson stream read` advises only `--epoch`, and prints no provenance, so a script that follows it meets the known issue W5. | Real, and [fixed](bug-L65-stream-read-names-no-provenance.md). |
+| 67 | A dropped field of a continued input goes unseen if a set's new order puts an element that has the field at the same index (L53). | Reproduced in the check itself, and [fixed](bug-L53-a-set-in-another-order.md). |
 | 74 | `make verify` takes a drill's vouch on another cluster as an excuse for a refused offset. | Real in a forged record, and fixed: `keptRecordsCanBeRead` had matched the fault's name by its prefix. It hid nothing, since the drills begin after the load's last read. |
 
 These come from reading the latest fixes, and have not been tried yet.
@@ -76,7 +77,6 @@ These come from reading the latest fixes, and have not been tried yet.
 |---|---|
 | 63 | `cluster remove` does not know of a replica that runs again after a vouch, so removing its node just then stops the group until a recovery (GG1). |
 | 66 | While the counter is at or beyond its mark, a deposed leader's numbers can meet a later one's: if it gives out over 250,000, or its first entry is stamped later (W5b). |
-| 67 | A dropped field of a continued input goes unseen if a set's new order puts an element that has the field at the same index (L53). |
 | 68 | Any flush puts off the turn that ends a wait between nodes, so light writes could keep such a wait going. Two tries did not reach it (L25). |
 | 69 | A hung replica's queue still counts against its namespace's bound on the node (L25). |
 | 70 | A follower that asks for the lead and the balancer could trade it, where only the controller reaches the leader (CC2). |
