@@ -20,7 +20,16 @@ Found by a tester of the fix for [I1](bug-I1-an-await-before-the-blocking-part.m
 
 **Cost.** The hook is called for each continuation of a promise in the process. In three runs each on a busy machine, a job took 126 to 204 µs of CPU where it took 144 to 182, and a step 126 to 144 µs where it took 101 to 137. A process that has had a long turn, or consumes with a lease under 3 s, keeps a thread, which took 0.3 s of CPU to start and 24 MB. It opens a connection for each batch of renewals. One that hangs just after a renewal was handed over can keep its lease for up to one lease longer, and one that loops through `process.nextTick` for twenty.
 
-**Relatives.** One block that outlasts a lease still loses it. So do blocks that add up where there can be no thread, as in a bundle without its file, or while a worker's lease is split, or in callbacks that settle no promise. A worker on a very crowded machine may lose its lease in its first long turn, while the thread starts. A step's own time-out still counts the time for which others block.
+**Relatives.** One block that outlasts a lease still loses it. So do blocks that add up where there can be no thread, as in a bundle without its file, or while a worker's lease is split. A worker on a very crowded machine may lose its lease in its first long turn, while the thread starts. A step's own time-out still counts the time for which others block.
 
-**Still open.** Of those, the callbacks were reproduced: all 16 jobs became dead letters. `TestTypeScriptKeepsItsLeasesWhileCallbacksBlockThatSettleNoPromise` shows it, and is expected to fail. A hook on every callback would see them, at a cost to the whole process, and was not tried.
-A single long block cannot be told from a process that hangs, whose lease must end. A bundle without the file is a wrong installation, which the SDK's README warns of. The split of a lease and the slow start of the thread were not reproduced. Each costs a lease, and the holder is fenced.
+**Callbacks that settle no promise.** The promise hook did not see blocks in plain callbacks, such as those of timers, and all 16 jobs became dead letters. While a process holds a lease, it now also has an async hook, which looks before each callback.
+`TestTypeScriptKeepsItsLeasesWhileCallbacksBlockThatSettleNoPromise` fails without it. In two runs of a bare loop on Node 20, the two hooks added about 0.35 µs of CPU to each await, and 3 to 4 µs to each turn of the event loop. That falls on the whole process.
+
+**A preload that fails in the thread (lead 73).** A thread loads the modules that `NODE_OPTIONS` preloads. If one threw there, the thread ended without a word, and all 16 jobs became dead letters. The SDK now starts it once more without those options.
+It tries with them first, since a preload may be what finds the SDK's modules. If there can be no thread, the process gets one warning. The tests are `TestTypeScriptKeepsItsLeasesThoughAPreloadFailsInItsThread` and `TestTypeScriptWarnsIfItsThreadCannotStart`.
+The second start needs a turn of the loop, so with such a preload and a lease of 3 s or more, the first long turn is not covered.
+
+**A member that is stopped while the thread cannot connect (lead 72).** A member leaves only once the thread has nothing more to send for it, since a later sync would join anew. A thread that cannot connect tries for a whole lease, so the last positions were never saved, and their records were handled again.
+The member now first saves its positions and gives up its streams on its own connection, with a sync that says that it is stopping. `TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect` fails without that. It withholds the thread's errand, and the first sighting was not run again.
+
+**What no hook can mend.** A single long block cannot be told from a process that hangs, whose lease must end. A bundle without the file is a wrong installation, which the SDK's README warns of. The split of a lease and the slow start of the thread were not reproduced. Each costs a lease, and the holder is fenced.

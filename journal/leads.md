@@ -69,6 +69,8 @@ Testers left these later, mostly from reading the fixes.
 | 64 | A group that is sent back to a stream's first record stops for good if retention removes that record before its next read (W5). | Reproduced with a proxy, and [fixed](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) in both SDKs. |
 | 65 | `keelson stream read` advises only `--epoch`, and prints no provenance, so a script that follows it meets the known issue W5. | Real, and [fixed](bug-L65-stream-read-names-no-provenance.md). |
 | 67 | A dropped field of a continued input goes unseen if a set's new order puts an element that has the field at the same index (L53). | Reproduced in the check itself, and [fixed](bug-L53-a-set-in-another-order.md). |
+| 72 | A TypeScript member that is stopped after a long turn, while its node refuses new connections, had four records handled again. The cause was not found. | Reproduced with a thread that never answers, and [fixed](bug-YY3-blocks-after-an-outside-await.md). |
+| 73 | A preload in `NODE_OPTIONS` that fails in the worker thread turns TypeScript's relay off without a word (YY3). | Reproduced, and [fixed](bug-YY3-blocks-after-an-outside-await.md). |
 | 74 | `make verify` takes a drill's vouch on another cluster as an excuse for a refused offset. | Real in a forged record, and fixed: `keptRecordsCanBeRead` had matched the fault's name by its prefix. It hid nothing, since the drills begin after the load's last read. |
 
 These come from reading the latest fixes, and have not been tried yet.
@@ -81,5 +83,3 @@ These come from reading the latest fixes, and have not been tried yet.
 | 69 | A hung replica's queue still counts against its namespace's bound on the node (L25). |
 | 70 | A follower that asks for the lead and the balancer could trade it, where only the controller reaches the leader (CC2). |
 | 71 | A learner that slowly falls behind can get its vote (AA3). |
-| 72 | A TypeScript member that is stopped after a long turn, while its node refuses new connections, had four records handled again. The cause was not found. |
-| 73 | A preload in `NODE_OPTIONS` that fails in the worker thread turns TypeScript's relay off without a word (YY3). |

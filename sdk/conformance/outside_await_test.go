@@ -1,6 +1,8 @@
 package conformance
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -20,8 +22,41 @@ func TestTypeScriptKeepsItsLeasesWhileHandlersBlockAfterOneSharedAnswer(t *testi
 	blockAfter(t, "(globalThis.shared ??= setTimeout(200))")
 }
 
-func blockAfter(t *testing.T, promise string) {
+// Each handler blocks in a timer's callback, which settles no promise.
+func TestTypeScriptKeepsItsLeasesWhileCallbacksBlockThatSettleNoPromise(t *testing.T) {
+	blockAfter(t, `new Promise((resolve) => globalThis.setTimeout(() => {
+		Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 400);
+		setImmediate(resolve);
+	}, 50))`)
+}
+
+// A module that the process preloads throws in any other thread, as one does that changes the working directory.
+func TestTypeScriptKeepsItsLeasesThoughAPreloadFailsInItsThread(t *testing.T) {
+	preload := filepath.Join(t.TempDir(), "preload.cjs")
+	check(t, os.WriteFile(preload, []byte(`process.chdir(".")`), 0o600))
+	blockAfter(t, "setTimeout(50)", "NODE_OPTIONS=--require "+strconv.Quote(preload))
+}
+
+func TestTypeScriptWarnsIfItsThreadCannotStart(t *testing.T) {
 	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
+		import { syncBuiltinESMExports } from "node:module";
+		import threads from "node:worker_threads";
+		import { connect, queue } from "keelson";
+		threads.Worker = class extends threads.Worker {
+			constructor(_, options) { super("./a-file-that-the-bundle-lacks.js", options); }
+		};
+		syncBuiltinESMExports();
+		const [client, jobs] = [await connect(), queue("jobs")];
+		await jobs.push(client, 0, { maxAttempts: 100 });
+		await new Promise((resolve) => jobs.consume(client, resolve, { leaseMs: 2000 }));
+		process.exit();`)
+	if strings.Count(said, "the thread that renews leases") != 1 {
+		t.Errorf("one warning was due, but: %s", said)
+	}
+}
+
+func blockAfter(t *testing.T, promise string, env ...string) {
+	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("env", append(env, "node", "--input-type=module", "--eval", `
 		import { setTimeout } from "node:timers/promises";
 		import { connect, queue } from "keelson";
 		const [client, jobs] = [await connect(), queue("jobs")];
@@ -34,7 +69,7 @@ func blockAfter(t *testing.T, promise string) {
 		do await setTimeout(100), (info = await jobs.describe(client));
 		while (info.ready + info.leased + info.waiting > 0);
 		console.log("dead letters:", info.dead);
-		process.exit();`)
+		process.exit();`)...)
 	if !strings.Contains(said, "dead letters: 0\n") {
 		t.Errorf("every handler succeeded, but: %s", said)
 	}
@@ -165,6 +200,36 @@ func TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream(t *testing.T) {
 	if !strings.Contains(said, "nobody holds it") {
 		t.Error(said)
 	}
+}
+
+// The thread's sync never gets through, as when the node takes no new connections. The member's own connection still works.
+func TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect(t *testing.T) {
+	inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
+		import assert from "node:assert";
+		import { setTimeout } from "node:timers/promises";
+		import { connect, streams } from "keelson";
+		const [client, events, stop, leaseMs] = [await connect(), streams("e/"), new AbortController(), 600_000];
+		await events.appendAll(client, "a", [0]);
+		const post = MessagePort.prototype.postMessage;
+		let relayed = false;
+		MessagePort.prototype.postMessage = function (errand, ...rest) {
+			if (errand?.renewals) relayed = true;
+			else post.call(this, errand, ...rest);
+		};
+		await events.consume(client, "g", async () => {
+			await setTimeout(1);
+			for (const clock of [Date, performance]) {
+				const now = clock.now.bind(clock);
+				clock.now = () => now() + leaseMs / 2;
+			}
+			await null;
+			stop.abort();
+		}, { streams: ["a"], leaseMs, signal: stop.signal });
+		assert(relayed);
+		const patience = AbortSignal.timeout(60_000);
+		const isHandedOver = ([{ next, owner }]) => next === 1 && !owner;
+		while (!isHandedOver(await events.describeGroup(client, "g"))) await setTimeout(20, null, { signal: patience });
+		process.exit();`)
 }
 
 // The branches of a parallel step begin in one loop, with no continuation between them. In all they block for longer than a lease.

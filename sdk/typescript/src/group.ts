@@ -4,7 +4,7 @@ import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
-import { collect, noteProgress, prepareRelay, relayed, renewInLongTurns, until, type Renewal } from "./driver/relay.js";
+import { collect, isRelaying, noteProgress, prepareRelay, relayed, renewInLongTurns, until, type Renewal } from "./driver/relay.js";
 import { codeOf, invalid, KeelsonError } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";
@@ -140,6 +140,8 @@ class Member<R extends { offset: number }> {
     stopRelaying();
     // If this fails, the lease ends the membership, and the last records are handled again.
     const left = within(this.#leaseMs, undefined, async (inTime) => {
+      // The thread may need all of the lease, as when it cannot connect. The positions and the streams must not wait for that.
+      if (isRelaying(holder)) await this.#renew({ stopping: true }, inTime).catch(ignore);
       await relayed(holder, inTime); // A sync that came after the leave would join anew.
       return this.#sync({ leave: true }, inTime);
     }).catch(ignore);

@@ -5,10 +5,12 @@
 // are due are handed to a thread, which sends them on a connection of its own. The thread does nothing unasked, so a process that
 // hangs renews nothing. It is started only when a turn has taken long, or for a lease that is too short to wait for that.
 
+import { createHook } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
 import { MessageChannel, receiveMessageOnPort, Worker, type MessagePort } from "node:worker_threads";
 import { Bell, childOf, ignore, leaseClock, MAX_TIMER_MS, OVER } from "../async.js";
 import { unreplayed } from "../enclosing.js";
+import { messageOf } from "../errors.js";
 import { LayoutSchema } from "../gen/api/cluster_pb.js";
 import { CommandSchema, ResultSchema, type Result } from "../gen/api/command_pb.js";
 import { create, fromBinary, toBinary } from "../protobuf.js";
@@ -64,9 +66,11 @@ let lastId = 0;
 /** It is null if there can be no thread, as in a bundle that lacks its file. Leases are then renewed by the event loop alone. */
 let thread: MessagePort | null | undefined;
 let isStarting = false;
+/** Is set once a thread has failed. A module that $NODE_OPTIONS preloads may be needed to find the SDK's, or may throw in a thread. */
+let omitsPreloads = false;
 /** Rings at each report of the thread, and when that ends. */
 const heard = new Bell();
-let stopWatching: Function = ignore;
+let stopWatching: () => void = ignore;
 let turnBeganMs: number | undefined;
 let lookedMs = 0;
 let willLook = false;
@@ -78,18 +82,29 @@ export async function prepareRelay(leaseMs: number, signal: AbortSignal): Promis
 
 /** Has a lease renewed during long turns, until what this gives is called. */
 export function renewInLongTurns(holder: Holder): () => void {
-  if (holders.size === 0) stopWatching = promiseHooks.onBefore(beforeContinuation);
+  if (holders.size === 0) stopWatching = watch();
   holders.set(holder, { askedMs: -Infinity });
   return () => void (holders.delete(holder) && holders.size === 0 && stopWatching());
 }
 
-/** Resolves once the thread has nothing more to send for this holder, or the signal aborts. */
-export async function relayed(holder: Holder, signal: AbortSignal): Promise<void> {
-  while (!signal.aborted && [...underWay.values()].some((renewal) => renewal.holder === holder)) await heard.next(signal);
+/** The hook for callbacks overlooks promises that are older than it, and the one for promises overlooks timers and I/O. */
+function watch(): () => void {
+  const [callbacks, stopPromises] = [createHook({ before: beforeCallback }).enable(), promiseHooks.onBefore(beforeCallback)];
+  return () => (callbacks.disable(), stopPromises());
 }
 
-/** One callback can resume many handlers, so it looks before each continuation. The tick is for the last of them. */
-function beforeContinuation(): void {
+/** Whether the thread still has something to send for this holder. */
+export function isRelaying(holder: Holder): boolean {
+  return [...underWay.values()].some((renewal) => renewal.holder === holder);
+}
+
+/** Resolves once the thread has nothing more to send for this holder, or the signal aborts. */
+export async function relayed(holder: Holder, signal: AbortSignal): Promise<void> {
+  while (!signal.aborted && isRelaying(holder)) await heard.next(signal);
+}
+
+/** It looks before each callback and each continuation of a promise. The tick is for the last of them. */
+function beforeCallback(): void {
   noteProgress();
   if (willLook) return;
   willLook = true;
@@ -140,21 +155,38 @@ function startThread(): boolean {
   try {
     unreplayed(() => {
       const { port1, port2 } = new MessageChannel();
-      const options = { workerData: port2, transferList: [port2], execArgv: [] };
-      new Worker(new URL("./relay-thread.js", import.meta.url), options).on("error", ignore).on("exit", threadEnded).unref();
+      const env = omitsPreloads ? { ...process.env, NODE_OPTIONS: "" } : undefined;
+      const options = { workerData: port2, transferList: [port2], execArgv: [], env };
+      let failure: unknown = "it has ended";
+      new Worker(new URL("./relay-thread.js", import.meta.url), options)
+        .on("error", (error) => (failure = error))
+        .on("exit", () => threadEnded(failure))
+        .unref();
       (thread = port1).on("message", hear).unref();
       isStarting = true;
     });
-  } catch {
-    // The process may be forbidden to have threads.
+  } catch (error) {
+    warnOfNoThread(error); // The process may be forbidden to have threads.
   }
   return thread !== null;
 }
 
-function threadEnded(): void {
-  thread = null;
+function threadEnded(failure: unknown): void {
   underWay.clear();
+  if (!omitsPreloads && process.env.NODE_OPTIONS) {
+    [omitsPreloads, thread] = [true, undefined];
+    if (startThread()) return; // Its first report rings.
+  } else {
+    thread = null;
+    warnOfNoThread(failure);
+  }
   heard.ring();
+}
+
+function warnOfNoThread(failure: unknown): void {
+  process.emitWarning(
+    `keelson: the thread that renews leases while the event loop is blocked cannot run, so short blocks can add up to a lost lease: ${messageOf(failure)}`,
+  );
 }
 
 function hear({ id, result }: Report): void {
