@@ -15,5 +15,9 @@ Found by a second reader of the fix for [F8](bug-F7-F8-a-large-answer-on-a-narro
 **A stall at the first bytes.** An answer was only found to be slow when more of it came, so a link that stalled within its first 100 ms was still closed after 0.8 s. Both SDKs now also look at each beat.
 `TestALargeAnswerArrivesOverALinkThatStallsAtItsFirstBytes` does not end without that. The cost above now holds for a node that stops in the middle of any answer.
 
-**Still open.** A link that stands still for over 3 s is taken for dead, so an answer in which that happens every time never arrives. `TestALargeAnswerArrivesOverALinkThatStallsForSeconds` is expected to fail.
-A longer fixed patience would only move the bound, and slow down each such failover. What is left to try is to double the patience for the next link of a call that has lost one in mid-answer. Links know nothing of calls in either SDK, and no code was tried.
+**A stall of over 3 s.** Such a link was taken for dead, so an answer in which that happened every time never arrived. A longer fixed patience would only move the bound, and slow down each failover.
+So in both SDKs a client now doubles that patience whenever it has run out, for the slow answers that begin within the next minute. Links that fall silent together double it once. `TestALargeAnswerArrivesOverALinkThatStallsForSeconds` does not end without that.
+The cost is that a second node which stops in the middle of an answer within that minute is left after 6 s, a third after 12 s, and so on.
+
+**Still open.** If the link stands still in the other direction too, it is the node that hangs up: after 1.4 s without a ping, or 8.4 s if the client pings slowly, as TypeScript does. `TestALargeAnswerArrivesOverALinkThatStallsInBothDirections` is expected to fail.
+No code was tried for that. The client would have to ask for more patience, which the protocol has no word for, and the node would hold a dead client's requests for that much longer.

@@ -101,6 +101,7 @@ type Driver struct {
 	// These have a token if an attempt has begun, or a link has failed, since the supervisor last looked.
 	attempted, linkFailed chan struct{}
 	slowAnswer            slowAnswer
+	slowPatience          transport.SlowPatience
 	// grant is what its token allows, and sessionPrefix ties its sessions to that. Every node names the same.
 	grant         *api.Grant
 	sessionPrefix []byte

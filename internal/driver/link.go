@@ -51,7 +51,7 @@ type link struct {
 func (d *Driver) receive(l *link) {
 	defer nudge(d.linkFailed)
 	defer close(l.broken)
-	l.conn.OnSlowMessage(func() { d.noteSlowAnswer(l) })
+	l.conn.OnSlowMessage(&d.slowPatience, func() { d.noteSlowAnswer(l) })
 	var a api.Answer
 	var err error
 	for messages := l.early; err == nil; messages, err = l.conn.Borrow() {

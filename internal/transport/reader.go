@@ -52,6 +52,9 @@ type reader struct {
 	// onSlow is set by OnSlowMessage. begunAt is then when the unfinished message was first seen.
 	onSlow  func()
 	begunAt time.Time
+	// slowBeats is what slowPatience allowed when that message was found to be slow.
+	slowPatience *SlowPatience
+	slowBeats    int
 	// onHeadway is set by OnHeadway. headway is then how much of the unfinished message had come at its last headway.
 	onHeadway      func(time.Duration)
 	headway        int

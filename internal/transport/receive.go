@@ -21,8 +21,10 @@ func (c *Conn) Receive() ([][]byte, error) { return c.receive(false) }
 func (c *Conn) Borrow() ([][]byte, error) { return c.receive(true) }
 
 // OnSlowMessage has f called whenever more has come of a message that is slow to arrive, and at each beat until it is whole.
-// It is for the goroutine that receives.
-func (c *Conn) OnSlowMessage(f func()) { c.in.onSlow = f }
+// The peer may be silent within such a message for as long as patience says. It is for the goroutine that receives.
+func (c *Conn) OnSlowMessage(patience *SlowPatience, f func()) {
+	c.in.slowPatience, c.in.onSlow = patience, f
+}
 
 // InSlowMessage tells any goroutine whether such a message is still unfinished, on a connection that lives.
 func (c *Conn) InSlowMessage() bool { return c.inSlow.Load() }
@@ -65,7 +67,9 @@ func (c *Conn) receive(borrow bool) ([][]byte, error) {
 // noteSlowMessage is called after each read that leaves a message unfinished, or brings nothing.
 func (c *Conn) noteSlowMessage() {
 	if c.in.onSlow != nil && len(c.in.buf) > 0 && c.in.noteUnfinished() {
-		c.inSlow.Store(true)
+		if !c.inSlow.Swap(true) {
+			c.in.slowBeats = c.in.slowPatience.beats()
+		}
 		c.in.onSlow()
 	}
 }
@@ -102,12 +106,15 @@ func (c *Conn) read() error {
 		c.noteSlowMessage()
 		patience := c.patience
 		if c.inSlow.Load() {
-			patience = slowMessagePatience
+			patience = c.in.slowBeats
 		}
 		switch {
 		case c.nextBeat():
 			silent = 0
 		case silent >= patience:
+			if c.inSlow.Load() {
+				c.in.slowPatience.ranOut(patience)
+			}
 			return ErrSilent
 		}
 	}

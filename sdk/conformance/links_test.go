@@ -3,6 +3,7 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -37,6 +38,8 @@ type fronts struct {
 
 // frontRules say what the fronts do to a client.
 type frontRules struct {
+	// wrap, if set, gives the listener that a front uses in place of its own.
+	wrap func(net.Listener) net.Listener
 	// refuse has all fronts but the first turn connections away, and misdirect has them lead to the first's node.
 	refuse, misdirect bool
 	// wrongClocks is how many of the first fronts are an hour ahead.
@@ -76,6 +79,9 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 		}
 		if rules.bursty {
 			server.Listener = burstyListener{server.Listener}
+		}
+		if rules.wrap != nil {
+			server.Listener = rules.wrap(server.Listener)
 		}
 		if rules.stall > 0 {
 			server.Listener = stallingListener{server.Listener, rules.stall}

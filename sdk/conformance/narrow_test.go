@@ -168,12 +168,12 @@ func (c stallingConn) Write(p []byte) (int, error) {
 	return head + n, err
 }
 
-func readOverALinkThatStalls(t *testing.T, stall, patience time.Duration) {
+func readOverALinkThatStalls(t *testing.T, rules frontRules, patience time.Duration) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
 	eachSDK(t, func(t *testing.T, sdk string) {
 		const size = 2 * burstBytes
-		f := startFronts(t, c, frontRules{stall: stall})
+		f := startFronts(t, c, rules)
 		writer := client{startSubject(t, sdk), t, newPlace(c)}
 		writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", size)).value()
 		select {
@@ -188,5 +188,10 @@ func readOverALinkThatStalls(t *testing.T, stall, patience time.Duration) {
 }
 
 func TestALargeAnswerArrivesOverALinkThatStallsAtItsFirstBytes(t *testing.T) {
-	readOverALinkThatStalls(t, 1500*time.Millisecond, giveUp)
+	readOverALinkThatStalls(t, frontRules{stall: 1500 * time.Millisecond}, giveUp)
+}
+
+// Each new link begins the answer anew, and meets the same stall.
+func TestALargeAnswerArrivesOverALinkThatStallsForSeconds(t *testing.T) {
+	readOverALinkThatStalls(t, frontRules{stall: 5 * time.Second}, giveUp)
 }

@@ -25,6 +25,8 @@ const MAX_UNWRITTEN_BYTES = 1 << 20;
 const SLOW_MESSAGE_MS = 100;
 /** The patience in the middle of a slow message, which a new link would have to begin anew. */
 const SLOW_MESSAGE_BEATS = 15;
+/** How long a patience that has run out lengthens that for later messages. */
+const SLOW_PATIENCE_MEMORY_MS = 60_000;
 /** Without the second, $NODE_TLS_REJECT_UNAUTHORIZED could have the token sent to anybody. */
 const STRICT_TLS = { minVersion: "TLSv1.3", rejectUnauthorized: true } as const;
 const GIVE_CA = "give the cluster's ca.crt (the option ca, or $KEELSON_CA)";
@@ -47,6 +49,26 @@ export class BadToken extends Error {
   named = false;
   /** Set if the node's clock is ahead of the client's, so that it may only think the token expired. */
   clockAhead = false;
+}
+
+/**
+ * How long a client's links may be silent in the middle of a slow message. A new link may stall in the same way, so the patience
+ * doubles whenever it has run out. It needs no upper bound, since it is never much more than the time that has already been lost.
+ */
+export class SlowPatience {
+  /** The longest patience that has run out lately, and when it did. */
+  #tooShort = 0;
+  #atMs = 0;
+
+  beats(): number {
+    if (performance.now() - this.#atMs > SLOW_PATIENCE_MEMORY_MS) this.#tooShort = 0;
+    return Math.max(SLOW_MESSAGE_BEATS, 2 * this.#tooShort);
+  }
+
+  /** Is given the patience that a link had, so that several which fall silent together double it only once. */
+  ranOut(beats: number): void {
+    [this.#tooShort, this.#atMs] = [Math.max(this.#tooShort, beats), performance.now()];
+  }
 }
 
 export function parseAddr(addr: string): { host: string; port: number } {
@@ -80,6 +102,9 @@ export class Link {
   neededMs = 0;
   /** Hears whenever more has come of a message that is slow to arrive, and at each beat until it is whole. */
   onSlowMessage: () => void = ignore;
+  slowPatience?: SlowPatience;
+  /** What that allowed when the message that is under way was found to be slow. */
+  #slowBeats = 0;
   #onAnswer: (answer: Answer) => void = ignore;
   #onBroken: () => void = ignore;
   readonly #socket: Socket;
@@ -197,9 +222,12 @@ export class Link {
 
   #beat(): void {
     if (this.#inSlowMessage) this.onSlowMessage();
-    const patience = Math.max(PATIENCE_BEATS * (this.#reader.slow ? BEATS_IN_SLOW_BEAT : 1), this.#inSlowMessage ? SLOW_MESSAGE_BEATS : 0);
-    if (++this.#silentBeats > patience) this.#socket.destroy();
-    else if (++this.#beats % BEATS_IN_SLOW_BEAT === 0) this.#socket.write(SLOW_PING);
+    if (!this.#inSlowMessage) this.#slowBeats = 0;
+    else this.#slowBeats ||= this.slowPatience?.beats() ?? SLOW_MESSAGE_BEATS;
+    if (++this.#silentBeats > Math.max(PATIENCE_BEATS * (this.#reader.slow ? BEATS_IN_SLOW_BEAT : 1), this.#slowBeats)) {
+      if (this.#slowBeats > 0) this.slowPatience?.ranOut(this.#slowBeats);
+      this.#socket.destroy();
+    } else if (++this.#beats % BEATS_IN_SLOW_BEAT === 0) this.#socket.write(SLOW_PING);
   }
 }
 

@@ -12,7 +12,7 @@ import type { Layout } from "../gen/api/cluster_pb.js";
 import type { Answer } from "../gen/api/command_pb.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { candidates, isDoubtful, race } from "./dial.js";
-import { BadToken, type Credentials, type Link } from "./link.js";
+import { BadToken, SlowPatience, type Credentials, type Link } from "./link.js";
 
 /** Times are counted in sweeps, so that a pause of this process is not blamed on a node. */
 export const SWEEP_MS = 250;
@@ -74,6 +74,7 @@ export class Links {
   /** The links on which attempts may begin, the main one included. The others wait for their last answers. */
   readonly byNode = new Map<number, Link>();
   readonly #all = new Set<Link>();
+  readonly #slowPatience = new SlowPatience();
   #nowMs = 0;
   #mainPatienceMs = NODE_PATIENCE_MS;
   #replacing = false;
@@ -182,6 +183,7 @@ export class Links {
     if (link.isForLeases) this.forLeases = link;
     else this.byNode.set(link.node, link); // An older link to that node is thereby drained.
     this.owner.receive(link, link.greeting);
+    link.slowPatience = this.#slowPatience;
     link.onSlowMessage = () => this.owner.trickled(link);
     link.serve(
       (answer) => this.owner.receive(link, answer),
