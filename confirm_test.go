@@ -139,3 +139,27 @@ func TestAFailureOnAStalePrefetchedKeyUsesUpNoAttempt(t *testing.T) {
 		})
 	}
 }
+
+func TestAPanicDoesNotGoOnIfItsReadsGetNoVerdict(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1})
+	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: cluster.Addrs[0]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.Errorf("the panic went on: %v", cause)
+		}
+	}()
+	ctx, cancel := context.WithCancel(t.Context())
+	err = client.Transact(ctx, func(tx *keelson.Tx) error {
+		_, _ = amounts.GetTx(tx, "a")
+		cancel()
+		panic("the amount is wrong")
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
+}

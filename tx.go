@@ -124,14 +124,14 @@ func (c *Client) Transact(ctx context.Context, fn func(tx *Tx) error) error {
 }
 
 // attempt runs a transaction's function once, and commits it. It gives either a conflict or the transaction's outcome.
-func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, _ error) {
+func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, outcome error) {
 	c, returned := tx.client, false
 	defer func() {
 		if returned {
 			return
 		}
-		// A panic is recovered from only if it rests on a stale read. Any other goes on, with its stack.
-		if conflict, _ = tx.confirm(nil); conflict != nil {
+		// A panic goes on, with its stack, only if the reads behind it are confirmed.
+		if conflict, outcome = tx.confirm(nil); conflict != nil || outcome != nil {
 			_ = recover()
 		}
 	}()
