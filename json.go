@@ -132,8 +132,15 @@ func droppedPart[T any](data []byte, decoded T) string {
 	lost := map[jsonPart]int{}
 	countParts(lost, "input", before, 1)
 	countParts(lost, "input", after, -1)
+	// The names of a map are data, whatever its values are. But code that knows every field has only left out a zero struct.
+	if unmarshalWith(jsonv2.JoinOptions(jsonOptions, jsonv2.RejectUnknownMembers(true)), data, new(T)) == nil {
+		maps.DeleteFunc(lost, func(part jsonPart, _ int) bool { return part.value == someNames{} })
+	}
 	return missingPart("input", before, after, lost)
 }
+
+// someNames stands for the value of an object that is not empty.
+type someNames struct{}
 
 // A jsonPart is a value at a path that leaves out the indexes of arrays. An array's length stands for its value, and nil for any that is not zero.
 type jsonPart struct {
@@ -146,6 +153,9 @@ func countParts(counts map[jsonPart]int, path string, value any, n int) {
 	switch value := value.(type) {
 	case nil:
 	case map[string]any:
+		if len(value) > 0 {
+			counts[jsonPart{path, someNames{}}] += n
+		}
 		for name, field := range value {
 			countParts(counts, path+"."+name, field, n)
 		}
@@ -184,7 +194,7 @@ func movedElements(before, after []any) iter.Seq2[int, int] {
 			rarest, to := len(after)+1, i
 			for part := range partsOf(element) {
 				found := holders[part]
-				if part.value == nil || len(found) == 0 || len(found) > rarest {
+				if part.value == nil || part.value == (someNames{}) || len(found) == 0 || len(found) > rarest {
 					continue
 				}
 				j := found[0]
@@ -212,6 +222,9 @@ func missingPart(path string, before, after any, lost map[jsonPart]int) string {
 			if part := missingPart(path+"."+name, before[name], fields[name], lost); part != "" {
 				return part
 			}
+		}
+		if after == nil && len(before) > 0 && lost[jsonPart{path, someNames{}}] > 0 {
+			return path
 		}
 	case []any:
 		elements, _ := after.([]any)

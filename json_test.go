@@ -423,3 +423,21 @@ func TestAnElementThatTakesAnothersPlaceDoesNotHideADroppedPart(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAMapWhoseDataIsInItsNamesIsNotDropped(t *testing.T) {
+	type address struct{ City string }
+	type order struct {
+		ID   int
+		Home address `json:",omitzero"`
+	}
+	for stored, want := range map[string]string{
+		`{"ID":1,"Paid":{"inv-1":{}}}`:      "input.Paid",
+		`{"ID":1,"OptIn":{"letter":false}}`: "input.OptIn",
+		`{"ID":1,"Paid":{}}`:                "",
+		`{"ID":1,"Home":{"City":""}}`:       "", // The code knows this field, and only leaves it out.
+	} {
+		if got := droppedPart([]byte(stored), order{ID: 1}); got != want {
+			t.Errorf("%s: got %q, want %q", stored, got, want)
+		}
+	}
+}
