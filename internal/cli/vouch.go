@@ -59,13 +59,39 @@ func (s *session) vouchAll(without []uint, force bool) error {
 	if err != nil {
 		return err
 	}
-	allLed := func(status *api.ClusterStatus) bool {
-		return !slices.ContainsFunc(vouched.Groups, func(g *api.WaitingGroup) bool { return leaderOf(status, g.Partition) == nil })
+	// A half that has yet to be forked is in doubt like its parent, and can be vouched for only once that has gone on.
+	var halves []uint32
+	for _, p := range status.Layout.GetPartitions() {
+		if p.Parent != 0 && p.OtherHalf == p.Parent && hasGroup(vouched, p.Parent) && !hasGroup(vouched, p.Id) {
+			halves = append(halves, p.Id)
+		}
 	}
-	if err := s.awaitStatus("not every group has a leader yet", allLed); err != nil {
-		return err
+	halfWaits := false
+	settled := func(status *api.ClusterStatus) bool {
+		unled := func(id uint32) bool { return leaderOf(status, id) == nil }
+		waiting := status.Standstill.GetGroups()
+		halfWaits = len(waiting) > 0 && !slices.ContainsFunc(waiting, func(g *api.WaitingGroup) bool { return !slices.Contains(halves, g.Partition) })
+		return !slices.ContainsFunc(vouched.Groups, func(g *api.WaitingGroup) bool { return unled(g.Partition) }) &&
+			(halfWaits || !slices.ContainsFunc(halves, unled))
 	}
-	return s.print(vouched, "%s went on, each with a leader.\n%s", counted(len(vouched.Groups), "group"), afterVouch)
+	for {
+		if err := s.awaitStatus("not every group has a leader yet", settled); err != nil {
+			return err
+		}
+		if !halfWaits {
+			return s.print(vouched, "%s went on, each with a leader.\n%s", counted(len(vouched.Groups), "group"), afterVouch)
+		}
+		more, err := administerSlowly(s, apiconnect.ClusterClient.VouchAll, &wish)
+		if err != nil {
+			return err
+		}
+		vouched.Groups = append(vouched.Groups, more.Groups...)
+		halves = slices.DeleteFunc(halves, func(id uint32) bool { return hasGroup(more, id) })
+	}
+}
+
+func hasGroup(w *api.Standstill, partition uint32) bool {
+	return slices.ContainsFunc(w.Groups, func(g *api.WaitingGroup) bool { return g.Partition == partition })
 }
 
 func (s *session) explainVouchAll() error {

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+)
+
+// cutInASplit is a cluster that lost its power before any replica had forked. Each vouch gives one more partition a leader.
+type cutInASplit struct {
+	apiconnect.UnimplementedClusterHandler
+	parent  uint32 // of partition 2
+	vouches atomic.Uint32
+}
+
+func (c *cutInASplit) GetLayout(context.Context, *api.Empty) (*api.Layout, error) {
+	return &api.Layout{ClusterId: "c", Partitions: []*api.Partition{{Id: 1}, {Id: 2, Parent: c.parent, OtherHalf: c.parent}}}, nil
+}
+
+func (c *cutInASplit) standstill(partition uint32) *api.Standstill {
+	if partition > 2 {
+		return nil
+	}
+	return &api.Standstill{Silent: []uint32{3}, Groups: []*api.WaitingGroup{{Partition: partition, Waiting: []uint32{1, 2}, Silent: []uint32{3}}}}
+}
+
+func (c *cutInASplit) Status(ctx context.Context, empty *api.Empty) (*api.ClusterStatus, error) {
+	led, node := c.vouches.Load(), &api.NodeStatus{Node: &api.Node{Id: 1}}
+	for i := range led {
+		node.Replicas = append(node.Replicas, &api.ReplicaStatus{Partition: i + 1, Role: "leader"})
+	}
+	layout, err := c.GetLayout(ctx, empty)
+	return &api.ClusterStatus{Layout: layout, Nodes: []*api.NodeStatus{node}, Standstill: c.standstill(led + 1)}, err
+}
+
+func (c *cutInASplit) VouchAll(context.Context, *api.VouchAll) (*api.Standstill, error) {
+	return c.standstill(c.vouches.Add(1)), nil
+}
+
+func TestAVouchForAllCoversAHalfThatForksAfterIt(t *testing.T) {
+	t.Parallel()
+	// A partition that is no half of one that was vouched for is not what the operator has agreed to.
+	for parent, want := range map[uint32]uint32{1: 2, 0: 1} {
+		cluster, mux := &cutInASplit{parent: parent}, http.NewServeMux()
+		mux.Handle(apiconnect.NewClusterHandler(cluster))
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		err := runCluster(t.Context(), "vouch", "--all", "--without", "3", "--force", "--addr", server.Listener.Addr().String())
+		if got := cluster.vouches.Load(); err != nil || got != want {
+			t.Errorf("with the parent %d there were %d vouches, and the command gives %v", parent, got, err)
+		}
+	}
+}
