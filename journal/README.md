@@ -269,6 +269,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
 | [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
 | [N2d](bug-N2d-a-renewal-that-is-late-after-the-time-out.md) | In Go, a renewal that was late only after a time-out excused that time-out. |
+| [NN1](bug-NN1-a-map-whose-data-is-in-its-names.md) | After a rollback, older code dropped a map of zeros, such as a set, from a continued run's input. |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
 | [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
 | [O3](bug-O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |
@@ -278,12 +279,15 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [O8, H5](bug-O8-H5-exit-codes.md) | The command line said "not applied" of writes that had applied, and of runs that went on. |
 | [O9](bug-O9-backup-time-in-the-future.md) | One backup through a fast clock silenced the alert for old backups. |
 | [O10, O11, O12](bug-O10-O11-O12-operations-wait-for-ever.md) | A drain, a replacement or a split waited for ever. |
+| [OO3](bug-OO3-a-panic-without-a-verdict.md) | In Go, a panic that rested on torn reads went on if their confirmation got no verdict. |
+| [OO4](bug-OO4-a-timer-overtakes-a-delayed-job.md) | In `keelsontest`, a timer fired before a delayed job that was due up to 1% sooner. |
 | [P1](bug-P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
 | [P2](bug-P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
 | [P2b](bug-P2b-a-release-stands-for-its-loss.md) | After one recovery, a chain of runs was held at every link. |
 | [P3, N1](bug-P3-N1-a-step-that-fails-in-a-visit-goes-round.md) | A step that failed during a visit went round for ever. |
 | [P4](bug-P4-renewals-behind-a-large-step.md) | On a narrow link, a worker lost its lease to its own step. |
 | [P5, lead 17](bug-P5-lead17-kills-in-a-split.md) | Plain kills in a split left the new half down. |
+| [PP1](bug-PP1-a-half-that-forks-after-a-vouch.md) | After a power cut in a split, `vouch --all` reported success and left the new half stopped. |
 | [Q1](bug-Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
 | [Q2, Q6](bug-Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
 | [Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |

@@ -20,9 +20,8 @@ const (
 	// maxStandstill is how long, in real time, a wait for a run lasts while nothing in the node can move.
 	// Until then, another goroutine of the test may be about to send a signal.
 	maxStandstill = 10 * time.Second
-	// A node does not tell when a delayed job is due. So while a workflow's queue has one, the clock
-	// skips by a second, or by this fraction of what it has skipped so far.
-	strideFraction = 100
+	// onlyPartition is the one that the node is founded with.
+	onlyPartition = 1
 	// maxSkip is how far the clock can get ahead of the wall clock. A time.Duration holds little more.
 	maxSkip = 290 * 365 * 24 * time.Hour
 )
@@ -61,7 +60,7 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) erro
 		return fmt.Errorf("keelsontest: the clock cannot skip to %v, which is over 290 years away", until)
 	}
 	e.startWorker()
-	began, moved := e.Now(), time.Now()
+	moved := time.Now()
 	for last := (reading{busy: true}); ; {
 		now := e.Now()
 		seen, err := e.read(ctx)
@@ -79,7 +78,7 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) erro
 		}
 		atRest := !seen.busy && reflect.DeepEqual(seen, last)
 		last = seen
-		timer := seen.nextTimer(now.Add(max(time.Second, now.Sub(began)/strideFraction)))
+		timer := seen.nextTimer()
 		if time.Until(timer) > maxSkip {
 			timer = time.Time{} // It stands for "never".
 		}

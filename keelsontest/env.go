@@ -57,6 +57,7 @@ type Env struct {
 	Worker *keelson.Worker
 
 	t             testing.TB
+	node          *node.Node
 	clock         clock
 	work          sync.WaitGroup
 	workerOptions keelson.WorkerOptions
@@ -107,6 +108,7 @@ func (e *Env) startNode(runRetention time.Duration) (addr string, err error) {
 	if err != nil {
 		return "", err
 	}
+	e.node = n
 	e.t.Cleanup(func() { n.Close() })
 	if _, err := n.Init(e.t.Context(), &api.Init{Addrs: []string{n.Addr()}}); err != nil {
 		return "", err

@@ -52,3 +52,23 @@ func TestReplayFindsCodeThatDropsAPartOfAContinuedRunsInput(t *testing.T) {
 	}
 	check(t, replay(1))
 }
+
+func TestADelayedJobStartsBeforeALaterTimeOut(t *testing.T) {
+	t.Parallel()
+	env, jobs, reminder := keelsontest.New(t), keelson.NewQueue[string]("reminders"), keelson.NewSignal[string]("reminder")
+	keelson.NewWorkflow[string, string]("remind").HandleQueue(env.Worker, jobs, func(run *keelson.Run, id string) (string, error) {
+		return "", run.Commit("send", func(tx *keelson.Tx) error { return errorOf(reminder.SendTx(tx.Outbox(), id, "hi")) })
+	})
+	flow.Handle(env.Worker, func(run *keelson.Run, _ string) (string, error) {
+		err := run.Commit("plan", func(tx *keelson.Tx) error {
+			return errorOf(jobs.PushTx(tx, run.ID(), keelson.PushOptions{Delay: 30 * 24 * time.Hour}))
+		})
+		if err != nil {
+			return "", err
+		}
+		return reminder.Wait(run, 30*24*time.Hour+time.Minute)
+	})
+	if got, err := flow.Execute(t.Context(), env.Client, "order", ""); got != "hi" {
+		t.Errorf("the wait ended with %q, %v", got, err)
+	}
+}

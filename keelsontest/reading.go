@@ -15,8 +15,9 @@ import (
 type reading struct {
 	runs      []keelson.RunInfo
 	schedules []keelson.ScheduleInfo
-	delayed   uint64
-	busy      bool
+	// delayedUntil is zero unless a workflow's queue has a delayed job. None is due before then.
+	delayedUntil time.Time
+	busy         bool
 	// paced says that work waits for a limit's rate, which counts real time.
 	paced bool
 }
@@ -35,7 +36,11 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 			return r, err
 		}
 		r.busy = r.busy || jobs.Ready > 0
-		r.delayed += jobs.Waiting
+		if jobs.Waiting > 0 {
+			if r.delayedUntil, err = e.node.NextTimer(ctx, onlyPartition); err != nil {
+				return r, err
+			}
+		}
 		held += jobs.Held
 	}
 	for run, err := range e.Client.Runs(ctx) {
@@ -132,11 +137,9 @@ func (r reading) stuck() error {
 	return nil
 }
 
-// nextTimer is zero if there is none. stride stands in for the time of a delayed job.
-func (r reading) nextTimer(stride time.Time) (next time.Time) {
-	if r.delayed > 0 {
-		next = stride
-	}
+// nextTimer is zero if there is none.
+func (r reading) nextTimer() time.Time {
+	next := r.delayedUntil
 	for _, run := range r.runs {
 		next = earliest(next, run.WakeAt)
 		for _, step := range run.OpenSteps {

@@ -205,6 +205,20 @@ func (n *Node) Layout() *api.Layout {
 	return nil
 }
 
+// NextTimer is a time before which no timer, delay or TTL of a partition ends. It lets a test skip the clock.
+func (n *Node) NextTimer(ctx context.Context, partition uint32) (time.Time, error) {
+	m, err := n.asMember()
+	if err != nil {
+		return time.Time{}, err
+	}
+	hosted := m.Replicas.Get(partition)
+	if hosted == nil {
+		return time.Time{}, fmt.Errorf("node %d has no replica of partition %d", m.ID, partition)
+	}
+	ms, err := hosted.NextTimer(ctx)
+	return time.UnixMilli(ms), err
+}
+
 // Stop is Close for a node that has time. It passes on what it leads, so that its clients see no
 // election, and lets unary requests finish. Other clients move to another node when it has closed.
 func (n *Node) Stop() error {

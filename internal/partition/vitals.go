@@ -89,3 +89,6 @@ func (p *Partition) TakeCensus(c *view.Census) (more bool) {
 	}
 	return false
 }
+
+// NextTimer is a log time before which no timer, delay or TTL ends.
+func (p *Partition) NextTimer() int64 { return p.views.NextTimer() }

@@ -112,6 +112,9 @@ func (m *Machine) NextDue() (deadline, chore int64) {
 	return m.nextDeadline(), m.tx.NextDue(state.Chores)
 }
 
+// NextTimer is a time before which no deadline is due, but for the ends of leases.
+func (m *Machine) NextTimer() int64 { return m.tx.NextDue(state.Deadlines) }
+
 func (m *Machine) nextDeadline() int64 {
 	return min(m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.LeaseEnds))
 }

@@ -222,6 +222,15 @@ func (h *Hosted) Holding(ctx context.Context) (*replica.Holding, uint64, error) 
 	return holding, counter, nil
 }
 
+// NextTimer is partition.Partition's.
+func (h *Hosted) NextTimer(ctx context.Context) (int64, error) {
+	answer := make(chan int64, 1)
+	if err := h.call(ctx, func(l *loop) { answer <- l.partition.NextTimer() }); err != nil {
+		return 0, err
+	}
+	return <-answer, nil
+}
+
 // HeardAfter is partition.Partition's. It is false while the replica is closed.
 func (h *Hosted) HeardAfter(ctx context.Context, from uint32, term, counter uint64) bool {
 	answer := make(chan bool, 1)
