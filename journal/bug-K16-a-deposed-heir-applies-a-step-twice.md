@@ -42,10 +42,10 @@ If one has, the heir is *overtaken*. It applies only what it knows to be committ
 
 **Cost.** An overtaken heir also drops entries that had been acknowledged, if it had not heard of their commit. That is at most the number that the report calls unconfirmed. Each heir asks every node once, and waits up to two seconds for one that is silent. Nodes have a new call.
 
-**What is left.** The heir keeps its entries if no replica that answers has applied such a message. Home has then lost the refusal too, or has it only in unconfirmed entries of its own, or it came from a half whose split does not overtake the heir (see below).
-The first two are within what home's own recovery says may be lost. The third is still open. The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
+**What is left.** The heir keeps its entries if no replica that answers has applied such a message. Home has then lost the refusal too, or has it only in unconfirmed entries of its own.
+Both are within what home's own recovery says may be lost. The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
 
-Having home act on a refusal only when *every* replica of the site has it would close all three. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.
+Having home act on a refusal only when *every* replica of the site has it would close both. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.
 
 ## A refusal from a half that was split off in the lost time
 
@@ -64,6 +64,19 @@ The mutant is `split-overtakes-no-heir`. No test has this on whole nodes.
 
 **Cost.** For each such note, about 15 bytes in each batch, one read where it arrives, and one row there that stays. The config's row and the batch have a new field, in format 4.
 
-**What is left.** A leader logs the split by itself. The next one has not heard of the new layout, logs the request by itself, and is the heir. In between, the first is elected again and commits its split.
-The split's term is then below the heir's, and the new half cannot know in which term it was committed. `TestAStepThatAHalfFromAnEarlierTermHasRefusedIsNotAppliedTwice` shows it, and is expected to fail.
-The note would need the split's index too, and the heir would have to see that its log lacks that entry. That was not built.
+## A split from an earlier term cannot be missed
+
+This story was listed as open. A leader logs the split by itself. The next one has not heard of the new layout, logs the request by itself, and is the heir. In between, the first is elected again and commits its split.
+The split's term would be below the heir's, and so would not overtake it.
+
+**It cannot happen.** A leader proposes nothing until its own first entry is committed. From then on every leader has that entry, so no entry of an earlier term that its log lacks can ever be committed.
+Let a committed split be of term *s*, and the heir's log lack it, and end in *s* or a later term.
+
+- The heir has no proposal of a term above *s*. That term's first entry would be committed, so the split would be before it in the heir's log.
+- The first entry of *s* is committed, since the split was proposed. So the heir's log has it, if it ends in a later term.
+- All of the heir's proposals are therefore in the log of the leader of *s*, before the split. They were committed with it, and none was replaced.
+
+The note needs no index. A vouch in between can give up a committed split, but that is the loss which the vouch itself admits.
+
+**Test.** The open test set the terms of its views by hand, to an order that no replica produces, and is gone. `TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted` plays the story on replicas:
+either the second leader cannot log the request, or the first one's entry is never committed. Under the mutant `leader-proposes-at-once` both happen.

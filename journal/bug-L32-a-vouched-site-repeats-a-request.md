@@ -50,6 +50,6 @@ These were read from the code and not reproduced. The proof does not cover them,
 - All of home's replicas that have the refusal are still opening, or have yet to apply it.
 - The old disk is vouched for by itself while the deposed leader is out of reach, and has no unconfirmed entry. The deposed leader then returns, and needs no vouch since it has not rebooted.
 - All voters answer, and most of their disks are old.
-- Some message is from a later era, or only a half has sent one whose split was logged before the deposed leader's term.
+- Some message is from a later era.
 
 A group of one that went on from an old disk without a vouch may be behind the marks of its own lost terms. If it then grows, a vouch for current disks can be refused until its term or its counter has passed those.

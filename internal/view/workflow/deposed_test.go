@@ -136,10 +136,9 @@ func TestAStepThatGoesElsewhereAfterARecoveryWaitsForItsFormerSite(t *testing.T)
 	}
 }
 
-func TestAStepThatALostHalfHasRefusedIsNotAppliedTwice(t *testing.T) { refuseInALostHalf(t, 1) }
-
-// The majority's refusal comes under the id of a half that was split off in the lost time, so many terms after the heir's last entry.
-func refuseInALostHalf(t *testing.T, termsLater int) {
+// The majority's refusal comes under the id of a half that was split off in the lost time. The split cannot be of an earlier term
+// than the heir's last entry: see TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted.
+func TestAStepThatALostHalfHasRefusedIsNotAppliedTwice(t *testing.T) {
 	c, _, h := story(t)
 	gate, first, again := in(site, "gate"), in(site, "n"), in(third, "n")
 	attempt := commit("remote", add(first))
@@ -152,7 +151,7 @@ func refuseInALostHalf(t *testing.T, termsLater int) {
 	heir, term := c.copyOf(site), c.term
 
 	c.partitions[site].store, c.partitions[site].machine = majority, view.New(majority)
-	c.term = uint64(int(term) + termsLater)
+	c.term = term + 1
 	whole := c.partitions[site].config
 	whole.Slot++ // The lower half keeps one slot, which nobody uses.
 	c.apply(site, &viewpb.Entry{Split: &viewpb.Split{Partition: 99, Slot: whole.Slot, SlotEnd: whole.SlotEnd}})

@@ -114,6 +114,10 @@ var bugs = []bug{
 	{"split-overtakes-no-heir", []edit{
 		{"internal/view/relay/relay.go", "{sender(partition), splitOf(partition)}", "{sender(partition)}"},
 	}},
+	{"leader-proposes-at-once", []edit{
+		{"internal/replica/lead.go", "r.clock.heard && r.applied == r.last() {", "r.clock.heard {"},
+		{"internal/replica/lead.go", "= true, r.applied.index, r.applied.index", "= true, r.last().index, r.applied.index"},
+	}},
 	{"vouch-trusts-an-overtaken-log", []edit{
 		{"internal/node/member/succession.go", "if heard[i] && slices", "if false && heard[i] && slices"},
 	}},
@@ -257,6 +261,7 @@ var pointedTests = map[string]pointedTest{
 	"terms-share-numbers":             {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
 	"forgotten-era-is-an-ancestor":    {"./internal/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
 	"vouch-trusts-an-overtaken-log":   {"./internal/node", "TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf"},
+	"leader-proposes-at-once":         {"./internal/replica", "TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted"},
 	"split-overtakes-no-heir":         {"./internal/view/workflow", "TestAStepThatALostHalfHasRefusedIsNotAppliedTwice"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
