@@ -17,4 +17,18 @@ so a later leap passes the steps as it does numbers that were given out. The ter
 **Cost.** An entry that begins a term can give other numbers, within format 4. After a leap by a wrong clock, each term makes the time in which ZZ1 can happen a quarter of a second longer.
 With right clocks, hand-overs that come faster than four in a second just after a leap can take the counter beyond its mark, by up to a quarter of a second for each.
 
-**Relatives.** By reading, a tail that gives out over 250,000 numbers can still reach its successor's while the counter is beyond its mark. That takes over 15 for each request of 16 full entries, and was not reproduced.
+## Two more ways to the same numbers (lead 66)
+
+Both were suspected from reading. They need a counter within ten million of its mark or beyond it, as in the first ten seconds after a leap or a restore.
+
+**The deposed leader's first entry was stamped no earlier than its successor's.** Both steps stopped at the mark of their own entry's time, so the deposed leader's numbers were the same or higher.
+The step now goes by the time of the entry before, which the two logs share, and each term after the first adds 250,000 beyond that mark. So from one state, a later term always begins at least 250,000 higher.
+`TestADeposedLeadersVersionsAreItsOwnThoughItsFirstEntryIsStampedLater` fails without that.
+
+**A tail gave out over 250,000 numbers.** One entry of pushes gave out 24,576 before its budget ended, and 16 entries could be in flight. A leader now goes beyond four entries only while those in flight have under 80,000 effects.
+`TestTheEntriesInFlightGiveOutFewerNumbersThanATermAdds` fails without that. It counts the pushes in flight, and plays no recovery.
+
+**Cost.** An entry that begins a term near the mark gives other numbers, which changes the format. A partition that has had no entry since a leap takes only the least step at its next election.
+A partition with a distant majority commits about 80,000 effects in a round trip, or four entries if that is more. That was not timed.
+
+**What is left.** The bound counts effects, and not numbers. By reading, entries in which pops, messages and timers take as many numbers again could still pass 250,000. That was not reproduced.

@@ -20,6 +20,7 @@ type batch struct {
 	relayed, commands, polls []*Request
 	riders                   []*Request
 	bytes                    int // the weight of relayed and commands
+	effects                  int // of commands
 	// arrivedAt is when the oldest of its commands was queued. A split or a cut has none.
 	arrivedAt, proposedAt time.Duration
 }
@@ -74,7 +75,11 @@ func (l *leader) nextEntryAt() time.Duration {
 // hasRoomInFlight keeps the requests of an overloaded partition in the queue, where it is decided who goes first.
 // Its entries then become fewer and larger, which saves CPU when that is short.
 func (l *leader) hasRoomInFlight() bool {
-	overloaded := l.queue.fillsEntry() || l.Committed() > l.Applied() || l.pacer.congested()
+	effects := 0
+	for _, b := range l.inFlight {
+		effects += b.effects
+	}
+	overloaded := effects >= effectsInFlight || l.queue.fillsEntry() || l.Committed() > l.Applied() || l.pacer.congested()
 	return len(l.inFlight) < entriesInFlight || len(l.inFlight) < smallEntriesInFlight && !overloaded
 }
 
@@ -92,6 +97,7 @@ func (l *leader) takeQueued(b *batch) (fed []state.Topic) {
 		}
 		b.commands = append(b.commands, r)
 		b.entry.Commands = append(b.entry.Commands, r.body)
+		b.effects += len(r.command.Effects)
 		if l.polls.len() == 0 {
 			continue
 		}

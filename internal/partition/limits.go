@@ -25,6 +25,9 @@ const (
 	// majority, and the next is not full, the bound is smallEntriesInFlight.
 	entriesInFlight      = 4
 	smallEntriesInFlight = 16
+	// effectsInFlight ends that allowance too. A push takes two numbers, and a deposed leader's entries must take fewer than
+	// the 250,000 that a later term may add (state.Tx.passDeposedLeaders).
+	effectsInFlight = 80_000
 
 	// A client counts as costly once a command of at least costlyWork has helped to use up an entry's budget. Its commands then
 	// go last, in all but one of undeferredEvery entries, and an entry has at most costlyRequests of them for as long as

@@ -2,6 +2,7 @@ package partition_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -142,6 +143,25 @@ func TestManyEntriesMayBeInFlightUnlessTheyWaitInQueues(t *testing.T) {
 		commitAfter(10 * time.Millisecond)
 	}
 	want(t, "entries in flight once commits have slowed down", d.entriesWhileTheDiskStandsStill(), partition.EntriesInFlight)
+}
+
+// A later leader may pass over no more numbers than this, so a deposed one's entries must not give out as many.
+func TestTheEntriesInFlightGiveOutFewerNumbersThanATermAdds(t *testing.T) {
+	const leastTermLeap, commandsPerEntry = 250_000, 31
+	d := newDesk(t)
+	d.do(push().Effects[0])
+	before := d.p.Status().LastIndex
+	for range partition.SmallEntriesInFlight {
+		for range commandsPerEntry {
+			d.send(&api.Command{Effects: slices.Repeat(push().Effects, api.MaxOperations)})
+		}
+		d.now += replica.TickInterval
+		d.advance()
+	}
+	// A push takes two numbers.
+	if entries := d.p.Status().LastIndex - before; entries*commandsPerEntry*api.MaxOperations*2 >= leastTermLeap {
+		t.Errorf("%d entries of %d pushes are in flight", entries, commandsPerEntry*api.MaxOperations)
+	}
 }
 
 // lateAnswers is a caller that counts the answers which leave only after a later entry has been applied.

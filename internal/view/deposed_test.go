@@ -236,3 +236,26 @@ func TestTermsFromBeforeARecoveryTakeTheCounterPastNoLaterLeap(t *testing.T) {
 		t.Errorf("the lost counter was %d, and the heir's is %d", lost, f.heir.Counter())
 	}
 }
+
+// The counter is at its mark, and the deposed leader's very first entry is in its tail. It was paused before that, or its clock is ahead.
+func TestADeposedLeadersVersionsAreItsOwnThoughItsFirstEntryIsStampedLater(t *testing.T) {
+	put := func(p *partition) uint64 { return p.do(effect(&api.Put{Key: "k"})).GetPut().Version }
+	for _, laterMs := range []int64{0, 1, 3000} {
+		eachLoss(t, fmt.Sprint("by ", laterMs, " ms"), func(t *testing.T, f fork, lose func()) {
+			f.both(func(p *partition) {
+				p.Leap(replica.LeapSize, 0, 0, p.at.Now+1)
+				p.elect()
+				put(p)
+				p.elect()
+				p.pass(1000)
+			})
+			f.majority.term++
+			f.heir.pass(laterMs)
+			lost, back := put(f.majority), put(f.heir)
+			lose()
+			if next := put(f.heir); back >= lost || next <= lost {
+				t.Errorf("the lost version is %d, the one that came back %d, and the next %d", lost, back, next)
+			}
+		})
+	}
+}

@@ -83,7 +83,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 		now := at.Now + at.Lag
 		tx.leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, 0, now)
 	} else if tx.head.Term != 0 && term > tx.head.Term {
-		tx.passDeposedLeaders(term-tx.head.Term, at.Now)
+		tx.passDeposedLeaders(term - tx.head.Term)
 	}
 	tx.noteAgreement(at)
 	tx.age(at)
@@ -102,15 +102,18 @@ const termLeap = 10_000_000
 const leastTermLeap = 250_000
 
 // passDeposedLeaders passes over the numbers of entries that the leaders of earlier terms have logged in vain, since a recovery or
-// a vouch may yet bring those back. It stops at the mark that a leap would go to now, so that any later leap or restore passes it.
-// If a wrong clock has left no room below the mark, it takes the least step.
-func (tx *Tx) passDeposedLeaders(terms uint64, nowMs int64) {
-	counter := tx.head.Counter
-	least := counter + terms*leastTermLeap
+// a vouch may yet bring those back. It stops at the mark of the last entry's time, so that any later leap or restore passes it.
+// But each further term adds the least step, and so does the first if there is no room below the mark.
+//
+// A deposed leader's first entry may follow the same state as this one. So the step must grow with the terms,
+// and must not depend on this entry's own time, which may be the earlier of the two.
+func (tx *Tx) passDeposedLeaders(terms uint64) {
+	counter, least := tx.head.Counter, uint64(leastTermLeap)
 	if n := len(tx.head.Tails); n > 0 && tx.head.Tails[n-1].Term == tx.head.Term && counter == tx.head.LastLoss {
-		least = counter // These terms came before a recovery, whose leap has passed their numbers and used up their time.
+		least = 0 // These terms came before a recovery, whose leap has passed their numbers and used up their time.
 	}
-	tx.head.Counter = min(counter+terms*termLeap, max(least, counterMark(counter, uint64(nowMs)*1000)))
+	first := max(counter+least, counterMark(counter, uint64(tx.head.NowMs)*1000))
+	tx.head.Counter = min(counter+terms*termLeap, first+(terms-1)*least)
 }
 
 // End finishes an entry, and returns the topics that it woke.
