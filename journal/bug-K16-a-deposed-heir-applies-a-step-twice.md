@@ -42,10 +42,10 @@ If one has, the heir is *overtaken*. It applies only what it knows to be committ
 
 **Cost.** An overtaken heir also drops entries that had been acknowledged, if it had not heard of their commit. That is at most the number that the report calls unconfirmed. Each heir asks every node once, and waits up to two seconds for one that is silent. Nodes have a new call.
 
-**What is left.** The heir keeps its entries if no replica that answers has applied such a message. Home has then lost the refusal too, or has it only in unconfirmed entries of its own.
-Both are within what home's own recovery says may be lost. The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
+**What is left.** The heir keeps its entries if no replica that answers has such a message, [in its state or its log](bug-L32-a-vouched-site-repeats-a-request.md#four-cases-that-the-question-missed). Home is then down, or has lost the refusal too.
+The run is then paused, and the reason says what has happened (`TestARunIsPausedIfItsStepHasEffectsAtTwoSites`).
 
-Having home act on a refusal only when *every* replica of the site has it would close both. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.
+Having home act on a refusal only when *every* replica of the site has it would close that. One dead node would then stop each step that meets a conflict, which breaks the promise that a majority is enough.
 
 ## A refusal from a half that was split off in the lost time
 

@@ -28,28 +28,46 @@ A vouch for one node refuses that partition, and holds for the others. Raft and 
 
 - **A vouch for a majority of current disks is not refused.** A message is sent only from a committed entry. Such a majority has that entry, so its best log ends in that term or a later one.
   The logs are looked at again after the answer, since they may have elected the later leader meanwhile. K16's counter leaves out a majority that a recovery gave up.
-  If any message is from a later era, the answer counts as no, because a rival history that was given up may have the higher terms.
+  A message from a later era does not count, because a rival history that was given up may have the higher terms.
 - **There is one way out.** All the commands judge by the same test. A refusal saves nothing, so if the silent node returns, the group goes on by itself and loses nothing.
 - **Why not cut the logs at a vouch.** All replicas would have to do so before any of them votes, also those that are not in doubt. A recovery already has that rule.
 
 **Test.** `TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf` has whole nodes: an old disk, the same when the other partition has rebooted too, the silent node's return, current disks, and no later leader. The mutant is `vouch-trusts-an-overtaken-log`.
 `TestAVouchForADeposedLeaderDoesNotApplyAStepThatWentElsewhereTwice` has only views, and used to bring the entry back by its own hand. As in K16, it now does so unless home's marks say otherwise, so it shows only that those marks suffice.
-Its demand for a pause is now `TestARunIsPausedIfAVouchGivesItsStepEffectsAtTwoSites`. No test has a step on whole nodes, nor the second look, nor a rival era.
+Its demand for a pause is now `TestARunIsPausedIfAVouchGivesItsStepEffectsAtTwoSites`. No test has a step on whole nodes, nor the second look, nor a rival history.
 
 **Cost.** Such a group needs a recovery where a vouch used to do. That removes the silent node for good, and drops entries that the heir did not know to be committed, even acknowledged ones.
 A vouch for one node first asks all nodes, and waits up to two seconds for one that hangs. While groups wait, a status asks each node once more for each. `Holding` has a new field. Entries, rows and files are unchanged.
 
+### Four cases that the question missed
+
+A review had read these from the code. All four were reproduced: a vouch was accepted though home had heard from a later leader.
+
+| the case | the fix | test |
+|---|---|---|
+| Home's replicas are still opening, or have the message only in their logs. | A replica also searches what it has not applied, since even an uncommitted batch was sent from a committed entry. One that is opening, or has over 64 committed entries to apply, says so. A vouch or an heir then asks again, for up to 30 s. | `TestAVouchWaitsForReplicasThatAreStillOpening`, `TestAMessageTellsOfALaterLeaderBeforeItIsApplied` |
+| An old disk without unconfirmed entries is vouched for alone. The deposed leader can then return and win with its vote. | While no majority answers, a vouch asks whether or not there are unconfirmed entries. A log with a replaced entry can get that vote only if the old disk is overtaken too. | `TestAVouchForAnOldDiskAloneIsRefusedIfALaterLeaderWasHeardOf` |
+| All voters answer, and most know that their disks are old. | Such a group is asked for too. If it is overtaken it has no majority, so `cluster recover` takes it, and gives up no node. | `TestAVouchIsRefusedIfAllAnswerAndMostDisksAreFromBeforeALaterLeader` |
+| Some message is from a later era, which made the whole answer no. | The question leaves out later eras, so a message from the log's own era still counts. | `TestAMessageFromALaterEraHidesNoLaterLeader` |
+
+A half whose split was logged before the deposed leader's term [cannot be missed](bug-K16-a-deposed-heir-applies-a-step-twice.md#a-split-from-an-earlier-term-cannot-be-missed).
+No test has a replica with much to apply, nor an heir that waits.
+
+**Cost.** A vouch or an heir can wait 30 s for a replica of any partition that is slow to open. A vouch for one disk that has missed an election can be refused until a majority is up, even if that disk only lagged.
+The question and its answer have a new field each. Raft is unchanged.
+
 ### What is left
 
-**If no replica that answers has applied a message from the later leader, no rule can be right.** Take two stories. In one the leader's last entry was committed by it and the silent node, and acknowledged, and the other disk is current but lagged.
+**If no replica that answers has a message from the later leader, no rule can be right.** Take two stories. In one the leader's last entry was committed by it and the silent node, and acknowledged, and the other disk is current but lagged.
 In the other that entry was replaced by the silent node and the other, whose disk was then put back. All that answers is the same in both. The first demands that the entry is kept, since a vouch for current disks loses nothing, and the second that it is dropped.
 Only waiting would serve both, and a vouch is the order not to wait. So the entry is kept, and the run is paused. This covers a home that is down, or has lost the refusal too. `TestAVouchThatHomeCannotWarnOfDoesNotApplyAStepTwice` is expected to fail.
 
+**Nor can any if all that was heard is from a later era.** Either the others went on after a vouch of their own and are lost, or theirs was a rival history that has been given up, and these disks are current.
+The disks and home's marks are the same in both, and the second story demands that the entry is kept.
+
 These were read from the code and not reproduced. The proof does not cover them, and in them too the entry is kept and the run is paused:
 
-- All of home's replicas that have the refusal are still opening, or have yet to apply it.
-- The old disk is vouched for by itself while the deposed leader is out of reach, and has no unconfirmed entry. The deposed leader then returns, and needs no vouch since it has not rebooted.
-- All voters answer, and most of their disks are old.
-- Some message is from a later era.
+- All voters answer, and most of their disks are old without knowing it, as after a reboot. The group then goes on without an operator, so nobody asks.
+- A majority of old disks has no unconfirmed entry and is vouched for, and the deposed leader returns before they have elected one of themselves. To refuse that, every vouch for disks that missed an election would need a recovery.
 
 A group of one that went on from an old disk without a vouch may be behind the marks of its own lost terms. If it then grows, a vouch for current disks can be refused until its term or its counter has passed those.

@@ -67,6 +67,23 @@ func (r *Replica) Holding() *Holding {
 	return h
 }
 
+// AnyUnapplied tells whether the log has a proposal that matches and is not applied. It changes nothing, and ends at an entry that it cannot read.
+func (r *Replica) AnyUnapplied(matches func(data []byte) bool) bool {
+	for next := r.applied.index + 1; r.log != nil && r.err == nil && next <= r.last().index; {
+		entries, err := r.log.Entries(next, r.last().index+1, maxApplyBytes)
+		if err != nil || len(entries) == 0 {
+			return false
+		}
+		for _, e := range entries {
+			if entry, err := ReadEntry(e); err == nil && matches(entry.Data) {
+				return true
+			}
+		}
+		next += uint64(len(entries))
+	}
+	return false
+}
+
 // isSuperseded is true from when the replica is told of a recovery until it hears of the table that this has made.
 func (r *Replica) isSuperseded() bool {
 	return r.cfg.Placement.GetRecoveries() > r.newestTable.GetRecoveries()

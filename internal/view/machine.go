@@ -15,6 +15,7 @@ package view
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
@@ -294,10 +295,22 @@ func (m *Machine) owns(slot, end uint32) *api.Error {
 // Counter is the last number that the partition has given out.
 func (m *Machine) Counter() uint64 { return m.tx.Last() }
 
+// Standpoint is how far a copy of another partition has come.
+type Standpoint = relay.Standpoint
+
 // HeardAfter is relay.HeardAfter.
-func (m *Machine) HeardAfter(from uint32, term, counter uint64) bool {
+func (m *Machine) HeardAfter(at Standpoint) bool {
 	m.tx.Enter("")
-	return relay.HeardAfter(m.tx, from, term, counter)
+	return relay.HeardAfter(m.tx, at)
+}
+
+// HasMessageAfter is HeardAfter for an entry that has not been applied. What cannot be decoded shows nothing.
+func HasMessageAfter(data []byte, at Standpoint) bool {
+	var entry viewpb.Entry
+	return entry.UnmarshalVTUnsafe(data) == nil && slices.ContainsFunc(entry.Relayed, func(data []byte) bool {
+		batch := new(viewpb.RelayBatch)
+		return batch.UnmarshalVTUnsafe(data) == nil && relay.SentAfter(batch, at)
+	})
 }
 
 // Unsent yields the outbox above a number, in order.

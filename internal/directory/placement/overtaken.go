@@ -1,6 +1,10 @@
 package placement
 
-import "keelson.dev/keelson/api"
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
 
 // Overtaken is the problem of a group that a vouch must not let go on.
 const Overtaken = "another partition has heard from a later leader than any replica that answers knows of, so writes are missing " +
@@ -13,8 +17,10 @@ type LogEnd struct {
 }
 
 // UnconfirmedEnds lists the groups in which a vouch would commit entries that a later leader may have replaced.
-// Each has an unproven replica and no leader, lacks a voter, and has unconfirmed entries in its best log.
-func UnconfirmedEnds(layout *api.Layout, statuses Statuses) []LogEnd {
+// Each has an unproven replica and no leader, and unconfirmed entries in its best log. It lacks a voter, or most of its disks are known to be old.
+//
+// With unseen, it also lists those of which no majority answers. A vouch for such a disk holds until a peer returns, which may have such entries.
+func UnconfirmedEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEnd {
 	var ends []LogEnd
 	s := newSurvey(layout, statuses)
 	for _, g := range s.groups {
@@ -28,7 +34,13 @@ func UnconfirmedEnds(layout *api.Layout, statuses Statuses) []LogEnd {
 				}
 			}
 		}
-		if newest, present, _ := g.countDisks(s); g.leader == nil && unproven && lacksVoter(newest, present) && best.Unconfirmed > 0 {
+		if g.leader != nil || !unproven {
+			continue
+		}
+		newest, present, sound := g.countDisks(s)
+		lacking := lacksVoter(newest, present)
+		mostlyOld := len(newest.Voters) > 1 && !isQuorum(sound, newest)
+		if best.Unconfirmed > 0 && (lacking || mostlyOld) || unseen && lacking && !isQuorum(present, newest) {
 			ends = append(ends, LogEnd{Partition: g.Id, Term: best.LastTerm, Counter: best.Counter})
 		}
 	}
@@ -44,4 +56,8 @@ func (statuses Statuses) MarkOvertaken(partition uint32) {
 			}
 		}
 	}
+}
+
+func (g *group) isOvertaken(s *survey) bool {
+	return slices.ContainsFunc(g.Hosts(), func(id uint32) bool { return s.nodes[id].replica(g.Id).GetProblem() == Overtaken })
 }

@@ -91,13 +91,17 @@ func (s *survey) assess(headless bool) (*api.Recovery, *api.Error) {
 // hasQuorum tells whether a group can go on without a recovery. It is the one test of that, for the status, a vouch and a recovery.
 //
 // It judges by the newest table that any replica knows. A voter counts even while its disk is unproven. One whose disk is known
-// to be old counts only if every voter is there, since nothing but their reports can bring it back.
+// to be old counts only if every voter is there, since nothing but their reports can bring it back. Those of an overtaken group never count.
 func (g *group) hasQuorum(s *survey) bool {
 	newest, counted, sound := g.countDisks(s)
 	if lacksVoter(newest, counted) {
 		counted = sound
 	}
-	return isMajority(counted, newest.GetVoters()) && (len(newest.OldVoters) == 0 || isMajority(counted, newest.OldVoters))
+	return isQuorum(counted, newest) && !g.isOvertaken(s)
+}
+
+func isQuorum(present []uint64, table *api.Holding) bool {
+	return isMajority(present, table.GetVoters()) && (len(table.OldVoters) == 0 || isMajority(present, table.OldVoters))
 }
 
 // countDisks gives the copy with the newest table, the members whose disks are there, and those of them that may be current.

@@ -33,7 +33,7 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 		return nil, err
 	}
 	layout := m.Layout()
-	statuses, _ := m.AskAllAndRecall(checkingLinks(ctx), layout)
+	statuses, _ := m.AskAllAndRecall(checkingLinks(ctx), layout, false)
 	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
 	status.Standstill = placement.Standstill(layout, statuses)
 	for _, node := range layout.Nodes {

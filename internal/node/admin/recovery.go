@@ -27,7 +27,7 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 			return nil, err
 		}
 	}
-	known, statuses, err := askUnderNewest(ctx, m)
+	known, statuses, err := askUnderNewest(ctx, m, false)
 	if err != nil {
 		return nil, err
 	}
@@ -63,10 +63,10 @@ func replaceLayout(current, expected, next *api.Layout) *api.Error {
 }
 
 // askUnderNewest asks every node, under the newest layout that any of them has.
-func askUnderNewest(ctx context.Context, m *member.Member) (*api.Layout, placement.Statuses, error) {
+func askUnderNewest(ctx context.Context, m *member.Member, toVouch bool) (*api.Layout, placement.Statuses, error) {
 	for {
 		layout := m.Layout()
-		statuses, _ := m.AskAllAndRecall(ctx, layout)
+		statuses, _ := m.AskAllAndRecall(ctx, layout, toVouch)
 		caughtUp := true
 		for _, status := range statuses {
 			caughtUp = caughtUp && (status.Error != "" || m.AwaitVersion(ctx, status.LayoutTimeline, status.LayoutVersion))

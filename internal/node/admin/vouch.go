@@ -28,7 +28,7 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
 		return nil, err
 	}
-	layout, statuses, err := askUnderNewest(ctx, m)
+	layout, statuses, err := askUnderNewest(ctx, m, true)
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/scrub"
 	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
 )
 
@@ -231,10 +232,13 @@ func (h *Hosted) NextTimer(ctx context.Context) (int64, error) {
 	return <-answer, nil
 }
 
-// HeardAfter is partition.Partition's. It is false while the replica is closed.
-func (h *Hosted) HeardAfter(ctx context.Context, from uint32, term, counter uint64) bool {
-	answer := make(chan bool, 1)
-	return h.call(ctx, func(l *loop) { answer <- l.partition.HeardAfter(from, term, counter) }) == nil && <-answer
+// HeardAfter is partition.Partition's. A replica that is still opening is pending, and one that has stopped or does not answer has heard nothing.
+func (h *Hosted) HeardAfter(ctx context.Context, at view.Standpoint) (heard, pending bool) {
+	var answer struct{ heard, pending bool } // A call that fails may yet run.
+	if err := h.call(ctx, func(l *loop) { answer.heard, answer.pending = l.partition.HeardAfter(at) }); err != nil {
+		return false, errors.Is(err, errStarting)
+	}
+	return answer.heard, answer.pending
 }
 
 // WillFork tells whether the replica has yet to make the new half that begins at a slot. It fails unless that answers at once.

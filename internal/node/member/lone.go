@@ -190,9 +190,9 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32, recalled bool) er
 			for _, h := range all {
 				h.AwaitStart(ctx) // Until then it does not show what it holds.
 			}
-			_, overtaken = m.AskAllAndRecall(ctx, m.Layout())
+			_, overtaken = m.AskAllAndRecall(ctx, m.Layout(), true)
 			if recalled = true; ctx.Err() != nil { // Silence that is only this request's end is no answer.
-				return ctx.Err()
+				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the nodes could not be asked in time, as when replicas are still opening: try again with a longer --timeout")
 			}
 		}
 		if i := slices.IndexFunc(overtaken, func(id uint32) bool { return hosted == m.Replicas.Get(id) }); i >= 0 {

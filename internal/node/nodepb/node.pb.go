@@ -495,7 +495,9 @@ type Standpoint struct {
 	// The term of its last entry.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The last number that its state has given out.
-	Counter       uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	Counter uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
+	// Messages from terms above this one do not count. With 0, all do.
+	UpToTerm      uint64 `protobuf:"varint,5,opt,name=up_to_term,json=upToTerm,proto3" json:"up_to_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,9 +560,18 @@ func (x *Standpoint) GetCounter() uint64 {
 	return 0
 }
 
+func (x *Standpoint) GetUpToTerm() uint64 {
+	if x != nil {
+		return x.UpToTerm
+	}
+	return 0
+}
+
 type Recollection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Overtaken     bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Overtaken bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// A replica is still opening, or has much to apply, so it may soon know more.
+	Pending       bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +609,13 @@ func (*Recollection) Descriptor() ([]byte, []int) {
 func (x *Recollection) GetOvertaken() bool {
 	if x != nil {
 		return x.Overtaken
+	}
+	return false
+}
+
+func (x *Recollection) GetPending() bool {
+	if x != nil {
+		return x.Pending
 	}
 	return false
 }
@@ -706,16 +724,19 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\rworst_sync_us\x18\x05 \x01(\x03R\vworstSyncUs\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\x12\x18\n" +
 	"\adetours\x18\x03 \x01(\rR\adetours\x12\x18\n" +
-	"\ayielded\x18\x04 \x01(\bR\ayielded\"w\n" +
+	"\ayielded\x18\x04 \x01(\bR\ayielded\"\x95\x01\n" +
 	"\n" +
 	"Standpoint\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x04R\acounter\",\n" +
+	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1c\n" +
+	"\n" +
+	"up_to_term\x18\x05 \x01(\x04R\bupToTerm\"F\n" +
 	"\fRecollection\x12\x1c\n" +
-	"\tovertaken\x18\x01 \x01(\bR\tovertaken\"v\n" +
+	"\tovertaken\x18\x01 \x01(\bR\tovertaken\x12\x18\n" +
+	"\apending\x18\x02 \x01(\bR\apending\"v\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +

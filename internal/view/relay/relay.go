@@ -18,6 +18,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/state"
@@ -94,20 +95,42 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 	return nil
 }
 
-// HeardAfter tells whether a message has been applied that a partition sent in a later term than term, with a number above counter.
+// Standpoint is how far a copy of a partition has come: the term of its last entry, and the last number that its state has given out.
+type Standpoint struct {
+	Partition     uint32
+	Term, Counter uint64
+	// Messages from terms above UpToTerm do not count. With 0, all do.
+	UpToTerm uint64
+}
+
+func (at Standpoint) isPassedBy(partition uint32, term, number uint64) bool {
+	return partition == at.Partition && term > at.Term && (at.UpToTerm == 0 || term <= at.UpToTerm) && number > at.Counter
+}
+
+// HeardAfter tells whether a message has been applied that a partition sent in a later term than a standpoint's, with a number above its counter.
 // The number leaves out the terms of a majority that an earlier recovery has given up, since the counter has leapt past theirs.
 //
 // A split counts as such a message once a batch of either half has come. The new half's own terms would prove nothing,
 // since they are later than the split's even if the old half has kept its leader.
-func HeardAfter(tx *state.Tx, partition uint32, term, counter uint64) bool {
-	for _, from := range []sender{sender(partition), splitOf(partition)} {
-		for _, value := range tx.Scan(inboxKey(tx, from, term+1), tx.BareKey(state.Inbox).Uint(uint64(from)).End()) {
-			if binary.BigEndian.Uint64(value) > counter {
+func HeardAfter(tx *state.Tx, at Standpoint) bool {
+	for _, from := range []sender{sender(at.Partition), splitOf(at.Partition)} {
+		end := tx.BareKey(state.Inbox).Uint(uint64(from)).End()
+		if at.UpToTerm != 0 {
+			end = inboxKey(tx, from, at.UpToTerm+1)
+		}
+		for _, value := range tx.Scan(inboxKey(tx, from, at.Term+1), end) {
+			if binary.BigEndian.Uint64(value) > at.Counter {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// SentAfter is HeardAfter for a batch that has not been applied. It need never be, since a batch is sent only from committed entries.
+func SentAfter(batch *viewpb.RelayBatch, at Standpoint) bool {
+	return slices.ContainsFunc(batch.Messages, func(m *viewpb.RelayMessage) bool { return at.isPassedBy(m.From, m.Term, m.Number) }) ||
+		slices.ContainsFunc(batch.Splits, func(s *viewpb.SplitPoint) bool { return at.isPassedBy(s.Partition, s.Term, s.Number) })
 }
 
 // sender is whose marks a row of the inbox has: a partition's id, or splitOf that.

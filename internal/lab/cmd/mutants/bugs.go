@@ -112,7 +112,7 @@ var bugs = []bug{
 		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
 	{"split-overtakes-no-heir", []edit{
-		{"internal/view/relay/relay.go", "{sender(partition), splitOf(partition)}", "{sender(partition)}"},
+		{"internal/view/relay/relay.go", "{sender(at.Partition), splitOf(at.Partition)}", "{sender(at.Partition)}"},
 	}},
 	{"leader-proposes-at-once", []edit{
 		{"internal/replica/lead.go", "r.clock.heard && r.applied == r.last() {", "r.clock.heard {"},
