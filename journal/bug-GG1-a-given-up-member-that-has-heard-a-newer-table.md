@@ -31,7 +31,14 @@ Whoever is judged now would have been judged before, had the leader heard its ca
 
 None in speed, format or protocol.
 
-## What is left
+## Removing the drained node (lead 63)
 
-`cluster status` and `cluster remove` do not know of a replica that runs again on a drained node. If that node is removed before the group has moved anew, the group can need `cluster recover`.
-So after a vouch, let `cluster wait` succeed before removing a node.
+`cluster remove` went by the layout alone, in which such a node holds nothing. On whole nodes it was removed at once, and the group that needed its vote then had no leader with all nodes up.
+
+The controller now also waits until no group's newest table of members has a voter on the node, and the status names the group. `TestANodeIsNotRemovedWhileAVouchedGroupNeedsItsVote` fails without that. It has only the planner.
+The story on whole nodes was run again by hand: the node stayed until the group had moved anew, and was then removed.
+
+**Cost.** A removal can take one more survey of the nodes, which is about two seconds.
+
+**What is left.** The controller knows only the tables of hosts that answer. If every host with the vouched history is down, the node is still removed, and the group can need `cluster recover`.
+`cluster drain` still counts such a node as empty, so after a vouch, let `cluster wait` succeed before stopping a drained node.

@@ -66,6 +66,7 @@ Testers left these later, mostly from reading the fixes.
 | 60 | `cluster remove ADDRESS` and the `--force` check of `cluster replicas` trust one node's layout, which may be stale. | Both reproduced, and [fixed](bug-L60-changes-judged-by-a-stale-layout.md). |
 | 61 | `cluster recover` ignores known damage when it picks an heir. | Reproduced, and [fixed](bug-L61-a-damaged-heir.md) for a tie. A damaged copy that has more is still the heir, and the report says that it is damaged. |
 | 62 | The link check of `cluster wait` never passes above about 330 ms of round trip. | True, and no bug of the check: Raft's own dial has the same second for the same three round trips of TLS. With delays that stood for 250 and 310 ms the wait passed, also after a restart. With 360 ms it named a link, and a node that was restarted all the same could not rejoin its group. docs/limits.md now has that limit. |
+| 63 | `cluster remove` does not know of a replica that runs again after a vouch, so removing its node just then stops the group until a recovery (GG1). | Reproduced, and [fixed](bug-GG1-a-given-up-member-that-has-heard-a-newer-table.md#removing-the-drained-node-lead-63). |
 | 64 | A group that is sent back to a stream's first record stops for good if retention removes that record before its next read (W5). | Reproduced with a proxy, and [fixed](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) in both SDKs. |
 | 65 | `keelson stream read` advises only `--epoch`, and prints no provenance, so a script that follows it meets the known issue W5. | Real, and [fixed](bug-L65-stream-read-names-no-provenance.md). |
 | 66 | While the counter is at or beyond its mark, a deposed leader's numbers can meet a later one's: if it gives out over 250,000, or its first entry is stamped later (W5b). | Both real, and [fixed](bug-W5b-no-step-beyond-the-mark.md#two-more-ways-to-the-same-numbers-lead-66). The bound on a tail counts only effects. |
@@ -78,7 +79,6 @@ These come from reading the latest fixes, and have not been tried yet.
 
 | lead | the suspicion |
 |---|---|
-| 63 | `cluster remove` does not know of a replica that runs again after a vouch, so removing its node just then stops the group until a recovery (GG1). |
 | 68 | Any flush puts off the turn that ends a wait between nodes, so light writes could keep such a wait going. Two tries did not reach it (L25). |
 | 69 | A hung replica's queue still counts against its namespace's bound on the node (L25). |
 | 70 | A follower that asks for the lead and the balancer could trade it, where only the controller reaches the leader (CC2). |

@@ -192,12 +192,12 @@ func (r *round) move(g *group, why string, from, to []*node) {
 	r.change("%v moves %s: %s", g, g.course(), why)
 }
 
-// retire takes the nodes that are being removed out of the layout, once no partition names them.
+// retire takes the nodes that are being removed out of the layout, once no partition names them or counts on their votes.
 func (r *round) retire() {
 	held := r.holdings()
 	var keys []string
 	r.layout.Nodes = slices.DeleteFunc(r.layout.Nodes, func(n *api.Node) bool {
-		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0
+		gone := n.Duty == api.Duty_DUTY_REMOVE && len(held[n.Id]) == 0 && r.countingOn(n.Id) == nil
 		if gone {
 			r.change("node %d is removed", n.Id)
 			keys = append(keys, n.Keys...)
@@ -205,6 +205,17 @@ func (r *round) retire() {
 		return gone
 	})
 	r.revoke(keys)
+}
+
+// countingOn is a group whose newest table has a voter on a node, or nil. The layout need not show that, if a vouch has given up a move.
+func (s *survey) countingOn(id uint32) *group {
+	isThere := func(member uint64) bool { return uint32(member) == id } // A member's id ends in its node's.
+	for _, g := range s.groups {
+		if newest, _, _ := g.countDisks(s); slices.ContainsFunc(slices.Concat(newest.GetVoters(), newest.GetOldVoters()), isThere) {
+			return g
+		}
+	}
+	return nil
 }
 
 // holdings are the groups that still name each node which is not wanted.

@@ -46,7 +46,13 @@ func Operations(layout *api.Layout, statuses Statuses) (operations []*api.Operat
 	for _, n := range layout.Nodes {
 		if groups := held[n.Id]; len(groups) > 0 || n.Duty == api.Duty_DUTY_REMOVE {
 			kind := map[api.Duty]string{api.Duty_DUTY_HOST: "replace", api.Duty_DUTY_DRAIN: "drain", api.Duty_DUTY_REMOVE: "remove"}[n.Duty]
-			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), s.waitingOf(groups, shortage))
+			waiting := s.waitingOf(groups, shortage)
+			if len(groups) == 0 {
+				if g := s.countingOn(n.Id); g != nil {
+					waiting = fmt.Sprintf("%v to do without its vote, as after a vouch that gave up a move: keep the node running", g)
+				}
+			}
+			list(kind, n.Id, fmt.Sprint("replicas to go: ", len(groups)), waiting)
 		}
 	}
 	resized := slices.DeleteFunc(slices.Clone(s.groups), func(g *group) bool { return len(g.Nodes) == int(layout.Replicas) && !g.Resizing })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -195,5 +196,28 @@ func TestTheLayoutRecordsHowFarEachHeirLeaps(t *testing.T) {
 		if outcome := r.outcome(); p.LeaptBeforeMs != c.before || p.LeaptMs != c.leapt {
 			t.Fatalf("%+v: the layout has %d and %d after %s", c, p.LeaptBeforeMs, p.LeaptMs, outcome)
 		}
+	}
+}
+
+// The layout has moved partition 1 away from node 3, but a vouch has given that move up, and its history still counts on node 3.
+func TestANodeIsNotRemovedWhileAVouchedGroupNeedsItsVote(t *testing.T) {
+	r := newRuin()
+	r.layout.Replicas, r.layout.Settings, r.layout.Partitions[0].Nodes = 3, new(api.Settings), []uint32{2, 4, 5}
+	r.layout.Nodes[2].Duty = api.Duty_DUTY_REMOVE
+	r.replica(4).Holding = &api.Holding{LastIndex: 100, Table: 3, Voters: []uint64{2, 4, 5}}
+	r.replica(5).Holding = &api.Holding{LastIndex: 100, Table: 1, TableEra: 1, Voters: []uint64{2, 1<<32 | 3, 5}}
+	removes := func() bool {
+		next := new(placement.Planner).Decide(r.layout, r.statuses, time.Second).Layout
+		return next != nil && next.Removed(3)
+	}
+	if removes() {
+		t.Error("the node is removed")
+	}
+	if wait := placement.Operations(r.layout, r.statuses)[0].Waiting; !strings.Contains(wait, "partition 1") {
+		t.Errorf("the removal waits for %s", wait)
+	}
+	r.replica(5).Holding.Voters = []uint64{2, 4, 5}
+	if !removes() {
+		t.Error("the node stays, though the group has moved anew")
 	}
 }
