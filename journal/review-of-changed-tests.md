@@ -78,5 +78,6 @@ A name without a folder is in the folder of the one before it.
 ## What the stricter checks showed
 
 - Each node that is vouched for may begin an era of its own. In one seed a partition had two, 0.9 s apart, and a run that began between them was held. So 4 counts nodes.
-- `TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise` plays seeds 1 to 4, and seed 5 now ends without progress. A node loses power before the leader has had the rival rebuilt, and the group then waits for an operator.
-  That is a [stated cost](bug-R5c-two-vouches-make-rival-histories.md) of the fix for R5c, and the story has no such operator. It was left as it is, so a change that shifts its seeds can bring that wait into the first four.
+- `TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise` plays seeds 1 to 4, and seed 5 ended without progress. A node loses power before the leader has had the rival rebuilt, and the group then waits for an operator.
+  That is a [stated cost](bug-R5c-two-vouches-make-rival-histories.md) of the fix for R5c, and the story had no such operator. So the story was wrong: a rival counts as silent, and a rebooted replica waits for a silent peer unless the others are a majority.
+  The story now has the runbook's operator, who acts only if an unproven replica says that a peer has another history once the faults are over. That vouch must lose nothing. Seeds 1 to 24 pass, and `TestARebootBesideARivalBreaksNoPromise` plays seed 5.

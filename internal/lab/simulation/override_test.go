@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -21,7 +23,11 @@ var overrides = flag.Uint64("overrides", 4, "how many seeds, from the first, eac
 
 // What an operator gives up is written before the load begins, and is in no record. All that follows is under every promise.
 func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
-	for seed := *first; seed < *first+*overrides; seed++ {
+	playOverrideAt(t, *first, *overrides, override)
+}
+
+func playOverrideAt(t *testing.T, from, seeds uint64, override func(n *nemesis) (comeBack func())) {
+	for seed := from; seed < from+seeds; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		log := io.Discard
 		if *overrides == 1 {
@@ -43,6 +49,7 @@ func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
 				n.strike(pick(c, []fault{{"kill", (*nemesis).kill}, {"pause", (*nemesis).pause}, {"cut from its peers", (*nemesis).isolate}}), n.someServer())
 			}
 			n.Run(longestFault)
+			n.endRivalry()
 			c.windDown()
 			c.audit()
 		})
@@ -50,6 +57,34 @@ func playOverride(t *testing.T, override func(n *nemesis) (comeBack func())) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// endRivalry is the operator of docs/operations.md. A rival counts as silent, so a replica that reboots before the rival is rebuilt
+// waits for it, as it would for a dead node. The operator acts only if a replica asks for that, and the vouch must lose nothing.
+func (n *nemesis) endRivalry() {
+	var rival uint32
+	var waiting, stalled []uint32
+	for _, p := range n.layout.DataPartitions() {
+		for _, id := range p.Nodes {
+			h := n.replica(id, p.Id)
+			if h == nil || n.leader(p.Id) != nil {
+				continue
+			}
+			s, overridden := h.partition.Status(), n.groups[p.Id].overridden
+			if s.Member != overridden && s.Role == replica.RoleUnproven && strings.Contains(s.Waiting, "another history") {
+				rival, waiting, stalled = replica.NodeID(overridden), append(waiting, id), append(stalled, p.Id)
+			}
+		}
+	}
+	if rival == 0 {
+		return
+	}
+	n.note("the operator stops node %d, which has another history", rival)
+	n.keepDown(rival)
+	slices.Sort(waiting)
+	n.vouchFor(slices.Compact(waiting)...)
+	n.awaitCommits(stalled...)
+	n.revive(rival)
 }
 
 func (n *nemesis) vouchFor(nodes ...uint32) {
@@ -64,15 +99,22 @@ func (t *task) putUnrecorded() {
 }
 
 // An old disk and a lagging one go on after a vouch. The silent node has more entries, and in some seeds a later term.
-func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) { playVouchForAnOldDisk(t, false) }
+func TestANodeThatWasSilentAtAVouchBreaksNoPromise(t *testing.T) {
+	playOverride(t, vouchForAnOldDisk(false))
+}
 
 // The same, but what is given up began with a vouch too, while the clocks were two minutes ahead.
 func TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise(t *testing.T) {
-	playVouchForAnOldDisk(t, true)
+	playOverride(t, vouchForAnOldDisk(true))
 }
 
-func playVouchForAnOldDisk(t *testing.T, twice bool) {
-	playOverride(t, func(n *nemesis) func() {
+// At this seed a node loses power before the rival has been rebuilt, and so the group needs the operator again.
+func TestARebootBesideARivalBreaksNoPromise(t *testing.T) {
+	playOverrideAt(t, 5, 1, vouchForAnOldDisk(true))
+}
+
+func vouchForAnOldDisk(twice bool) func(*nemesis) func() {
+	return func(n *nemesis) func() {
 		order := n.Rand.Perm(3)
 		silent, old, lagging := uint32(order[0]+1), uint32(order[1]+1), uint32(order[2]+1)
 		backup := n.Node(old).CopyDisk()
@@ -130,7 +172,7 @@ func playVouchForAnOldDisk(t *testing.T, twice bool) {
 			n.start(silent)
 			n.checkUncounted()
 		}
-	})
+	}
 }
 
 // checkUncounted keeps watching that no leader of partition 1 takes the overridden member for one that has its entries.
