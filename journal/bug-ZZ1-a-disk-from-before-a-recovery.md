@@ -37,3 +37,8 @@ That is also lead 52, for the shown index. A clock that is behind the state has 
 
 The proof does not cover two *different* disks from after a leap by a wrong clock. While their numbers are beyond the mark, each gains only the time since its own last entry, so the newer disk can get the lower numbers.
 To order them, a partition would have to stay ahead of the time for good. Disks from before that leap would then be unsafe for good too, where now they are safe once the time has caught up.
+`TestANewerDiskFromAfterALeapByAFastClockGivesOutNoLowerNumber` shows it (ZZ1b), and is expected to fail.
+
+A middle way was worked out, and not built. All disks from after such a leap would share a second mark, which starts at the leap's number and rises a little slower than the time, so that the time does catch up.
+That orders them. But later leaps would then go further than the layout records, for ten times as long if the mark rises at nine tenths. An heir that had missed those recoveries could give out their numbers again,
+even though the directory was never put back, and today that is safe. It would trade one wrong answer for another.
