@@ -19,5 +19,5 @@ Found by a second reader of the fix for [F8](bug-F7-F8-a-large-answer-on-a-narro
 So in both SDKs a client now doubles that patience whenever it has run out, for the slow answers that begin within the next minute. Links that fall silent together double it once. `TestALargeAnswerArrivesOverALinkThatStallsForSeconds` does not end without that.
 The cost is that a second node which stops in the middle of an answer within that minute is left after 6 s, a third after 12 s, and so on.
 
-**Still open.** If the link stands still in the other direction too, it is the node that hangs up: after 1.4 s without a ping, or 8.4 s if the client pings slowly, as TypeScript does. `TestALargeAnswerArrivesOverALinkThatStallsInBothDirections` is expected to fail.
+**Still open.** If the link stands still in the other direction too, it is the node that hangs up: after 1.4 s without a ping, or 2.6 s if the client pings slowly, as TypeScript does. `TestALargeAnswerArrivesOverALinkThatStallsInBothDirections` is expected to fail.
 No code was tried for that. The client would have to ask for more patience, which the protocol has no word for, and the node would hold a dead client's requests for that much longer.

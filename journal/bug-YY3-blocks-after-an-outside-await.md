@@ -30,6 +30,8 @@ It tries with them first, since a preload may be what finds the SDK's modules. I
 The second start needs a turn of the loop, so with such a preload and a lease of 3 s or more, the first long turn is not covered.
 
 **A member that is stopped while the thread cannot connect (lead 72).** A member leaves only once the thread has nothing more to send for it, since a later sync would join anew. A thread that cannot connect tries for a whole lease, so the last positions were never saved, and their records were handled again.
-The member now first saves its positions and gives up its streams on its own connection, with a sync that says that it is stopping. `TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect` fails without that. It withholds the thread's errand, and the first sighting was not run again.
+The member now first saves its positions and gives up its streams on its own connection, with a sync that says that it is stopping. `TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect` fails without that. It withholds the thread's errand.
+A tester found the same cause (OO6) on a real node that had run out of file descriptors. After a turn of 1.2 s there, the position was saved in two runs of two with the fix, and in none without.
+After a turn of 4 s the records are still handled again. The node hangs up after 2.6 s of silence, and takes no new connection, so the member is cut off and can save nothing. The protocol's page had given that time as 8.4 s, and is corrected.
 
 **What no hook can mend.** A single long block cannot be told from a process that hangs, whose lease must end. A bundle without the file is a wrong installation, which the SDK's README warns of. The split of a lease and the slow start of the thread were not reproduced. Each costs a lease, and the holder is fenced.

@@ -81,7 +81,7 @@ export function parseAddr(addr: string): { host: string; port: number } {
  * One connection to one node. All that is sent in one turn of the event loop leaves in one write.
  *
  * Silence is counted in beats, not measured on a clock, so a time in which this process was paused or busy counts as one.
- * Our own pings are always slow ones: the node then waits eight seconds for a blocked event loop, in place of one and a half.
+ * Our own pings are always slow ones: the node then waits 2.6 s for a blocked event loop, in place of 1.4 s.
  */
 export class Link {
   /** The node's first message. */
