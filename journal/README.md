@@ -237,7 +237,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [K17](bug-K17-long-away.md) | A node that had missed 1,024 changes of tokens never caught up. |
 | [K18](bug-K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
 | [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
-| [KK1](bug-KK1-narrow-links-and-a-node-down.md) | With a node down, a large write on narrow links still deposes leader after leader. |
+| [KK1](bug-KK1-narrow-links-and-a-node-down.md) | With a node down, a large write on narrow links still deposed leader after leader. |
 | [L25](bug-L25-write-buffers-of-many-partitions.md) | Replicas' write buffers had no bound for the node. |
 | [L26](bug-L26-a-removed-nodes-key-is-revoked.md) | The certificate of a removed node kept all its rights. |
 | [L27](bug-L27-an-idle-table-is-compacted.md) | An idle store kept the room of deleted values. |

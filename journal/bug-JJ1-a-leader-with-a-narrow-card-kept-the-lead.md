@@ -11,4 +11,4 @@ Found by a tester of the fix for AA2, which caused it, on real processes.
 **Test.** `TestALeaderWhoseOwnLinksAreNarrowIsDeposedAtOnce`. AA2's test demanded that the first leader stays, which is this bug. It now demands the same of the second, with the same limits.
 
 **Cost.** Where all links are narrow, large entries cost an election every 30 s. With 25 Mbit/s, each append of 4 MB still succeeded. With 10 Mbit/s, the one that met the first election was not answered within 30 s, in five runs of five.
-Its entry committed, but the client had by then sent a copy, and heeds only the answer to its last. By reading, that ends once its patience, which doubles up to 20 s, outlasts the copies ahead of it.
+Its entry committed, but the client had by then sent a copy, and heeds only the answer to its last. By reading, that ends once its patience, which doubles up to 20 s, outlasts the copies ahead of it. [KK1](bug-KK1-narrow-links-and-a-node-down.md) has a second cause, and later numbers.

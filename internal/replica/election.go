@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 // hurryTicks separates the turns of members that hurry an election, so that they do not split the vote.
@@ -81,6 +83,9 @@ func (r *Replica) Unreachable(node NodeID) {
 	for _, m := range r.members.List {
 		if nodeOf(m.Id) == node {
 			r.raft.ReportUnreachable(m.Id)
+			if p := r.peer(m.Id); p != nil {
+				p.probe = largeAppend{}
+			}
 		} else if !m.Learner && m.Id < r.home.member {
 			rank++
 		}
@@ -99,9 +104,10 @@ func (r *Replica) Unreachable(node NodeID) {
 const slowLeaderMemory = 30 * time.Second
 
 // Arriving reports that more has come of a large message from a node. If that node leads, its heartbeats
-// wait behind the message, so this stands in for them and for their answers. It confirms no read, and no entry.
+// wait behind the message, so this stands in for their answers. It confirms no read, and no entry.
 //
-// It does so only if another leader has lately been slow too. Otherwise the narrow links may be this leader's own, and an election is the cure.
+// It also stands in for the heartbeats, but only if another leader has lately been slow too. Otherwise the narrow links may be this
+// leader's own, and an election is the cure. The follower is then impatient, and the leader heeds it only if no election could help.
 func (r *Replica) Arriving(node NodeID) {
 	// A snapshot's chunks prove nothing, since they also come from a node that has ceased to lead.
 	if r.err != nil || r.muted() || r.incoming != nil {
@@ -109,7 +115,16 @@ func (r *Replica) Arriving(node NodeID) {
 	}
 	defer r.catch()
 	s := r.raft.BasicStatus()
-	if s.RaftState != raft.StateFollower || s.Lead == raft.None || nodeOf(s.Lead) != node {
+	if s.Lead == raft.None {
+		// This replica has given up on the sender, or has yet to hear that it leads.
+		for _, p := range r.peers {
+			if nodeOf(p.id) == node {
+				r.sendSignOfLife(p.id, s.GetTerm(), false)
+			}
+		}
+		return
+	}
+	if s.RaftState != raft.StateFollower || nodeOf(s.Lead) != node {
 		return
 	}
 	r.wake()
@@ -117,13 +132,51 @@ func (r *Replica) Arriving(node NodeID) {
 	if e.slowLeader != node {
 		e.slowLeader, e.formerSlowAt = node, e.slowAt
 	}
-	if e.slowAt = now; e.formerSlowAt == 0 || now > e.formerSlowAt+slowLeaderMemory {
-		return
+	e.slowAt = now
+	patient := e.formerSlowAt != 0 && now <= e.formerSlowAt+slowLeaderMemory
+	if patient {
+		e.leaderSeen, e.arrivingUntil = r.ticks, r.ticks+electionTicks/2
 	}
-	e.leaderSeen, e.arrivingUntil = r.ticks, r.ticks+electionTicks/2
-	// Raft takes a refusal at index 0 for a stale one, and notes only that its sender lives.
-	// The answer to a heartbeat would make a leader that is probing send the large message again.
-	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.home.member, To: &s.Lead, Term: new(s.GetTerm()), Reject: new(true)})
+	r.sendSignOfLife(s.Lead, s.GetTerm(), patient)
+}
+
+// impatientHint marks the sign of life of a replica whose clock runs on.
+const impatientHint = 1
+
+// sendSignOfLife sends a refusal at index 0. Raft takes it for a stale one, and notes only that its sender lives.
+// The answer to a heartbeat would make a leader that is probing send its large message again.
+func (r *Replica) sendSignOfLife(to, term uint64, patient bool) {
+	m := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.home.member, To: &to, Term: &term, Reject: new(true)}
+	if !patient {
+		m.RejectHint = new(uint64(impatientHint))
+	}
+	r.sendRaft(m)
+}
+
+func isImpatient(w *replicapb.Raft) bool {
+	return raftpb.MessageType(w.Type) == raftpb.MsgAppResp && w.Reject && w.Index == 0 && w.RejectHint == impatientHint
+}
+
+// heedsImpatient takes an impatient sign of life. It counts only for a leader without which no majority answers, since any
+// other leader would need that one's links too. Otherwise the leader steps down as if it had heard nothing.
+func (r *Replica) heedsImpatient(w *replicapb.Raft) bool {
+	if r.soft.RaftState != raft.StateLeader || w.Term != r.term {
+		return false
+	}
+	voters, answering := 1, 0
+	for _, p := range r.peers {
+		if p.id == w.From {
+			p.impatientAt = r.ticks
+		}
+		if p.learner {
+			continue
+		}
+		voters++
+		if r.ticks-max(p.heardAt, p.impatientAt) < electionTicks/2 {
+			answering++
+		}
+	}
+	return answering <= voters/2
 }
 
 // awaitsMessage stops Raft's clock while a large message of the leader keeps coming.

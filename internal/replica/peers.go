@@ -17,7 +17,10 @@ type peer struct {
 	learner  bool
 	pursuit  pursuit
 	appends  []*replicapb.Raft // held back by sendAppends; Raft's flow control bounds them
+	probe    largeAppend
 	snapshot *outgoing
+	// impatientAt is the tick of its last impatient sign of life, which heardAt may leave out.
+	impatientAt int64
 	// snapshotBytes is the size of the last that was made for it, until it has caught up.
 	snapshotBytes int64
 }

@@ -99,3 +99,31 @@ func TestALearnerThatTrailsByManySecondsGetsNoVote(t *testing.T) {
 		t.Fatal("it has taken the seat of a sound voter")
 	}
 }
+
+// A follower that returns is probed. It answers each heartbeat at once, and the append only when that is synced.
+func TestALargeAppendIsRepeatedOnlyIfItIsLost(t *testing.T) {
+	for lost := range 3 {
+		g := newGroup(t, 1, 3)
+		g.write(1)
+		g.settle()
+		g.kill(3)
+		g.padding = 1 << 20
+		g.write(1)
+		g.Run(time.Second) // What was on its way to node 3 is lost.
+		sent := 0
+		g.watch(func(_, to uint32, m *replicapb.Message) bool {
+			if to != 3 || m.SizeVT() < 1<<20 {
+				return false
+			}
+			sent++
+			return sent <= lost
+		})
+		g.start(3)
+		g.Run(time.Millisecond)
+		g.procs[3].slowLog = 300 * time.Millisecond
+		g.await("node 3 to catch up", func() bool { return g.procs[3].count == g.procs[1].count })
+		if sent != lost+1 {
+			t.Errorf("the entry was sent %d times, of which %d were lost", sent, lost)
+		}
+	}
+}

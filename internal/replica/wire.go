@@ -40,6 +40,9 @@ func (r *Replica) receiveRaft(from NodeID, w *replicapb.Raft) {
 		p.heardAt, p.applied, p.knows = r.ticks, w.Applied, w.Knows
 		if raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
 			r.timeAck(p, w)
+			if w.Index != 0 { // A sign of life answers no append.
+				p.probe = largeAppend{}
+			}
 		}
 	}
 	r.step(fromWire(w))
@@ -54,6 +57,8 @@ func (r *Replica) ignores(w *replicapb.Raft) bool {
 		return !r.mayCampaign()
 	case raftpb.MsgApp:
 		return len(w.Entries) > 0 && r.backlogged()
+	case raftpb.MsgAppResp:
+		return isImpatient(w) && !r.heedsImpatient(w)
 	}
 	return false
 }
@@ -91,13 +96,48 @@ func (r *Replica) sendRaft(m *raftpb.Message) {
 	case raftpb.MsgAppResp:
 		w.SyncingUs, w.StalledUs = uint32(r.timing.held.Syncing.Microseconds()), uint32(r.timing.held.Stalled.Microseconds())
 	case raftpb.MsgApp:
-		if p := r.peer(w.To); p != nil {
+		if p := r.peer(w.To); p != nil && !p.probe.repeatsTooSoon(w, r.ticks) {
 			p.appends = append(slices.DeleteFunc(p.appends, isEmpty), w)
 			r.sendAppends(p, false)
 		}
 		return
 	}
 	r.send(nodeOf(w.To), &replicapb.Message{Raft: w})
+}
+
+// repeatAfterHeartbeats is how long a follower may answer heartbeats, and not a large append, before that is taken for lost.
+const repeatAfterHeartbeats = 5
+
+// largeAppend is the last one that went to a peer, until the peer answers an append or its connection breaks.
+//
+// While Raft probes, it repeats its append for each heartbeat that is answered. On a narrow link, dozens of those wait
+// behind a large append, and are answered together before it is synced. Their copies would fill the link for minutes.
+type largeAppend struct {
+	term, index uint64
+	// Raft has repeated it in so many intervals between heartbeats, and last in this one.
+	repeats, interval int64
+}
+
+// repeatsTooSoon is true of an append that is better lost. Raft makes it again at the next answer to a heartbeat.
+func (a *largeAppend) repeatsTooSoon(w *replicapb.Raft, ticks int64) bool {
+	bytes := 0
+	for _, e := range w.Entries {
+		bytes += len(e.Data)
+	}
+	if bytes <= catchUpAppendBytes {
+		return false
+	}
+	interval := ticks / heartbeatTicks
+	if w.Term == a.term && w.Index == a.index {
+		if interval != a.interval {
+			a.repeats, a.interval = a.repeats+1, interval
+		}
+		if a.repeats < repeatAfterHeartbeats {
+			return true
+		}
+	}
+	*a = largeAppend{term: w.Term, index: w.Index, interval: interval}
+	return false
 }
 
 func isEmpty(w *replicapb.Raft) bool { return len(w.Entries) == 0 }

@@ -143,3 +143,51 @@ func TestALeaderWhoseOwnLinksAreNarrowIsDeposedAtOnce(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// No other leader could do without this one's links. They stay narrow throughout.
+func TestALargeEntryOnNarrowLinksCommitsWhileANodeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pauses [3]atomic.Int64
+		g := startNarrowGroup(t, &pauses)
+		g.put(1, 1, nil)
+		time.Sleep(time.Second)
+		g.replicas[(slices.Index(g.replicas, g.leader())+1)%3].Close()
+		for i := range pauses {
+			pauses[i].Store(int64(60 * time.Millisecond))
+		}
+		for range 3 {
+			before, began := g.elections(), time.Now()
+			g.put(1, 1<<20, nil)
+			if took := time.Since(began); g.elections() != before || took < 3*time.Second || took >= 5*time.Second {
+				t.Errorf("the write ended after %v and %d elections", took, g.elections()-before)
+				break
+			}
+		}
+		for i := range pauses {
+			pauses[i].Store(0)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
+// Each entry takes 0.8 s. Both followers' random time-outs are longer than that in about half of the groups, so the leader must step down.
+func TestALeaderWhoseOwnLinksAreNarrowStepsDownThoughNoFollowerTimesOut(t *testing.T) {
+	for range 8 {
+		synctest.Test(t, func(t *testing.T) {
+			var pauses [3]atomic.Int64
+			g := startNarrowGroup(t, &pauses)
+			g.put(1, 1, nil)
+			time.Sleep(time.Second)
+			deposed, pause := g.logged("no longer leading"), &pauses[slices.Index(g.replicas, g.leader())]
+			pause.Store(int64(62 * time.Millisecond))
+			for i := 0; i < 20 && g.logged("no longer leading") == deposed; i++ {
+				g.put(1, 216<<10, nil)
+			}
+			if g.logged("no longer leading") == deposed {
+				t.Error("it still leads after 20 entries")
+			}
+			pause.Store(0)
+			time.Sleep(time.Second)
+		})
+	}
+}
