@@ -52,3 +52,10 @@ A flush of over 256 KiB syncs Pebble's manifest once more. A node with many busy
 ## Relatives
 
 A flood from many namespaces has only the queues' older bounds, and was not run. Nor was one of small commands that each write much, such as forks, over many partitions: only the bounds on changes hold for that.
+
+Two more came from reading the fix. Neither was seen on real processes.
+
+- **Lead 68.** Any flush put off the entry that is admitted without room. Light writes flush all the time, so nodes that waited for each other would have gone on waiting. A turn now comes 4 s after the last, whatever flushes end.
+  `TestTheFlushesOfLightWritesDoNotPutOffATurnForEver` had no turn without that.
+- **Lead 69.** The queue of a hung replica counted against its namespace's 80 MiB, so three full ones shut that namespace's large commands out of the node's other partitions. It is now left out once the loop has not turned for 2 s,
+  and still counts against the 256 MiB of all queues. The test is `TestAHungReplicasQueueDoesNotShutItsNamespaceOutOfOthers`.

@@ -25,6 +25,8 @@ const (
 	// Leaders then still come to the point at which they notice the stall, and hand over.
 	stallTime         = 2 * time.Second
 	admitAtLeastEvery = 100 * time.Millisecond
+	// Whatever flushes end, a turn comes longestStall after the last.
+	longestStall = 2 * stallTime
 	// namespaceQueuedBytes is for the heavy commands of one namespace in all queues. It is more than one queue takes.
 	namespaceQueuedBytes = 80 << 20
 	// A namespace with up to modestBytes of those does not wait behind all the others.
@@ -44,6 +46,8 @@ type admission struct {
 	line  []*writer
 	// overdueAt is when an entry is admitted without room.
 	overdueAt time.Duration
+	// turnAt is when a writer last took its turn.
+	turnAt time.Duration
 	// modestNext says that the next turn is for a modest writer, if one waits. Every other one is.
 	modestNext bool
 	// queued is the sum of the writers'.
@@ -56,8 +60,10 @@ type writer struct {
 	// counted is what it has of admission.bytes. It changes only under the lock.
 	counted atomic.Int64
 
-	// queued has its heavy commands, by namespace. Only its own loop uses it.
+	// queued has its heavy commands, by namespace. Only its own loop changes it, under the lock.
 	queued map[string]int
+	// hung says that those are left out of admission.queued. It changes only under the lock.
+	hung atomic.Bool
 
 	wants                     int
 	waiting, admitted, modest bool
@@ -107,7 +113,7 @@ func (a *admission) mayQueue(namespace string) bool {
 
 // countQueued notes which heavy commands w has in its queue.
 func (a *admission) countQueued(w *writer, queued map[string]int) {
-	if maps.Equal(w.queued, queued) {
+	if !w.hung.Load() && maps.Equal(w.queued, queued) {
 		return
 	}
 	a.mu.Lock()
@@ -115,15 +121,32 @@ func (a *admission) countQueued(w *writer, queued map[string]int) {
 	if a.queued == nil {
 		a.queued = map[string]int{}
 	}
-	for namespace, bytes := range w.queued {
-		if a.queued[namespace] -= bytes; a.queued[namespace] == 0 {
-			delete(a.queued, namespace)
-		}
-	}
+	a.discount(w)
+	w.hung.Store(false)
 	w.queued, w.modest = maps.Clone(queued), false
 	for namespace, bytes := range queued {
 		a.queued[namespace] += bytes
 		w.modest = w.modest || a.queued[namespace] <= modestBytes
+	}
+}
+
+// noteHung stops counting w's queue until its loop turns again. That queue cannot drain, and would shut its namespaces out
+// of the node's other partitions. It still counts against nodeQueuedBytes.
+func (a *admission) noteHung(w *writer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.discount(w)
+	w.hung.Store(true)
+}
+
+func (a *admission) discount(w *writer) {
+	if w.hung.Load() {
+		return
+	}
+	for namespace, bytes := range w.queued {
+		if a.queued[namespace] -= bytes; a.queued[namespace] == 0 {
+			delete(a.queued, namespace)
+		}
 	}
 }
 
@@ -146,7 +169,7 @@ func (a *admission) admit(w *writer, bytes int, now time.Duration) bool {
 		collector.Tighten()
 		return false
 	}
-	w.admitted = false
+	w.admitted, a.turnAt = false, now
 	return true
 }
 
@@ -177,10 +200,11 @@ func (a *admission) count(w *writer, bytes int) {
 	a.fill()
 }
 
+// noteFlushEnd puts off the overdue turn, but not for ever: the flushes of light writes go on, and make no room.
 func (a *admission) noteFlushEnd(now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.overdueAt = now + stallTime
+	a.overdueAt = min(now+stallTime, a.turnAt+longestStall)
 }
 
 // leave is for a replica that has stopped.

@@ -62,3 +62,17 @@ func TestLargeEntriesGoOnSlowlyWhileFlushesStall(t *testing.T) {
 		t.Errorf("the answers are %v", got)
 	}
 }
+
+// The room is taken by entries that wait for other nodes, and those may be waiting for this one.
+func TestTheFlushesOfLightWritesDoNotPutOffATurnForEver(t *testing.T) {
+	a, _ := crowdedAdmission()
+	w, turns := new(writer), 0
+	for now := time.Duration(0); now <= 3*longestStall; now += stallTime / 4 {
+		if a.noteFlushEnd(now); a.admit(w, 1<<20, now) {
+			turns++
+		}
+	}
+	if turns != 3 {
+		t.Errorf("there were %d turns in %v, want 3", turns, 3*longestStall)
+	}
+}

@@ -102,3 +102,28 @@ func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
 		}
 	})
 }
+
+func TestAHungReplicasQueueDoesNotShutItsNamespaceOutOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+			t.Fatal(err)
+		}
+		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
+		budget := new(WaitingBudget)
+		h := Start(Config{Replica: cfg, Now: time.Now, Waiting: budget}, layout)
+		defer h.Close()
+		h.await(t.Context(), func(l *loop) bool { return l != nil && l.leading })
+		writes, full := &budget.writes, map[string]int{"busy": namespaceQueuedBytes}
+		_ = h.call(t.Context(), func(l *loop) {
+			writes.countQueued(&l.writer, full)
+			before := writes.mayQueue("busy")
+			time.Sleep(2 * stuckLooks * lookEvery)
+			hung := writes.mayQueue("busy")
+			writes.countQueued(&l.writer, full)
+			if after := writes.mayQueue("busy"); before || !hung || after {
+				t.Errorf("the namespace may queue: %v before the hang, %v in it, and %v after it", before, hung, after)
+			}
+		})
+	})
+}

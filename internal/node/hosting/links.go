@@ -104,7 +104,11 @@ func (l *loop) watchTurns() {
 		} else {
 			idle++
 		}
-		if stuck := idle >= stuckLooks; stuck != l.stuck {
+		stuck := idle >= stuckLooks
+		if stuck {
+			l.cfg.Waiting.writes.noteHung(&l.writer)
+		}
+		if stuck != l.stuck {
 			l.change(func() {
 				l.stuck = stuck
 				l.closeUnfitLinks()
