@@ -22,10 +22,27 @@ Ending a peer's links when its certificate expires would have stopped a cluster 
 
 **Cost.** One connection, with its handshake, every 4 s from each node to each node that it follows, also in an idle cluster. Replicas send one more kind of message, which older builds ignore.
 
-**Relatives.** The lead moves after 2 to 6 s if connections are refused, and by the same limits after about 20 s if they hang. A follower needs a third node to show that it can be reached itself.
-So if the only other node of three is down too, or has the same fault, the lead stays.
+**Relatives.** The lead moves after 2 to 6 s if connections are refused, and by the same limits after about 20 s if they hang.
 
-**Still open.** `TestALeaderThatTakesNoNewConnectionsHandsOverWhileTheThirdNodeIsDown` shows that case. It takes two faults among three nodes, and no answer is wrong.
-The test passes if the follower connects to itself directly. That was tried and kept out: such a connection does not leave the machine, so it passes a firewall that stops all others.
-Two nodes behind the same rule would then each find the other at fault, and pass the lead back and forth. The follower's failed attempts look the same whether one port is shut or both are.
-Only the leader could tell, by connecting to whoever asks before it hands over, and an expired certificate would need a test of its own. That needs a new kind of request, and was not built.
+## With no third node
+
+At first a follower needed a third node to show that it could be reached itself. So if the only other node of three was down, or had the same fault, the lead stayed.
+A direct connection to itself would prove nothing, since it does not leave the machine. Two nodes behind the same firewall rule would then pass the lead back and forth.
+
+**Fix.** Every 4 s, a node that leads connects to itself through a third node. If none can show that it takes connections, it calls its followers at `/livez`, with a header that names it.
+It shows no certificate, since its own may have expired, and checks theirs as ever. Such a call stands in for the third node, once.
+
+- A follower that the leader cannot reach gets no call, so two nodes with the same fault do not ask each other.
+- A leader that a third node reaches does not call, so a follower that merely cannot dial does not take its lead. With the third node down the two cases look alike, and the lead moves once.
+- Anyone can forge the call. That only lets a follower ask which has failed to reach its leader three times.
+
+**Tests.** `TestALeaderThatTakesNoNewConnectionsHandsOverWhileTheThirdNodeIsDown` and `TestTheLeadersCallStandsInForAThirdNode`. Three real processes with three partitions were run too.
+With one node down and another's certificate expired, 2 of 8 puts succeeded before, and all 8 after. No lead moved when both survivors' certificates expired, or when all were up and one could not dial.
+
+**Cost.** One more connection every 4 s, through a third node, for each node that leads, also in an idle cluster. Its CPU was not measured.
+
+## The balancer (lead 70)
+
+If the controller reached a node that its followers did not, the balancer would give it a lead back after each of its waits, and a follower would ask again. A test showed the hand-over going through.
+A node now goes on trying each node that it has asked, and refuses the controller's hand-over to it until it answers. The end of `TestALeaderThatTakesNoNewConnectionsHandsOver` has that.
+A replica that did not ask may still hand over to it once, and then asks in its turn.

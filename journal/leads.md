@@ -71,15 +71,10 @@ Testers left these later, mostly from reading the fixes.
 | 65 | `keelson stream read` advises only `--epoch`, and prints no provenance, so a script that follows it meets the known issue W5. | Real, and [fixed](bug-L65-stream-read-names-no-provenance.md). |
 | 66 | While the counter is at or beyond its mark, a deposed leader's numbers can meet a later one's: if it gives out over 250,000, or its first entry is stamped later (W5b). | Both real, and [fixed](bug-W5b-no-step-beyond-the-mark.md#two-more-ways-to-the-same-numbers-lead-66). The bound on a tail counts only effects. |
 | 67 | A dropped field of a continued input goes unseen if a set's new order puts an element that has the field at the same index (L53). | Reproduced in the check itself, and [fixed](bug-L53-a-set-in-another-order.md). |
+| 68 | Any flush puts off the turn that ends a wait between nodes, so light writes could keep such a wait going (L25). | Real by a test of the admission alone, and [fixed](bug-L25-write-buffers-of-many-partitions.md#relatives). |
+| 69 | A hung replica's queue still counts against its namespace's bound on the node (L25). | Real by a test of one hung replica, and [fixed](bug-L25-write-buffers-of-many-partitions.md#relatives). |
+| 70 | A follower that asks for the lead and the balancer could trade it, where only the controller reaches the leader (CC2). | Real, and [fixed](bug-CC2-a-leader-that-takes-no-connections.md#the-balancer-lead-70). |
+| 71 | A learner that slowly falls behind can get its vote (AA3). | True, and no bug: it gets its vote only while it trails by under 2.5 s, and any voter can fall behind later. In four simulated moves, a learner whose syncs kept getting slower got its vote when they took 0.2 to 1.7 s. They went on to up to 20 s, and writes went on throughout. |
 | 72 | A TypeScript member that is stopped after a long turn, while its node refuses new connections, had four records handled again. The cause was not found. | Reproduced with a thread that never answers, and [fixed](bug-YY3-blocks-after-an-outside-await.md). |
 | 73 | A preload in `NODE_OPTIONS` that fails in the worker thread turns TypeScript's relay off without a word (YY3). | Reproduced, and [fixed](bug-YY3-blocks-after-an-outside-await.md). |
 | 74 | `make verify` takes a drill's vouch on another cluster as an excuse for a refused offset. | Real in a forged record, and fixed: `keptRecordsCanBeRead` had matched the fault's name by its prefix. It hid nothing, since the drills begin after the load's last read. |
-
-These come from reading the latest fixes, and have not been tried yet.
-
-| lead | the suspicion |
-|---|---|
-| 68 | Any flush puts off the turn that ends a wait between nodes, so light writes could keep such a wait going. Two tries did not reach it (L25). |
-| 69 | A hung replica's queue still counts against its namespace's bound on the node (L25). |
-| 70 | A follower that asks for the lead and the balancer could trade it, where only the controller reaches the leader (CC2). |
-| 71 | A learner that slowly falls behind can get its vote (AA3). |

@@ -91,9 +91,12 @@ func (n *Node) serveReady(w http.ResponseWriter, r *http.Request) {
 
 // serveLive asks nothing of the replicas. One that fails is opened again without a restart, and
 // a restart would mend neither a lost majority nor a slow disk.
-func (n *Node) serveLive(w http.ResponseWriter, _ *http.Request) {
-	if m := n.member.Load(); m != nil && m.Halted() != "" {
-		w.Header().Set(api.HaltedHeader, "true")
+func (n *Node) serveLive(w http.ResponseWriter, r *http.Request) {
+	if m := n.member.Load(); m != nil {
+		m.NoteCall(r)
+		if m.Halted() != "" {
+			w.Header().Set(api.HaltedHeader, "true")
+		}
 	}
 	_, _ = io.WriteString(w, "ok\n") // fails only if the caller has gone
 }

@@ -3,6 +3,7 @@ package trust
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"maps"
 	"net"
 	"net/http"
@@ -21,6 +22,8 @@ import (
 type Client struct {
 	// Certs turn TLS on.
 	Certs *Certs
+	// Anonymous keeps the certificate in Certs from being shown. The node is checked as ever.
+	Anonymous bool
 	// Token goes with every request. Without TLS, it never leaves the machine.
 	Token string
 	// Network is under the encryption. Nil means TCP.
@@ -68,7 +71,7 @@ func (c Client) DialContext(ctx context.Context, network, addr string) (net.Conn
 		dial = new(net.Dialer).DialContext
 	}
 	if c.Certs != nil {
-		return dial.TLS(c.Certs.dialing)(ctx, network, addr)
+		return dial.TLS(c.dialing)(ctx, network, addr)
 	}
 	socket, err := dial(ctx, network, addr)
 	if err == nil && c.Token != "" && !IsLoopback(socket.RemoteAddr()) {
@@ -82,6 +85,14 @@ func (c Client) DialContext(ctx context.Context, network, addr string) (net.Conn
 func IsLoopback(addr net.Addr) bool {
 	tcp, ok := addr.(*net.TCPAddr)
 	return ok && tcp.IP.IsLoopback()
+}
+
+func (c Client) dialing(host string) *tls.Config {
+	config := c.Certs.dialing(host)
+	if c.Anonymous {
+		config.GetClientCertificate = nil
+	}
+	return config
 }
 
 func (c Client) sign(header http.Header) http.Header {

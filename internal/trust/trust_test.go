@@ -130,6 +130,7 @@ func TestWhoIsLetInAsWhatAndWhatTheOthersAreTold(t *testing.T) {
 		{"the wrong CA", must(NewClient("", "", issue(theirs, Operator, "bob"))), secure, "not among our CAs.*unauthenticated, not applied"},
 		{"another cluster's node", Client{Certs: showing(node, issue(theirs, Node, "db1"))}, secure, "refused our certificate.*unknown cert.*unauthenticated"},
 		{"an expired caller", Client{Certs: showing(node, expired)}, secure, "refused our certificate.*expired.*unauthenticated"},
+		{"an expired caller that shows nothing", Client{Certs: showing(node, expired), Anonymous: true}, secure, "^$"},
 		{"an expired node", onlyCA, serve(t, showing(node, expired)), "has expired.*unauthenticated, not applied"},
 		{"an operator who poses as a node", onlyCA, serve(t, showing(node, operator)), "not to be trusted.*unauthenticated"},
 		{"another server on a node's host, to a node", must(NewClient("", "", node)), serve(t, showing(node, webServer(t, ours))), "is not a node's.*unauthenticated"},

@@ -105,7 +105,7 @@ func Start(cfg Config, layout *api.Layout) *Hosted {
 	}
 	h.layout.Store(layout)
 	h.Fitness = fitness.New(fitness.Config{
-		Partition: cfg.Replica.Group, Network: cfg.Network, Leads: h.leads, HandOver: h.HandOverTo, Logger: h.logger,
+		Partition: cfg.Replica.Group, Network: cfg.Network, Leads: h.Leads, HandOver: h.HandOverTo, Logger: h.logger,
 	})
 	go h.run(ctx, disk)
 	return h
@@ -323,7 +323,8 @@ func (h *Hosted) AskForLead(ctx context.Context, leader uint32) {
 	_ = h.call(ctx, func(l *loop) { l.partition.AskForLead(leader) }) // The caller asks again.
 }
 
-func (h *Hosted) leads() bool {
+// Leads tells whether the replica leads, without waiting for its loop.
+func (h *Hosted) Leads() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.loop != nil && h.loop.leading

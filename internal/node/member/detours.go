@@ -47,15 +47,16 @@ func (m *Member) client(node uint32, way detour.Way) peers.Client {
 
 // ping is the detour table's Ping.
 func (m *Member) ping(ctx context.Context, node uint32, way detour.Way) error {
-	return pingWith(ctx, m.client(node, way).HTTP(0), m.Layout().Addr(node))
+	return pingWith(ctx, m.client(node, way).HTTP(0), m.Layout().Addr(node), nil)
 }
 
 // pingWith asks a question that a node answers without the help of any replica.
-func pingWith(ctx context.Context, client *http.Client, addr string) error {
+func pingWith(ctx context.Context, client *http.Client, addr string, header http.Header) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, trust.URL(addr)+"/livez", nil)
 	if err != nil {
 		return err
 	}
+	maps.Copy(request.Header, header)
 	response, err := client.Do(request)
 	if err != nil {
 		return err

@@ -80,6 +80,7 @@ type Member struct {
 	mustBranch atomic.Bool
 	disk       diskProbe
 
+	reach   reach
 	detours *detour.Table
 	// tunnels counts those of other nodes that lead through this one.
 	tunnels atomic.Int32
@@ -149,7 +150,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders,
+		m.callUnheard, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -2,6 +2,8 @@ package member
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -24,19 +26,90 @@ const (
 	reachTime = 5 * time.Second
 )
 
+// leaderHeader has the id of a leader that calls its follower, in a request for /livez.
+const leaderHeader = "Keelson-Calling-Leader"
+
+// reach is what a node knows of the new connections between itself and its leaders.
+type reach struct {
+	mu sync.Mutex
+	// callers are the leaders that have called since relieveLeaders last looked. So each call counts once.
+	callers []uint32
+	// shut are the nodes that were asked to hand over, until they take a connection again.
+	shut []uint32
+}
+
+// NoteCall is given each request for /livez. Anyone can forge a call, but it only matters while this node cannot reach its leader.
+func (m *Member) NoteCall(r *http.Request) {
+	node := parseID(r.Header.Get(leaderHeader))
+	if node == 0 || m.Layout().Addr(node) == "" {
+		return
+	}
+	m.reach.mu.Lock()
+	defer m.reach.mu.Unlock()
+	if !slices.Contains(m.reach.callers, node) {
+		m.reach.callers = append(m.reach.callers, node)
+	}
+}
+
+// FindsShut is true of a node that this one has asked to hand over, and still cannot connect to. The controller may well
+// reach it, but must not give it a lead back.
+func (m *Member) FindsShut(node uint32) bool {
+	m.reach.mu.Lock()
+	defer m.reach.mu.Unlock()
+	return slices.Contains(m.reach.shut, node)
+}
+
 // relieveLeaders asks for the leads of nodes that take no new connections.
 func (m *Member) relieveLeaders(ctx context.Context) {
 	for sleep(ctx, tryLeadersEvery) {
-		peers.Survey(m.leaders(ctx), func(leader uint32) bool {
-			shut := isShut(ctx, m.ID, leader, detour.Config{Ping: m.ping, Helpers: m.helpers}, reachPause)
-			if shut {
-				m.cfg.Logger.Warn("a node that leads takes no new connections, so it is asked to hand over: check its certificate and its firewall", "peer", leader)
-				m.Replicas.Each(func(h *hosting.Hosted) { h.AskForLead(ctx, leader) })
+		nodes := m.leaders(ctx)
+		m.reach.mu.Lock()
+		callers := m.reach.callers
+		m.reach.callers, nodes = nil, append(nodes, m.reach.shut...)
+		m.reach.mu.Unlock()
+		slices.Sort(nodes)
+		peers.Survey(slices.Compact(nodes), func(node uint32) bool {
+			shut := m.Layout().Addr(node) != "" && isShut(ctx, m.ID, node, slices.Contains(callers, node), m.network(), reachPause)
+			leads := shut && slices.Contains(m.leaders(ctx), node) // One that has died no longer does.
+			m.reach.mu.Lock()
+			if !shut {
+				m.reach.shut = slices.DeleteFunc(m.reach.shut, func(id uint32) bool { return id == node })
+			} else if leads && !slices.Contains(m.reach.shut, node) {
+				m.reach.shut = append(m.reach.shut, node)
+			}
+			m.reach.mu.Unlock()
+			if leads {
+				m.cfg.Logger.Warn("a node that leads takes no new connections, so it is asked to hand over: check its certificate and its firewall", "peer", node)
+				m.Replicas.Each(func(h *hosting.Hosted) { h.AskForLead(ctx, node) })
 			}
 			return shut
 		})
 	}
 }
+
+// callFollowers shows this node's followers that they take new connections, if no third node can show that this one does.
+// A leader that passes that test keeps quiet, or it would lose its lead to a follower that merely cannot dial.
+func (m *Member) callFollowers(ctx context.Context) {
+	client := m.cfg.Peers
+	client.Anonymous = true // This node's certificate may be the fault.
+	for sleep(ctx, tryLeadersEvery) {
+		followers := m.followers()
+		if len(followers) == 0 {
+			continue
+		}
+		// One helper is enough while all is well.
+		if helpers := m.helpers(m.ID); len(helpers) > 0 && (answers(ctx, m.network(), m.ID, helpers[0]) || answers(ctx, m.network(), m.ID, helpers[1:]...)) {
+			continue
+		}
+		peers.Survey(followers, func(node uint32) error {
+			ctx, cancel := context.WithTimeout(ctx, reachTime)
+			defer cancel()
+			return pingWith(ctx, client.HTTP(0), m.Layout().Addr(node), http.Header{leaderHeader: {fmt.Sprint(m.ID)}})
+		})
+	}
+}
+
+func (m *Member) network() detour.Config { return detour.Config{Ping: m.ping, Helpers: m.helpers} }
 
 // leaders lists the other nodes that the replicas here follow.
 func (m *Member) leaders(ctx context.Context) (nodes []uint32) {
@@ -52,26 +125,39 @@ func (m *Member) leaders(ctx context.Context) (nodes []uint32) {
 	return nodes
 }
 
-// isShut is true if a node keeps taking no new connection, directly or through a third node, while this one takes them through a third.
-// Without that last test, nodes that all have the same fault would pass the lead around for ever.
-func isShut(ctx context.Context, self, node uint32, network detour.Config, pause time.Duration) bool {
-	answers := func(node uint32, vias ...uint32) bool {
-		ctx, cancel := context.WithTimeout(ctx, reachTime)
-		defer cancel()
-		return slices.Contains(peers.Survey(vias, func(via uint32) bool {
-			return network.Ping(ctx, node, detour.Way{Via: via, InUse: ctx}) == nil
-		}), true)
+// followers lists the other nodes of the groups that are led here.
+func (m *Member) followers() (nodes []uint32) {
+	for _, p := range m.Layout().PartitionsOn(m.ID) {
+		if h := m.Replicas.Get(p.Id); h != nil && h.Leads() {
+			nodes = append(nodes, p.Hosts()...)
+		}
 	}
-	if answers(node, 0) {
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id uint32) bool { return id == m.ID })
+}
+
+// isShut is true if a node keeps taking no new connection, directly or through a third node, while this one takes them: through a third,
+// or from that node, which has just called. Without that last test, nodes that all have the same fault would pass the lead around for ever.
+func isShut(ctx context.Context, self, node uint32, called bool, network detour.Config, pause time.Duration) bool {
+	if answers(ctx, network, node, 0) {
 		return false
 	}
 	for range reachRounds - 1 {
 		helpers := network.Helpers(node)
-		if !sleep(ctx, pause) || answers(node, append([]uint32{0}, helpers...)...) || !answers(self, helpers...) {
+		if !sleep(ctx, pause) || answers(ctx, network, node, append([]uint32{0}, helpers...)...) || !called && !answers(ctx, network, self, helpers...) {
 			return false
 		}
 	}
 	return true
+}
+
+// answers is true if a node takes a new connection by one of these ways, of which 0 is the direct one.
+func answers(ctx context.Context, network detour.Config, node uint32, vias ...uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, reachTime)
+	defer cancel()
+	return slices.Contains(peers.Survey(vias, func(via uint32) bool {
+		return network.Ping(ctx, node, detour.Way{Via: via, InUse: ctx}) == nil
+	}), true)
 }
 
 // sleep is false if ctx has ended first.

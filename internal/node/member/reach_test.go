@@ -33,8 +33,26 @@ func TestOnlyALeaderThatIsWorseOffIsAskedToHandOver(t *testing.T) {
 				return nil
 			},
 		}
-		if shut := isShut(t.Context(), 2, 1, network, 0); shut != test.shut {
+		if shut := isShut(t.Context(), 2, 1, false, network, 0); shut != test.shut {
 			t.Errorf("%s: the verdict is %v", name, shut)
+		}
+	}
+}
+
+// The third node is down. A leader that merely calls is not at fault.
+func TestTheLeadersCallStandsInForAThirdNode(t *testing.T) {
+	for _, test := range []struct{ called, answers, shut bool }{{true, false, true}, {false, false, false}, {true, true, false}} {
+		network := detour.Config{
+			Helpers: func(uint32) []uint32 { return []uint32{3} },
+			Ping: func(_ context.Context, _ uint32, way detour.Way) error {
+				if way.Via == 0 && test.answers {
+					return nil
+				}
+				return errors.New("no connection")
+			},
+		}
+		if shut := isShut(t.Context(), 2, 1, test.called, network, 0); shut != test.shut {
+			t.Errorf("%+v: the verdict is %v", test, shut)
 		}
 	}
 }
