@@ -52,4 +52,4 @@ but a raise would take seconds, and would be visible before it was safe.
 without an outage, which no longer can hold. They now demand that it does not wait then, and that an idle one asks only around its own entries.
 
 It costs a busy partition one read of the whole layout a second, which was not measured. Things expire about a second later, and a reader of an idle partition may find a record until its stream's next trim.
-While the directory is out of reach, no chore that comes due is done, and that includes the trims of streams with limits of their own.
+While the directory is out of reach, no chore that depends on a setting is done. The others waited too, until [L34](bug-L34-chores-wait-for-the-directory.md) was fixed.

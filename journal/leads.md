@@ -42,7 +42,7 @@ Testers left these later, mostly from reading the fixes.
 |---|---|---|
 | 32 | After a vouch, a site applies a request that it has already answered. No test has a roll call after a vouch. | Real, and [fixed](bug-L32-a-vouched-site-repeats-a-request.md). The roll call worked, and has its test. |
 | 33 | A time-out inside a Go step can be overrun. | Real, and [fixed](bug-L33-a-time-out-inside-a-step-is-dropped.md). |
-| 34 | All chores stop while the directory is down, so disks grow. | Reproduced, and [open](bug-L34-chores-wait-for-the-directory.md). |
+| 34 | All chores stop while the directory is down, so disks grow. | Reproduced, and [fixed](bug-L34-chores-wait-for-the-directory.md). |
 | 35 | A member that takes the name of a stopping one never gets streams. | Real, and [fixed](bug-L35-a-stopping-members-name.md). |
 | 36 | A passing outage of reads counts as damage. | Real, and [fixed](bug-L36-an-outage-of-reads-is-no-damage.md) unless the disk goes on syncing writes. |
 | 37 | A group's majority is judged by a table that was given up. | Real, and [fixed](bug-L37-a-table-that-was-given-up.md). |

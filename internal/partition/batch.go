@@ -179,9 +179,11 @@ func (l *leader) untilDue() time.Duration {
 }
 
 func (l *leader) untilAgendaDue() time.Duration {
-	due, chore := l.views.NextDue()
-	if l.knowsSettingsAt(chore) {
-		due = min(due, chore+housekeepingDelay.Milliseconds())
+	due, _ := l.views.NextDue()
+	bySettings, chore := l.views.NextChores()
+	if l.knowsSettingsAt(bySettings) {
+		chore = min(chore, bySettings)
 	}
+	due = min(due, chore+housekeepingDelay.Milliseconds())
 	return time.UnixMilli(due).Sub(time.UnixMicro(l.Now().Time))
 }

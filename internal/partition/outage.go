@@ -51,7 +51,7 @@ func (l *leader) checkSettings() {
 	if s.asking || mono < s.askAgainAt {
 		return
 	}
-	_, chore := l.views.NextDue()
+	chore, _ := l.views.NextChores()
 	if mono >= s.pausedUntil && l.knowsSettingsAt(l.views.Now()) && (chore > nowMs || l.knowsSettingsAt(chore)) {
 		return
 	}

@@ -156,3 +156,34 @@ func TestTheLayoutOfARecoveredDirectoryDeletesNothingBeforeTheSalvage(t *testing
 		want(t, "it is kept under a retention that was meant", d.hasRecord(), false)
 	}
 }
+
+// No setting of the cluster could bring this record back, so its removal need not wait for the directory.
+func TestAStreamWithItsOwnLimitIsTrimmedWhileTheDirectoryIsAway(t *testing.T) {
+	d := newRetainingDesk(t)
+	d.do(&api.Effect{Kind: &api.Effect_Retain{Retain: &api.Retain{Stream: "s", MaxAgeMs: 1000}}})
+	d.pass(10 * time.Minute)
+	d.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}})
+	if overdue := d.p.Backlog().Chores; overdue > time.Minute {
+		t.Fatalf("its trim is overdue by %v", overdue)
+	}
+}
+
+// Nothing but the trim itself causes an entry here, and a reader sees a record until the first entry after its expiry.
+func TestAnIdlePartitionDoesItsLocalChoresWhileTheDirectoryIsAway(t *testing.T) {
+	d := newRetainingDesk(t)
+	d.do(&api.Effect{Kind: &api.Effect_Retain{Retain: &api.Retain{Stream: "s", MaxAgeMs: 200_000}}})
+	d.pass(199 * time.Second)
+	before := d.p.Applied()
+	d.pass(30 * time.Second)
+	want(t, "it has made an entry", d.p.Applied() > before, true)
+	want(t, "the record is kept", d.hasRecord(), false)
+}
+
+func TestChoresThatWaitForTheDirectoryCountAsOverdue(t *testing.T) {
+	d := newRetainingDesk(t)
+	d.pass(10 * time.Minute)
+	d.do(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k"}}})
+	if overdue := d.p.Backlog().Chores; overdue < 8*time.Minute {
+		t.Fatalf("the trim is overdue by %v", overdue)
+	}
+}

@@ -61,8 +61,10 @@ func (p *Partition) Backlog() *Backlog {
 	if l == nil {
 		return nil
 	}
+	defer p.failOnBadRead()
 	b := &Backlog{Queued: l.queue.len, Parked: l.polls.len() + p.reads.parked.len()}
-	b.Deadlines, b.Chores = p.views.Overdue(state.Deadlines), p.views.Overdue(state.Chores)
+	b.Deadlines = p.views.Overdue(state.Deadlines)
+	b.Chores = max(p.views.Overdue(state.Chores), p.views.Overdue(state.LocalChores))
 	for _, line := range l.queue.order {
 		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].since)
 	}

@@ -68,5 +68,5 @@ func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
 
 // Overdue is for how long the first row that the last entry left on an agenda had been due.
 func (m *Machine) Overdue(agenda state.Table) time.Duration {
-	return time.Duration(max(m.tx.Now-m.tx.NextDue(agenda), 0)) * time.Millisecond
+	return time.Duration(m.tx.OverdueMs(agenda)) * time.Millisecond
 }

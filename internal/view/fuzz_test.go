@@ -71,7 +71,7 @@ func FuzzCommands(f *testing.F) {
 			if p.prepare(cmd) != nil {
 				return
 			}
-			records := []state.Table{state.Meta, state.Sessions, state.Replies, state.IdempotencyKeys, state.Chores}
+			records := []state.Table{state.Meta, state.Sessions, state.Replies, state.IdempotencyKeys, state.Chores, state.LocalChores}
 			before := p.rows(records...)
 			if reply := p.send(cmd); reply.Error != nil && !maps.Equal(before, p.rows(records...)) {
 				t.Fatalf("%v was refused with %v, and has changed something", cmd, reply.Error)

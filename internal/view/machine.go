@@ -26,7 +26,7 @@ import (
 	"keelson.dev/keelson/internal/view/workflow"
 )
 
-// An entry handles dueRowsPerEntry rows of chores, and more for the rows that it has added, so that
+// An entry handles dueRowsPerEntry rows of each agenda of chores, and more for the rows that it has added, so that
 // they keep up with any load. Deadlines make work for others, so their pace is for the leader to set.
 const (
 	dueRowsPerEntry    = 256
@@ -80,7 +80,7 @@ type Applied struct {
 func (a *Applied) checkWork() {
 	// Each phase may begin an item when its budget is almost spent. What lies outside the phases, such
 	// as the sweep, the census and the delivery notes, counts as one more.
-	const phases = 6 + 1
+	const phases = 7 + 1
 	if a.ItemWork > state.MaxItemWork || a.Work > phases*(state.PhaseWork+a.ItemWork) {
 		OnBug(fmt.Sprintf("an entry did %d bytes of work, and its costliest item %d, where a phase may do %d and an item %d",
 			a.Work, a.ItemWork, state.PhaseWork, state.MaxItemWork), nil)
@@ -110,7 +110,15 @@ func (m *Machine) NextDue() (deadline, chore int64) {
 	if m.tx.Sweeping() {
 		return 0, 0
 	}
-	return m.nextDeadline(), m.tx.NextDue(state.Chores)
+	return m.nextDeadline(), min(m.NextChores())
+}
+
+// NextChores divides NextDue's time for chores between those that wait for the cluster's settings and those that do not.
+func (m *Machine) NextChores() (bySettings, local int64) {
+	if m.tx.Sweeping() {
+		return 0, 0
+	}
+	return m.tx.NextDue(state.Chores), m.tx.NextDue(state.LocalChores)
 }
 
 // NextTimer is a time before which no deadline is due, but for the ends of leases.
@@ -189,6 +197,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.RunDue(state.Deadlines, ration, m.handleDue)
 	out.Behind = m.nextDeadline() <= tx.Now
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
+	tx.RunDue(state.LocalChores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.BeginPhase()
 	for _, poll := range entry.Polls {
 		if tx.PhaseSpent() {

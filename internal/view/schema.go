@@ -20,6 +20,7 @@ func Schemas() state.Schemas {
 		state.Deadlines:       {Name: "deadlines", Parts: "uuk"},
 		state.LeaseEnds:       {Name: "lease-ends", Parts: "uk"},
 		state.Chores:          {Name: "chores", Parts: "uk"},
+		state.LocalChores:     {Name: "local-chores", Parts: "uk"},
 		state.Sessions:        {Name: "sessions", Parts: "ns", Value: new(viewpb.Session)},
 		state.Replies:         {Name: "replies", Parts: "nsu", Value: new(api.Reply)},
 		state.IdempotencyKeys: {Name: "idempotency-keys", Parts: "nnn", Value: new(viewpb.IdempotencyRecord)},

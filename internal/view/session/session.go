@@ -178,11 +178,11 @@ func Expire(tx *state.Tx, key state.Key, at int64) int {
 
 // scheduleExpiry only says when to look. A session ends by log time, since that is what refuses its retries.
 func scheduleExpiry(tx *state.Tx, key state.Key, session *viewpb.Session) {
-	session.ScheduledMs = tx.RetentionClock() + 1
+	session.ScheduledMs = tx.Aging() + 1
 	if session.KeepUntilMs > tx.Now {
 		session.ScheduledMs = tx.Aging() + session.KeepUntilMs - tx.Now
 	}
-	tx.Reschedule(state.Chores, key, 0, session.ScheduledMs)
+	tx.Reschedule(state.LocalChores, key, 0, session.ScheduledMs)
 }
 
 const maxNumber = 1<<64 - 1

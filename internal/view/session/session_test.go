@@ -23,11 +23,13 @@ func request(number, doneBelow uint64, firstSentMs int64) *api.Command {
 // pass lets time go by, and does as many chores as the budget allows.
 func pass(tx *state.Tx, ms int64, budget int) {
 	tx.Begin(state.Time{Now: tx.Now + ms, Steady: tx.Steady + ms}, 1)
-	tx.RunDue(state.Chores, budget, session.Expire)
+	tx.RunDue(state.LocalChores, budget, session.Expire)
 	tx.Enter(api.DefaultNamespace)
 }
 
-func rows(tx *state.Tx) int { return statetest.Rows(tx, state.Chores, state.Replies) }
+func rows(tx *state.Tx) int {
+	return statetest.Rows(tx, state.Chores, state.Replies) + statetest.Rows(tx, state.LocalChores, state.LocalChores)
+}
 
 // TestNothingRunsTwice has copies arrive in any order and at any time, from a client whose clock is
 // wrong, while clean-up is sometimes behind.

@@ -10,10 +10,11 @@ import (
 // entry of its own: every entry handles a capped share of whatever is due, so a great many at once
 // are a backlog between live commands and not a flood.
 //
-// There are three. Deadlines holds what somebody waits for: timers, delays and jobs' leases. LeaseEnds
-// holds workers' leases, which must not wait behind a wave of those. Chores holds clean-up, which may
-// be late, and must never stand in front of a timer. Its times are on the aging clock, and the others' in log time.
-// Chores and LeaseEnds are handled in the order of their times. Deadlines are divided into flows that take turns: see flow.go.
+// There are four. Deadlines holds what somebody waits for: timers, delays and jobs' leases. LeaseEnds
+// holds workers' leases, which must not wait behind a wave of those. The other two hold clean-up, which may
+// be late, and must never stand in front of a timer. Their times are on the aging clock, and not in log time.
+// Chores wait for the RetentionClock. LocalChores do not, so they are only for what no setting of the cluster could keep.
+// Deadlines are divided into flows that take turns: see flow.go. The others are handled in the order of their times.
 
 // Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
 // Handling another row may have moved or removed it since, so the handler compares at with the
@@ -55,27 +56,45 @@ func (tx *Tx) agendaStart(agenda Table) *int64 {
 		return &tx.head.DeadlinesFromMs
 	case LeaseEnds:
 		return &tx.head.LeaseEndsFromMs
+	case LocalChores:
+		return &tx.head.LocalChoresFromMs
 	}
 	return &tx.head.ChoresFromMs
 }
 
 // agendaNow reads an agenda's clock.
 func (tx *Tx) agendaNow(agenda Table) int64 {
-	if agenda == Chores {
+	switch agenda {
+	case Chores:
 		return tx.RetentionClock()
+	case LocalChores:
+		return tx.Aging()
 	}
 	return tx.Now
 }
 
 // NextDue is a log time before which nothing on the agenda is due.
 func (tx *Tx) NextDue(agenda Table) int64 {
-	if agenda == Deadlines {
+	switch agenda {
+	case Deadlines:
 		return tx.nextDeadline()
-	}
-	if agenda == Chores { // They also wait until the settings are known to have been current at that time.
-		return tx.head.ChoresFromMs + (tx.Now - tx.Aging())
+	case Chores, LocalChores: // Chores also wait until the settings are known to have been current at that time.
+		return *tx.agendaStart(agenda) + (tx.Now - tx.Aging())
 	}
 	return *tx.agendaStart(agenda)
+}
+
+// OverdueMs is for how long the first row of an agenda has been due.
+func (tx *Tx) OverdueMs(agenda Table) int64 {
+	overdue := max(tx.Now-tx.NextDue(agenda), 0)
+	if agenda != Chores || overdue == 0 {
+		return overdue
+	}
+	// While the RetentionClock stands still, so does the start of the scan, whether or not a row lies there.
+	for key := range tx.store.ScanNoFurther(tx.agendaKey(Chores, tx.head.ChoresFromMs), tx.agendaKey(Chores, tx.Aging())) {
+		return tx.Aging() - dueTime(key)
+	}
+	return 0
 }
 
 // RunDue handles due rows, oldest first, until they have touched budget rows. It is one phase of the entry.
@@ -137,8 +156,11 @@ func lookAheadMs(gapMs int64) int64 {
 func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	now := tx.agendaNow(agenda)
 	horizon := now + lookAheadMs(tx.gapMs)
-	if agenda == LeaseEnds { // It has few rows, and so need not cost an idle partition any looks.
+	switch agenda { // These have few deleted rows ahead, and so need not cost an idle partition any looks.
+	case LeaseEnds:
 		horizon = math.MaxInt64
+	case LocalChores:
+		horizon = math.MaxInt64 / 2 // NextDue adds to it.
 	}
 	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.agendaStart(agenda)), tx.agendaKey(agenda, horizon)) {
 		if at := dueTime(key); at > now || len(due) == limit {

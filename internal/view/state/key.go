@@ -21,6 +21,7 @@ const (
 	Census
 	LeaseEnds
 	Backlogs
+	LocalChores
 )
 
 // Each view numbers its own tables, from its base.

@@ -122,7 +122,7 @@ func (t Time) FromSteady(steady int64) int64 { return t.Now + steady - t.Steady 
 // was written while it trailed would grow older by the jump. This one gains only what has surely passed.
 func (tx *Tx) Aging() int64 { return tx.head.AgingMs }
 
-// RetentionClock is the aging clock for the retentions that are settings of the cluster, and for chores. It goes only as far as
+// RetentionClock is the aging clock for the retentions that are settings of the cluster, and for Chores. It goes only as far as
 // the settings are known to have been current, since nothing would bring back what a raised retention was meant to keep.
 // A chore that has more to do schedules itself for this time.
 func (tx *Tx) RetentionClock() int64 {

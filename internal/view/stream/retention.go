@@ -21,6 +21,10 @@ const (
 func Retain(tx *state.Tx, retain *api.Retain) {
 	s := load(tx, retain.Stream)
 	s.advanceFirst(tx)
+	if !s.OwnRetention { // Its trims move to the other agenda.
+		tx.Reschedule(state.Chores, s.key(tx), s.ScheduledMs, 0)
+		s.ScheduledMs = 0
+	}
 	s.OwnRetention, s.MaxAgeMs, s.MaxBytes = true, retain.MaxAgeMs, retain.MaxBytes
 	s.save(tx)
 }
@@ -59,10 +63,14 @@ func (s *stream) advanceFirst(tx *state.Tx) {
 
 // planTrim makes sure that Trim comes no later than it is needed.
 func (s *stream) planTrim(tx *state.Tx) {
+	agenda, now := state.Chores, tx.RetentionClock()
+	if s.OwnRetention {
+		agenda, now = state.LocalChores, tx.Aging()
+	}
 	var due int64
 	switch age := s.maxAge(tx); {
 	case s.Stored < s.First:
-		due = tx.RetentionClock()
+		due = now
 	case s.First == s.End:
 		return
 	case s.MaxBytes > 0 && s.TotalBytes-s.FirstBytesBefore > s.MaxBytes:
@@ -73,7 +81,7 @@ func (s *stream) planTrim(tx *state.Tx) {
 		return
 	}
 	if s.ScheduledMs == 0 || due < s.ScheduledMs {
-		tx.Reschedule(state.Chores, s.key(tx), s.ScheduledMs, due)
+		tx.Reschedule(agenda, s.key(tx), s.ScheduledMs, due)
 		s.ScheduledMs = due
 	}
 }

@@ -463,10 +463,11 @@ type Head struct {
 	// The last number that was given out.
 	Counter uint64 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
 	// Nothing on each agenda is due before this, by its own clock.
-	DeadlinesFromMs int64  `protobuf:"varint,2,opt,name=deadlines_from_ms,json=deadlinesFromMs,proto3" json:"deadlines_from_ms,omitempty"`
-	ChoresFromMs    int64  `protobuf:"varint,3,opt,name=chores_from_ms,json=choresFromMs,proto3" json:"chores_from_ms,omitempty"`
-	LeaseEndsFromMs int64  `protobuf:"varint,11,opt,name=lease_ends_from_ms,json=leaseEndsFromMs,proto3" json:"lease_ends_from_ms,omitempty"`
-	Term            uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	DeadlinesFromMs   int64  `protobuf:"varint,2,opt,name=deadlines_from_ms,json=deadlinesFromMs,proto3" json:"deadlines_from_ms,omitempty"`
+	ChoresFromMs      int64  `protobuf:"varint,3,opt,name=chores_from_ms,json=choresFromMs,proto3" json:"chores_from_ms,omitempty"`
+	LeaseEndsFromMs   int64  `protobuf:"varint,11,opt,name=lease_ends_from_ms,json=leaseEndsFromMs,proto3" json:"lease_ends_from_ms,omitempty"`
+	LocalChoresFromMs int64  `protobuf:"varint,15,opt,name=local_chores_from_ms,json=localChoresFromMs,proto3" json:"local_chores_from_ms,omitempty"`
+	Term              uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// When the term's first entry was stamped, on the steady clock.
 	TermBeganMs int64 `protobuf:"varint,5,opt,name=term_began_ms,json=termBeganMs,proto3" json:"term_began_ms,omitempty"`
 	// The last entry's stamp, by which queries judge what has expired, also just after a restart.
@@ -578,6 +579,13 @@ func (x *Head) GetChoresFromMs() int64 {
 func (x *Head) GetLeaseEndsFromMs() int64 {
 	if x != nil {
 		return x.LeaseEndsFromMs
+	}
+	return 0
+}
+
+func (x *Head) GetLocalChoresFromMs() int64 {
+	if x != nil {
+		return x.LocalChoresFromMs
 	}
 	return 0
 }
@@ -1466,12 +1474,13 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc0\t\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xf1\t\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
 	"\x0echores_from_ms\x18\x03 \x01(\x03R\fchoresFromMs\x12+\n" +
-	"\x12lease_ends_from_ms\x18\v \x01(\x03R\x0fleaseEndsFromMs\x12\x12\n" +
+	"\x12lease_ends_from_ms\x18\v \x01(\x03R\x0fleaseEndsFromMs\x12/\n" +
+	"\x14local_chores_from_ms\x18\x0f \x01(\x03R\x11localChoresFromMs\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\"\n" +
 	"\rterm_began_ms\x18\x05 \x01(\x03R\vtermBeganMs\x12\x15\n" +
 	"\x06now_ms\x18\x06 \x01(\x03R\x05nowMs\x12\x1b\n" +

@@ -618,6 +618,11 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.LocalChoresFromMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LocalChoresFromMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Backlogged {
 		i--
 		if m.Backlogged {
@@ -1408,6 +1413,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.Backlogged {
 		n += 2
+	}
+	if m.LocalChoresFromMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LocalChoresFromMs))
 	}
 	if len(m.LeaptFrom) > 0 {
 		l = 0
@@ -2990,6 +2998,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Backlogged = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalChoresFromMs", wireType)
+			}
+			m.LocalChoresFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocalChoresFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 0 {
 				var v uint64
@@ -6089,6 +6116,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Backlogged = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalChoresFromMs", wireType)
+			}
+			m.LocalChoresFromMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LocalChoresFromMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType == 0 {
 				var v uint64
