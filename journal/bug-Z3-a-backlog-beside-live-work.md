@@ -23,7 +23,27 @@ The row goes as soon as any of its recalled jobs leaves that state, as at a pop.
 
 A job that becomes ready with permits reads one more row, which was not timed. Format: the table `unpopped-routes`, and the work that such entries count. Older data is read rightly, since a route without a row has all of its patience.
 
-## Relatives
+## A route for each job
 
-Each route has its own half minute. So jobs that nobody pops, and that each have a route of their own, still take a turn of 5 s each beside live work. Only waiting can tell that such a route has no consumer.
-That is still open: 50 of the other key's 300 jobs were done after 90 s. `TestABacklogOnManyRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` shows it, and is expected to fail. Patience for each fairness key might mend it, and was not tried.
+Each route has its own half minute, so a backlog with a route for each job never used that up: 50 of the other key's 300 jobs were done after 90 s.
+
+Now a fairness key has such a row too, in each partition, and jobs without a key share one. It has the times of the first and of the latest recall. Only the time between them counts,
+so that one forgotten job does not cost the key's other routes their turns. If a job that somebody does pop is recalled for this, its next pop gives the key all of its patience back.
+
+In the views alone, under a concurrency of 3, 900 jobs were popped beside 900 that nobody pops, each on its own route:
+
+| keys that share the 900 that nobody pops | before | after |
+|---|---|---|
+| 1 | 344 done in 600 s | all in 101 s |
+| 5 | 70 done in 600 s | all in 121 s |
+| 15 | 23 done in 600 s | all in 203 s |
+| 20, 50 or 150, where the gate's own patience ends | all in 65 s | all in 65 s |
+
+`TestABacklogOnManyRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` fails without this. `TestOneJobThatNobodyPopsCostsItsKeysOtherRoutesNoTurn` and `TestAKeysPatienceLeavesNoRowInEitherHalfOfASplit` guard it.
+A job that becomes ready with permits reads one more row, and a recall writes one more, which was not timed. Format: the table `unpopped-keys`.
+
+## What is still open
+
+A steady flow of jobs that nobody pops, each with a new route and a new key, still takes a turn of 5 s for each. Nothing that is known of earlier jobs says whether such a job has a consumer, and only waiting can tell.
+To cut every first turn short would take the places of jobs whose consumers are merely busy. With one such job a second, 84 of the other key's 900 jobs were done in 600 s, with and without the row for keys.
+`TestAFlowOfNewKeysAndRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` shows it, and is expected to fail.

@@ -9,17 +9,19 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// Z3: patience with jobs that nobody pops is kept for each route, so a backlog with a route for each job never uses it up.
-func TestABacklogOnManyRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
+// Z3: patience with jobs that nobody pops is kept for each route and each fairness key, so jobs that share neither never use it up.
+func TestAFlowOfNewKeysAndRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
 	f := newFleet(t, 1)
 	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 3})
 	f.settle()
-	for i := range 300 {
-		f.must(f.parts[0], &api.Push{Queue: "q", Route: fmt.Sprint("away ", i), FairnessKey: "away"})
+	for range 300 {
 		f.must(f.parts[0], &api.Push{Queue: "q", Route: "at work", FairnessKey: "at work"})
 	}
 	done := 0
-	for range 900 {
+	for i := range 900 {
+		if away := fmt.Sprint("away ", i); i%10 == 0 {
+			f.must(f.parts[0], &api.Push{Queue: "q", Route: away, FairnessKey: away})
+		}
 		f.settle()
 		for _, job := range f.must(f.parts[0], &api.Pop{Queue: "q", Route: "at work", Limit: 3}).GetPop().GetJobs() {
 			f.must(f.parts[0], &api.Ack{Lease: job.Lease})

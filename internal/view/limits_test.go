@@ -537,12 +537,14 @@ func TestAPopAfterMuchOtherWorkHasARecalledJobAskAgain(t *testing.T) {
 	}
 }
 
-func TestABacklogThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
+// workBeside demands that a consumer gets through its jobs beside as many that nobody pops.
+func workBeside(t *testing.T, away func(i int) (route, key string)) {
 	f := newFleet(t, 1)
 	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 3})
 	f.settle()
-	for range 300 {
-		f.must(f.parts[0], &api.Push{Queue: "q", Route: "away", FairnessKey: "away"})
+	for i := range 300 {
+		route, key := away(i)
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: route, FairnessKey: key})
 		f.must(f.parts[0], &api.Push{Queue: "q", Route: "at work", FairnessKey: "at work"})
 	}
 	done := 0
@@ -556,6 +558,65 @@ func TestABacklogThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
 	}
 	if done < 300 {
 		t.Fatalf("%d jobs of 300 are done after 90 s", done)
+	}
+}
+
+func TestABacklogThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
+	workBeside(t, func(int) (string, string) { return "away", "away" })
+}
+
+func TestABacklogOnManyRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong(t *testing.T) {
+	for _, key := range []string{"away", ""} {
+		workBeside(t, func(i int) (string, string) { return fmt.Sprint("away ", i), key })
+	}
+}
+
+func TestOneJobThatNobodyPopsCostsItsKeysOtherRoutesNoTurn(t *testing.T) {
+	f := newFleet(t, 1)
+	f.set(&api.Limit{Scope: &api.LimitScope{Queue: "q"}, Concurrency: 1})
+	f.settle()
+	push := func(route string) {
+		f.must(f.parts[0], &api.Push{Queue: "q", Route: route, FairnessKey: "k"})
+		f.settle()
+	}
+	work := func() {
+		t.Helper()
+		f.settle()
+		jobs := f.must(f.parts[0], &api.Pop{Queue: "q", Route: "r"}).GetPop().GetJobs()
+		if len(jobs) != 1 {
+			t.Fatalf("the job has no permit: %v", f.usages())
+		}
+		f.must(f.parts[0], &api.Ack{Lease: jobs[0].Lease})
+	}
+	away := "away"
+	for !f.owner(api.RouteSlot(api.DefaultNamespace, "r")).owns(away) {
+		away += "y"
+	}
+	push(away)
+	push("r")
+	f.pass(5001)
+	work()
+	f.pass(100_000)
+	push("r")
+	push("r")
+	f.pass(4000)
+	work()
+}
+
+func TestAKeysPatienceLeavesNoRowInEitherHalfOfASplit(t *testing.T) {
+	f := pausedQueue(t, 1, 2, 1)
+	f.split(f.owner(api.RouteSlot(api.DefaultNamespace, "r")))
+	for range 3 {
+		f.settle()
+		for _, job := range f.must(f.parts[0], &api.Pop{Queue: "q", Route: "r"}).GetPop().GetJobs() {
+			f.must(f.parts[0], &api.Ack{Lease: job.Lease})
+		}
+	}
+	f.settle()
+	for _, h := range f.parts {
+		for key := range h.store.Scan([]byte{byte(state.QueueTables)}, []byte{byte(state.WorkflowTables)}) {
+			t.Errorf("the row %q is left", key)
+		}
 	}
 }
 

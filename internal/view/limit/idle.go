@@ -17,12 +17,12 @@ import (
 const (
 	firstIdleMs      = 5000
 	maxIdleDoublings = 7
-	// A gate or a route that has had recalls for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
+	// A gate, a route or a fairness key that has had recalls for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
 	patientTurns = 6
 )
 
 // IdleAt is when the permits of a job that becomes ready now are idle. That doubles with each recall, or a consumer that
-// seldom pops might never find the job with its permits. unpoppedMs is for how long recalled jobs of its route have waited for a pop.
+// seldom pops might never find the job with its permits. unpoppedMs is for how long recalled jobs of its route or its fairness key have waited for a pop.
 func IdleAt(tx *state.Tx, permits []*viewpb.Permit, recalls uint32, unpoppedMs int64) int64 {
 	turn := int64(firstIdleMs) << min(recalls, maxIdleDoublings)
 	for _, p := range permits {

@@ -31,8 +31,11 @@ const (
 // recalledLines have the ready jobs that have given their permits back, so that no pop has to pass them.
 const recalledLines = lines + ready.Tables
 
-// unpopped has the routes whose recalled jobs wait for a pop.
-const unpopped = recalledLines + ready.Tables
+// These have the routes and the fairness keys whose recalled jobs wait for a pop.
+const (
+	unpoppedRoutes = recalledLines + ready.Tables + iota
+	unpoppedKeys
+)
 
 // line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
 func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
@@ -274,5 +277,8 @@ func Uncount(tx *state.Tx, row state.Key) {
 	tx.Count(Jobs, j.Queue, existsColumn, 0)
 	if j.State != stateReady {
 		j.count(tx, -1)
+	}
+	if j.Recalled { // It may be the last of its fairness key in this half.
+		j.forgetUnpopped(tx)
 	}
 }
