@@ -28,4 +28,4 @@ Such a newcomer costs one short scan, which was not measured. A line's head has 
 
 ## Review
 
-A second reader left one job at the front of the line, and that broke the fix: see [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md), a part of which is open. With the fix taken out, its test fails.
+A second reader left one job at the front of the line, and that broke the fix: see [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md). With the fix taken out, its test fails.

@@ -9,7 +9,31 @@ import (
 type place struct{ turn, arrival uint64 }
 
 // share is what one fairness key has in one level.
-type share struct{ count, lastTurn uint64 }
+type share struct {
+	count, lastTurn uint64
+	// from is an arrival before which the key has no item.
+	from uint64
+	// opening says that the item with which the share began is still there. It arrived at from, and is no follower.
+	opening bool
+	// gapped is set once one of the key's items has left out of turn.
+	gapped bool
+}
+
+func (s share) encode(data []byte) []byte {
+	return pack(data, s.count<<2|bit(s.opening)<<1|bit(s.gapped), s.lastTurn, s.from)
+}
+
+func (r *numbers) share() share {
+	count, lastTurn := r.next(), r.next()
+	return share{count: count >> 2, lastTurn: lastTurn, from: r.next(), opening: count&2 != 0, gapped: count&1 != 0}
+}
+
+func bit(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}
 
 // level is the items of one priority.
 type level struct {
@@ -19,7 +43,6 @@ type level struct {
 	// unkeyed is the share of the empty fairness key, which is too common to be given a row.
 	unkeyed share
 	// removed is 1 once an item has left out of turn, and until then 0.
-	// It is stored as the lowest bit of unkeyed.count.
 	removed uint64
 }
 
@@ -35,9 +58,7 @@ const (
 
 func (h head) decode(data []byte) head {
 	for r := numbers(data); len(r) > 0; {
-		l := level{r.next(), r.next(), place{r.next(), r.next()}, share{r.next(), r.next()}, 0}
-		l.unkeyed.count, l.removed = l.unkeyed.count>>1, l.unkeyed.count&1
-		h = append(h, l)
+		h = append(h, level{r.next(), r.next(), place{r.next(), r.next()}, r.share(), r.next()})
 	}
 	return h
 }
@@ -46,7 +67,7 @@ func (h head) decode(data []byte) head {
 func (h head) encode(data []byte) []byte {
 	for _, l := range h {
 		if l.count > 0 {
-			data = pack(data, l.priority, l.count, l.served.turn, l.served.arrival, l.unkeyed.count<<1|l.removed, l.unkeyed.lastTurn)
+			data = pack(l.unkeyed.encode(pack(data, l.priority, l.count, l.served.turn, l.served.arrival)), l.removed)
 		}
 	}
 	return data

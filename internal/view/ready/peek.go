@@ -5,7 +5,7 @@ import "keelson.dev/keelson/internal/view/state"
 // This file is for those who look at lines and take nothing.
 
 // turnsSeen is how many turns of each priority Oldest looks at. Every fairness key has its oldest item in
-// one of the first two, unless items before that were removed out of turn.
+// one of the first two.
 const turnsSeen = 3
 
 // Oldest is the item that joined the line first. A turn is in the order of arrival, so only its first item can be that.

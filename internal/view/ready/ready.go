@@ -24,7 +24,7 @@ const (
 // Priority is strict. Within a priority, fairness keys take turns, and each key's items keep their
 // order. That takes only one ordered index: an item is given the turn after both the one being
 // served and its key's last, so a key with a long backlog reaches far ahead, and a newcomer steps
-// in near the front.
+// in near the front. Once a key has had an item removed, its others move up as they become its first: see gaps.go.
 //
 // The head row counts each priority's items and remembers the last one taken. So a scan starts
 // beyond the rows that were taken, and stops at the last one that exists.
@@ -45,7 +45,8 @@ type Item struct {
 // Ticket finds an item again, until it is taken or removed.
 type Ticket []byte
 
-// A ticket is the end of its item's key: priority, turn, arrival and slot.
+// A ticket is the end of the key that its item was given: priority, turn, arrival and slot. If the item may yet
+// move up, its fairness key follows.
 const ticketBytes = 1 + 8 + 8 + 2
 
 func ticketOf(key state.Key) Ticket { return Ticket(key[len(key)-ticketBytes:]) }
@@ -69,39 +70,23 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 	if share.count == 0 && level.removed > 0 {
 		l.catchUp(tx, level)
 	}
-	share.lastTurn = l.nextTurn(tx, level, share)
+	if share.count == 0 {
+		share.from, share.opening = arrival, true
+	}
+	share.lastTurn = max(share.lastTurn, level.served.turn) + 1
 	share.count++
 	l.setShare(tx, level, fairnessKey, share, share.count > 1)
 	level.count++
 	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), existed)
 
-	ticket := append(make(state.Key, 0, ticketBytes), priority).Uint(share.lastTurn).Uint(arrival).In(item.Slot)
+	ticket := append(make(state.Key, 0, ticketBytes+len(fairnessKey)), priority).Uint(share.lastTurn).Uint(arrival).In(item.Slot)
 	value := state.Key(tx.Scratch(len(fairnessKey) + 1 + len(item.Subject))).Name(fairnessKey).Bytes(item.Subject...)
 	tx.Insert(l.key(tx, items).Bytes(ticket...), value)
+	if share.count > 1 {
+		tx.Insert(l.followerKey(tx, priority, fairnessKey, arrival), pack(tx.Scratch(usualHeadBytes), share.lastTurn, uint64(item.Slot)))
+		ticket = ticket.Prefix(fairnessKey)
+	}
 	return Ticket(ticket)
-}
-
-// nextTurn is the turn for a key's next item. It passes over the turns that removals have emptied, since a key
-// that filled those would go ahead of the items behind them, as often as there are such turns.
-func (l Line) nextTurn(tx *state.Tx, level *level, s share) uint64 {
-	turn := max(s.lastTurn, level.served.turn) + 1
-	if level.removed == 0 || level.count == s.count || tx.Sweeping() { // After a split, the scan could be a long one.
-		return turn
-	}
-	// The turn behind emptied ones counts as one with the turn before them, and a newcomer comes last in its first turn.
-	from := turn
-	if s.count == 0 {
-		from++
-	}
-	prefix := l.key(tx, items).Bytes(byte(level.priority))
-	end := prefix.End()
-	tx.ScanAcross(prefix.Uint(from), end, func(key state.Key, _ []byte) bool {
-		if filled := ticketOf(key).place().turn; filled > from {
-			turn = filled
-		}
-		return false
-	})
-	return turn
 }
 
 // catchUp moves served past the turns that removals have emptied. A newcomer would otherwise get all of those, ahead of every other key.
@@ -117,15 +102,14 @@ func (l Line) catchUp(tx *state.Tx, level *level) {
 
 // Remove takes an item out of turn. It does nothing if the item has already left.
 func (l Line) Remove(tx *state.Tx, ticket Ticket) {
-	key := l.key(tx, items).Bytes(ticket...)
-	value, ok := tx.Get(key)
+	key, value, ok := l.find(tx, ticket)
 	if !ok {
 		return
 	}
 	h := l.load(tx, make(head, 0, usualLevels))
 	i, _ := h.find(uint64(ticket[0]))
-	l.drop(tx, &h[i], key, value)
 	h[i].removed = 1
+	l.drop(tx, &h[i], row{key, value}, true)
 	write(tx, l.headKey(tx), h.encode(tx.Scratch(usualHeadBytes)), true)
 }
 
@@ -147,12 +131,18 @@ func (l Line) TakeWhile(tx *state.Tx, limit int, accept func(Item) bool) []Item 
 	var passed bool
 	for i := range h {
 		level := &h[i]
-		front, all, gaveUpAt := l.front(tx, level, limit-len(taken), accept)
-		taken = slices.Grow(taken, len(front))
-		for _, row := range front {
-			level.served = ticketOf(row.key).place()
-			l.drop(tx, level, row.key, row.value)
-			taken = append(taken, row.item())
+		var all bool
+		var gaveUpAt state.Key
+		for more := true; more; {
+			var front []row
+			front, all, gaveUpAt = l.front(tx, level, limit-len(taken), accept)
+			more = len(front) > 0 && l.leavesGap(tx, level, front[len(front)-1])
+			taken = slices.Grow(taken, len(front))
+			for _, row := range front {
+				level.served = ticketOf(row.key).place()
+				l.drop(tx, level, row, false)
+				taken = append(taken, row.item())
+			}
 		}
 		if gaveUpAt != nil {
 			level.served, passed = ticketOf(gaveUpAt).place(), true
@@ -184,37 +174,54 @@ type row struct {
 	value []byte
 }
 
+func (r row) fairnessKey() string { return string(r.value[:bytes.IndexByte(r.value, 0)]) }
+
 func (r row) item() Item {
 	return Item{Subject: r.value[bytes.IndexByte(r.value, 0)+1:], Slot: r.key.Slot()}
 }
 
 // front copies a level's first rows, and tells whether it came to the end of them. It may give up as Tx.ScanAcross does.
+// It stops after a row that leavesGap, since the next may then be another.
 func (l Line) front(tx *state.Tx, level *level, limit int, accept func(Item) bool) (rows []row, all bool, gaveUpAt state.Key) {
 	limit = min(limit, int(level.count))
 	if limit <= 0 {
 		return nil, false, nil
 	}
-	rows = make([]row, 0, limit)
+	if level.removed == 0 {
+		rows = make([]row, 0, limit)
+	}
 	prefix := l.key(tx, items).Bytes(byte(level.priority))
 	end := prefix.End()
 	more := true
 	gaveUpAt = tx.ScanAcross(prefix.Uint(level.served.turn).Uint(level.served.arrival+1), end, func(key state.Key, value []byte) bool {
 		if more = accept(row{key, value}.item()); more {
 			rows = append(rows, row{tx.Copy(key), bytes.Clone(value)})
-			more = len(rows) < limit
+			more = len(rows) < limit && !l.leavesGap(tx, level, row{key, value})
 		}
 		return more
 	})
 	return rows, more && gaveUpAt == nil, gaveUpAt
 }
 
-func (l Line) drop(tx *state.Tx, level *level, key state.Key, value []byte) {
-	tx.Delete(key)
-	fairnessKey := string(value[:bytes.IndexByte(value, 0)])
+func (l Line) drop(tx *state.Tx, level *level, r row, outOfTurn bool) {
+	tx.Delete(r.key)
+	fairnessKey, arrival := r.fairnessKey(), ticketOf(r.key).place().arrival
 	share := l.share(tx, level, fairnessKey)
+	if share.opening && arrival == share.from {
+		share.opening = false
+	} else {
+		tx.Delete(l.followerKey(tx, uint8(level.priority), fairnessKey, arrival))
+	}
+	if !outOfTurn && !share.opening {
+		share.from = arrival
+	}
+	share.gapped = share.gapped || outOfTurn
 	share.count--
-	l.setShare(tx, level, fairnessKey, share, true)
 	level.count--
+	if share.gapped && !share.opening && share.count > 0 && share.count < level.count {
+		l.moveUp(tx, level, fairnessKey, &share)
+	}
+	l.setShare(tx, level, fairnessKey, share, true)
 }
 
 func (l Line) share(tx *state.Tx, level *level, fairnessKey string) share {
@@ -224,7 +231,7 @@ func (l Line) share(tx *state.Tx, level *level, fairnessKey string) share {
 	if level.count > level.unkeyed.count {
 		if value, ok := tx.Get(l.shareKey(tx, level, fairnessKey)); ok {
 			r := numbers(value)
-			return share{r.next(), r.next()}
+			return r.share()
 		}
 	}
 	return share{}
@@ -240,7 +247,7 @@ func (l Line) setShare(tx *state.Tx, level *level, fairnessKey string, s share, 
 	case s.count == 0:
 		tx.Delete(l.shareKey(tx, level, fairnessKey))
 	default:
-		write(tx, l.shareKey(tx, level, fairnessKey), pack(nil, s.count, s.lastTurn), existed)
+		write(tx, l.shareKey(tx, level, fairnessKey), s.encode(nil), existed)
 	}
 }
 

@@ -8,9 +8,11 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/state/statetest"
+	"keelson.dev/keelson/internal/view/viewpb"
 )
 
 var line = ready.Line{Base: state.QueueTables, Name: "line"}
@@ -75,7 +77,7 @@ type waiter struct {
 
 func TestLineAgainstModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		tx, added, removed := statetest.New(t), 0, 0
+		tx, added := statetest.New(t), 0
 		var waiting, gone []*waiter
 		take := func(t *rapid.T, limit int) {
 			want := min(limit, len(waiting))
@@ -85,7 +87,7 @@ func TestLineAgainstModel(t *testing.T) {
 			}
 			for _, item := range items {
 				i := slices.IndexFunc(waiting, func(w *waiter) bool { return w.subject == string(item.Subject) })
-				checkTurn(t, waiting, i, removed)
+				checkTurn(t, waiting, i)
 				gone, waiting = append(gone, waiting[i]), slices.Delete(waiting, i, i+1)
 			}
 		}
@@ -105,7 +107,7 @@ func TestLineAgainstModel(t *testing.T) {
 					w := rapid.SampledFrom(known).Draw(t, "item")
 					line.Remove(tx, w.ticket)
 					if i := slices.Index(waiting, w); i >= 0 {
-						waiting, removed = slices.Delete(waiting, i, i+1), removed+1
+						waiting = slices.Delete(waiting, i, i+1)
 					}
 				}
 			},
@@ -113,7 +115,7 @@ func TestLineAgainstModel(t *testing.T) {
 				if line.Len(tx) != len(waiting) {
 					t.Fatalf("the length is %d, want %d", line.Len(tx), len(waiting))
 				}
-				if oldest, ok := line.Oldest(tx); ok != (len(waiting) > 0) || ok && removed == 0 && string(oldest.Subject) != waiting[0].subject {
+				if oldest, ok := line.Oldest(tx); ok != (len(waiting) > 0) || ok && string(oldest.Subject) != waiting[0].subject {
 					t.Fatalf("the oldest is %q, %v, among %v", oldest.Subject, ok, waiting)
 				}
 			},
@@ -126,8 +128,8 @@ func TestLineAgainstModel(t *testing.T) {
 }
 
 // checkTurn judges the taking of waiting[i]. A key's first item lets each other key go ahead at
-// most twice: in the turn being served, and in its own. A removed item may have cost it one more.
-func checkTurn(t *rapid.T, waiting []*waiter, i, removed int) {
+// most twice: in the turn being served, and in its own.
+func checkTurn(t *rapid.T, waiting []*waiter, i int) {
 	taken, seen := waiting[i], make(map[string]bool)
 	for j, w := range waiting {
 		if w.priority > taken.priority || w.priority == taken.priority && w.key == taken.key && j < i {
@@ -138,7 +140,7 @@ func checkTurn(t *rapid.T, waiting []*waiter, i, removed int) {
 		}
 		seen[w.key] = true
 		w.passedBy[taken.key]++
-		if w.passedBy[taken.key] > 2+removed {
+		if w.passedBy[taken.key] > 2 {
 			t.Fatalf("%v is starved", w)
 		}
 	}
@@ -187,5 +189,100 @@ func TestAKeyThatWaitsDoesNotGetEmptiedTurnsEither(t *testing.T) {
 		line.Remove(tx, ticket)
 	}
 	add(tx, "b2 b3 b4")
-	expect(t, line.TakeWhile(tx, 10, all), "b1 a1 b2 a2 b3 b4")
+	expect(t, line.TakeWhile(tx, 10, all), "b1 a1 a2 b2 b3 b4") // as if the removed items had never been there
+}
+
+// The turns that a's removals have left still hold b's items, and a1 was given a turn behind them.
+func TestAKeyWhoseItemsWereRemovedDoesNotWaitBehindABacklog(t *testing.T) {
+	tx := statetest.New(t)
+	var tickets []ready.Ticket
+	for range 5 {
+		tickets = append(tickets, line.Add(tx, 0, "a", ready.Item{Subject: []byte("a0")}))
+	}
+	add(tx, "a1 b1 b2 b3 b4 b5")
+	for _, ticket := range tickets {
+		line.Remove(tx, ticket)
+	}
+	expect(t, line.TakeWhile(tx, 10, all), "a1 b1 b2 b3 b4 b5")
+}
+
+func TestItemsThatHaveMovedUpTakeTurnsAndAreFoundByTheirTickets(t *testing.T) {
+	tx := statetest.New(t)
+	var tickets []ready.Ticket
+	for i := range 9 {
+		tickets = append(tickets, line.Add(tx, 0, "a", ready.Item{Subject: fmt.Append(nil, "a", i)}))
+	}
+	add(tx, "b1 b2 b3 b4 b5")
+	for _, i := range []int{0, 1, 2, 3, 4, 6} {
+		line.Remove(tx, tickets[i])
+	}
+	expect(t, line.TakeWhile(tx, 10, all), "a5 b1 a7 b2 a8 b3 b4 b5")
+}
+
+// Items are added, taken and removed while those of the other half are swept out. Turns must be fair again once that is over.
+func TestLineAgainstModelAcrossSplits(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		tx, added, slotEnd := statetest.New(t), 0, uint32(api.Slots)
+		var waiting []*waiter
+		slots := make(map[*waiter]uint32)
+		forgive := func() {
+			for _, w := range waiting {
+				clear(w.passedBy)
+			}
+		}
+		sweep := func(*rapid.T) {
+			tx.Sweep(func(tx *state.Tx, row state.Key) { ready.Uncount(tx, line.Base, row) })
+			tx.Enter(api.DefaultNamespace)
+		}
+		take := func(t *rapid.T, limit int) {
+			items := line.TakeWhile(tx, limit, all)
+			if want := min(limit, len(waiting)); len(items) != want {
+				t.Fatalf("took %d, want %d", len(items), want)
+			}
+			for _, item := range items {
+				i := slices.IndexFunc(waiting, func(w *waiter) bool { return w.subject == string(item.Subject) })
+				checkTurn(t, waiting, i)
+				if waiting = slices.Delete(waiting, i, i+1); tx.Sweeping() {
+					forgive()
+				}
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"add": func(t *rapid.T) {
+				key := rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "key")
+				for range rapid.IntRange(1, 10).Draw(t, "items") {
+					added++
+					w := &waiter{key: key, subject: fmt.Sprint(added), passedBy: make(map[string]int)}
+					slots[w] = slotEnd - rapid.Uint32Range(1, 3).Draw(t, "slot")
+					w.ticket = line.Add(tx, 0, key, ready.Item{Subject: []byte(w.subject), Slot: slots[w]})
+					waiting = append(waiting, w)
+				}
+			},
+			"take": func(t *rapid.T) { take(t, rapid.IntRange(0, 4).Draw(t, "limit")) },
+			"remove": func(t *rapid.T) {
+				if len(waiting) > 0 {
+					i := rapid.IntRange(0, len(waiting)-1).Draw(t, "item")
+					line.Remove(tx, waiting[i].ticket)
+					waiting = slices.Delete(waiting, i, i+1)
+				}
+			},
+			"split": func(*rapid.T) {
+				slotEnd--
+				tx.Cede(&viewpb.Split{Partition: 2, Slot: slotEnd, SlotEnd: slotEnd + 1})
+				waiting = slices.DeleteFunc(waiting, func(w *waiter) bool { return slots[w] == slotEnd })
+				forgive()
+			},
+			"sweep": sweep,
+		})
+		for tx.Sweeping() {
+			sweep(t)
+		}
+		if line.Len(tx) != len(waiting) {
+			t.Fatalf("the length is %d, want %d", line.Len(tx), len(waiting))
+		}
+		take(t, added)
+		if rows := statetest.Rows(tx, line.Base, line.Base+ready.Tables-1); rows != 0 {
+			t.Fatalf("the empty line has %d rows", rows)
+		}
+	})
 }
