@@ -27,6 +27,14 @@ func TestAChangeOfTheSettingsIsSavedAtOnce(t *testing.T) {
 	}
 }
 
+// After a reboot, a directory of one replica waits for every node that its saved layout names.
+func TestARemovalIsSavedAtOnce(t *testing.T) {
+	m, nodes := new(Member), []*api.Node{{Id: 1}, {Id: 2}}
+	if proto.Equal(m.urgentPart(&api.Layout{LastNode: 2, Nodes: nodes}), m.urgentPart(&api.Layout{LastNode: 2, Nodes: nodes[:1]})) {
+		t.Error("it would wait for the next save")
+	}
+}
+
 func TestWhatNodeOneMakesOfAnotherLayout(t *testing.T) {
 	root := &api.Layout{
 		Version: 1, LastNode: 3, Nodes: []*api.Node{{Id: 1, Addr: "a"}, {Id: 2, Addr: "b"}, {Id: 3, Addr: "c"}},

@@ -183,5 +183,8 @@ func (m *Member) saveIfNewer() {
 
 // urgentPart is what a restart should not forget.
 func (m *Member) urgentPart(layout *api.Layout) *api.Layout {
-	return &api.Layout{Partitions: layout.PartitionsOn(m.ID), Settings: layout.Settings, Tokens: layout.Tokens}
+	return &api.Layout{
+		Partitions: layout.PartitionsOn(m.ID), Settings: layout.Settings, Tokens: layout.Tokens, RevokedKeys: layout.RevokedKeys,
+		LastNode: uint32(layout.Removals()), // This stands for the nodes that are gone, and does not change when one joins.
+	}
 }
