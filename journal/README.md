@@ -270,6 +270,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
 | [N2d](bug-N2d-a-renewal-that-is-late-after-the-time-out.md) | In Go, a renewal that was late only after a time-out excused that time-out. |
 | [NN1](bug-NN1-a-map-whose-data-is-in-its-names.md) | After a rollback, older code dropped a map of zeros, such as a set, from a continued run's input. |
+| [NN3](bug-NN3-one-entry-for-each-turn.md) | Followers got one large entry for each turn, and so fell ever further behind. |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
 | [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
 | [O3](bug-O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |
@@ -288,6 +289,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [P4](bug-P4-renewals-behind-a-large-step.md) | On a narrow link, a worker lost its lease to its own step. |
 | [P5, lead 17](bug-P5-lead17-kills-in-a-split.md) | Plain kills in a split left the new half down. |
 | [PP1](bug-PP1-a-half-that-forks-after-a-vouch.md) | After a power cut in a split, `vouch --all` reported success and left the new half stopped. |
+| [PP2](bug-PP2-a-removal-is-saved-late.md) | After a power cut, a directory of one replica waited for a node that had just been removed. |
 | [Q1](bug-Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
 | [Q2, Q6](bug-Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
 | [Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |

@@ -14,6 +14,9 @@ const minFlushBytes = 256 << 10
 // proposes without asking for room, which is 64 KiB and their framing. Otherwise followers would fall ever further behind.
 const smallEntryBytes = 96 << 10
 
+// A follower's turn lasts for so many bytes of large entries. With one entry for each turn, it would never catch up.
+const bytesPerTurn = 2 << 20
+
 // Buffers are the bytes of memory that a replica holds because of writes.
 type Buffers struct {
 	// Changed is for the changes that no flush has taken yet, and Flushing for those that one has.
@@ -53,8 +56,17 @@ func (r *Replica) AdmitAppliesWith(admit func() bool) { r.admitApply = admit }
 // isAdmitted holds back only a replica that follows a leader, so that no election waits for it.
 func (r *Replica) isAdmitted(e *raftpb.Entry) bool {
 	follows := r.soft.RaftState == raft.StateFollower && r.soft.Lead != raft.None
-	r.unadmitted = follows && len(e.GetData()) > smallEntryBytes && r.admitApply != nil && !r.admitApply()
-	return !r.unadmitted
+	r.unadmitted = false
+	if size := len(e.GetData()); follows && size > smallEntryBytes && r.admitApply != nil {
+		if r.turnBytes <= 0 {
+			if r.unadmitted = !r.admitApply(); r.unadmitted {
+				return false
+			}
+			r.turnBytes = bytesPerTurn
+		}
+		r.turnBytes -= size
+	}
+	return true
 }
 
 // shedLog keeps the entries that are about to be applied, which would only have to be read again.

@@ -39,3 +39,34 @@ func TestFollowersNeedNoRoomForAnEntryThatNeededNoneOnTheLeader(t *testing.T) {
 	g.write(5)
 	g.settle()
 }
+
+// A leader puts all that has gathered into one entry, so a follower that got one entry for each turn would never catch up.
+func TestOneTurnLetsAFollowerApplyManyEntriesOfItsBacklog(t *testing.T) {
+	g := newGroup(t, 1, 3)
+	g.write(1)
+	g.settle()
+	p := g.procs[g.others(g.awaitLeader(g.running()...))[0]]
+	admitted, turns := false, 0
+	p.Do(func() {
+		p.r.AdmitAppliesWith(func() bool {
+			if admitted {
+				turns++
+			}
+			return admitted
+		})
+	})
+	g.padding = 128 << 10
+	for range 8 {
+		g.write(1)
+	}
+	p.Do(func() { admitted = true })
+	g.settle()
+	if turns != 1 {
+		t.Errorf("1 MiB of entries took %d turns", turns)
+	}
+	g.write(16)
+	g.settle()
+	if turns != 2 {
+		t.Errorf("3 MiB of entries took %d turns", turns)
+	}
+}

@@ -65,6 +65,7 @@ type Replica struct {
 	accepted bool
 
 	admitApply func() bool // may be nil
+	turnBytes  int         // what is left of its last turn
 	unadmitted bool        // it has refused the next entry in the last Advance
 
 	writer   writer
