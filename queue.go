@@ -129,7 +129,7 @@ func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int
 }
 
 // PopFrom leases a ready job of the route that the options name. It does not wait, and fails with
-// ErrNoJob if there is none.
+// ErrNoJob if there is none, or with ErrLeaseLost if two leases run out on their way here.
 func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job Job[T], err error) {
 	if opts.Route == "" {
 		return job, invalidf("PopFrom needs a route: use Pop to take a job from anywhere")

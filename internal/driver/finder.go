@@ -122,7 +122,7 @@ func (f *jobFinder) popFrom(ctx context.Context, d *Driver, p *queuePart, pop *a
 	trying, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	jobs, err := d.popLive(trying, f.namespace, p.span.slot, pop, 0)
-	if trying.Err() != nil && ctx.Err() == nil {
+	if isLate(err) || trying.Err() != nil && ctx.Err() == nil {
 		err = nil
 	}
 	f.mu.Lock()

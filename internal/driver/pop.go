@@ -27,20 +27,26 @@ const (
 	// releasePatience is how long a caller who has given up is kept waiting for that. It is usually enough
 	// for one commit, so that a process which stops its consumer and then exits leaves no job leased.
 	releasePatience = 40 * time.Millisecond
+	// maxLatePops bounds the attempts that a pop uses up after its wait, if its lease is shorter than a round trip.
+	maxLatePops = 2
 )
 
 // Pop leases up to pop.Limit jobs, all from one partition. It returns none if none was ready within
 // wait. Partitions with ready jobs take turns, and one that is down does not hold up the others.
+// It fails as LEASE_LOST if the wait is over and the leases that it gets keep running out on their way.
 func (d *Driver) Pop(ctx context.Context, namespace string, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
 	namespace = cmp.Or(namespace, api.DefaultNamespace)
 	all := spanOf(namespace, "")
 	until := time.Now().Add(wait)
 	for pop.Route != "" || d.inOnePartition(all) {
 		jobs, err := d.popParked(ctx, namespace, all.slot, pop, wait)
+		wait = time.Until(until)
+		if isLate(err) && wait >= time.Millisecond {
+			continue
+		}
 		if len(jobs) > 0 || err != nil {
 			return jobs, err
 		}
-		wait = time.Until(until)
 		if wait < time.Millisecond {
 			return d.popIfSplit(ctx, namespace, all, pop)
 		}
@@ -80,9 +86,9 @@ func popCommand(namespace string, slot uint32, pop *api.Pop, wait time.Duration)
 // popLive returns only jobs whose leases are known to be live. There are two reasons to doubt one, and in both
 // cases it is extended, or else left out. Its answer may have been so long on its way that another consumer
 // has the job by now. Or the pop was sent more than once, and a node that lost its connection to us has
-// given the job back.
+// given the job back. It returns no jobs and no error only if the partition had none.
 func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop *api.Pop, wait time.Duration) ([]*api.Job, error) {
-	for {
+	for late := 0; late < maxLatePops; wait = 0 {
 		asked := time.Now() // The lease begins no earlier.
 		cmd := popCommand(namespace, slot, pop, wait)
 		if cmd.WaitMs > 0 {
@@ -93,6 +99,10 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 			return nil, err
 		}
 		popped := newLeases(pop, poppedJobs(reply), asked, repeated)
+		// A repeated pop may be empty only because a node has abandoned it.
+		if len(popped.jobs) == 0 && !repeated {
+			return nil, nil
+		}
 		for err == nil && popped.doubtful() {
 			err = d.extendAll(ctx, namespace, &popped)
 		}
@@ -101,12 +111,20 @@ func (d *Driver) popLive(ctx context.Context, namespace string, slot uint32, pop
 			d.GiveBack(namespace, jobs...)
 			return nil, giveUp(err, nil, true)
 		}
-		// A repeated pop may be empty only because a node has abandoned it. One that waits is made again by its caller.
-		if len(jobs) > 0 || !repeated || wait > 0 {
+		if len(jobs) > 0 {
 			return jobs, nil
 		}
+		if !repeated {
+			late++
+		}
 	}
+	lost := api.Errorf(api.Code_CODE_LEASE_LOST, "the queue %q had jobs, but their leases ran out on their way here: ask for a longer lease", pop.Queue)
+	lost.OutcomeUnknown = true // The jobs have lost attempts.
+	return nil, lost
 }
+
+// isLate tells whether popLive has given up on leases that ran out. A caller who still waits pops again.
+func isLate(err error) bool { return Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST }
 
 // leases are those of one pop.
 type leases struct {

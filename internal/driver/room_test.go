@@ -11,6 +11,9 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
+// someUID lets an await wait from its first query on.
+const someUID = "0123456789abcdef0123456789abcdef"
+
 // Callers who await runs take all of their room, and never give it back. What would end their wait must still be sent.
 func TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose(t *testing.T) {
 	cluster := nodetest.Start(t, nodetest.Options{Nodes: 1, Partitions: 1, Configure: nodetest.InMemory})
@@ -30,7 +33,7 @@ func TestWaitingRequestsDoNotKeepOutThoseOfAnotherPurpose(t *testing.T) {
 	defer callers.Wait()
 	defer cancel()
 	for range driver.RoomForWaits {
-		callers.Go(func() { _, _ = c.AwaitRun(ctx, "", "r", "") })
+		callers.Go(func() { _, _ = c.AwaitRun(ctx, "", "r", someUID) })
 	}
 	select {
 	case <-full:
@@ -74,7 +77,7 @@ func TestAWaitIsNotKeptOutByOthersOfItsPurpose(t *testing.T) {
 			}
 			defer d.Close()
 			for range driver.RoomForWaits {
-				callers.Go(func() { _, _ = d.AwaitRun(ctx, "", "r", "") })
+				callers.Go(func() { _, _ = d.AwaitRun(ctx, "", "r", someUID) })
 			}
 			select {
 			case <-full:
@@ -84,7 +87,7 @@ func TestAWaitIsNotKeptOutByOthersOfItsPurpose(t *testing.T) {
 
 			// A node's client has asked for one whole wait, and must not be told "nothing yet" before its end.
 			want := map[bool]string{false: "it has arrived, with a wait of 0 ms", true: "it has arrived, with a wait of 30000 ms"}[shared]
-			if _, err := d.AwaitRun(ctx, "", "other", ""); driver.Refusal(err).GetMessage() != want {
+			if _, err := d.AwaitRun(ctx, "", "other", someUID); driver.Refusal(err).GetMessage() != want {
 				t.Errorf("got %v, want %q", err, want)
 			}
 		})

@@ -14,15 +14,39 @@ import (
 // AwaitRun waits until a run has ended. Without a uid it is the first run that is found to have the id, which need not have started yet.
 func (d *Driver) AwaitRun(ctx context.Context, namespace, runID, uid string) (*api.RunInfo, error) {
 	describe := &api.DescribeRun{RunId: runID, Uid: uid}
-	q := &api.Query{Namespace: namespace, WaitMs: longWaitMs, Kind: &api.Query_DescribeRun{DescribeRun: describe}}
-	for {
-		reply, err := d.Ask(ctx, q)
-		failed := err != nil && (describe.Uid != "" || Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND)
-		if failed || reply.GetRun().GetStatus().Ended() {
-			return reply.GetRun(), err
-		}
-		describe.Uid = reply.GetRun().GetUid()
+	ask := func(ctx context.Context, q *api.Query) (*api.Reply, error) {
+		q.Namespace = namespace
+		return d.Ask(ctx, q)
 	}
+	for {
+		run, err := AwaitRunOnce(ctx, ask, describe, longWaitMs)
+		if isLastWord(describe, run, err) {
+			return run, err
+		}
+	}
+}
+
+// AwaitRunOnce waits up to waitMs for a run's end, and puts the uid of the run that it has found into describe.
+// It learns that uid before it waits, since a copy of a query that is sent again without one may find a later run.
+func AwaitRunOnce(
+	ctx context.Context, ask func(context.Context, *api.Query) (*api.Reply, error), describe *api.DescribeRun, waitMs uint32,
+) (*api.RunInfo, error) {
+	look := func(waitMs uint32) (*api.RunInfo, error) {
+		reply, err := ask(ctx, &api.Query{WaitMs: waitMs, Kind: &api.Query_DescribeRun{DescribeRun: describe}})
+		describe.Uid = cmp.Or(describe.Uid, reply.GetRun().GetUid())
+		return reply.GetRun(), err
+	}
+	if describe.Uid == "" && waitMs > 0 {
+		if run, err := look(0); isLastWord(describe, run, err) {
+			return run, err
+		}
+	}
+	return look(waitMs)
+}
+
+// isLastWord tells whether an answer ends an await. Without a uid, a run that is not found may yet start.
+func isLastWord(describe *api.DescribeRun, run *api.RunInfo, err error) bool {
+	return run.GetStatus().Ended() || err != nil && (describe.Uid != "" || Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND)
 }
 
 // ListRuns is one page of runs, newest first, and then by id. Its page token names the run that it has come back to.

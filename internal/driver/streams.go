@@ -15,13 +15,23 @@ func (d *Driver) Records(
 	return func(yield func(*api.ReadResult, error) bool) {
 		read := &api.Read{Stream: from.Stream, From: from.From, Limit: from.Limit, Epoch: from.Epoch, Provenance: from.Provenance}
 		q := &api.Query{Namespace: namespace, Consistency: consistency, Kind: &api.Query_Read{Read: read}}
+		// Until a record has come, those from before the time are passed over, since the time may be still to come.
+		sinceMs := from.GetTimeMs()
 		for {
-			// It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
-			if follow && read.Epoch != nil {
+			// It waits only once it knows an offset and its epoch, or a recovery or retention during the wait would go unnoticed.
+			if _, byOffset := read.From.(*api.Read_Offset); follow && byOffset && read.Epoch != nil {
 				q.WaitMs = longWaitMs
 			}
 			reply, err := d.Ask(ctx, q)
 			page := reply.GetRead()
+			if err == nil && sinceMs != 0 {
+				for len(page.Records) > 0 && page.Records[0].TimeMs < sinceMs {
+					page.Records = page.Records[1:]
+				}
+				if len(page.Records) > 0 {
+					sinceMs = 0
+				}
+			}
 			tellsNothing := err == nil && follow && q.WaitMs == 0 && len(page.Records) == 0
 			if !tellsNothing && !yield(page, err) || err != nil {
 				return
@@ -30,10 +40,7 @@ func (d *Driver) Records(
 			if !follow && page.NextOffset >= page.End {
 				return
 			}
-			// A time that is still to come has no offset yet.
-			if len(page.Records) > 0 || read.GetTimeMs() == 0 {
-				read.From = &api.Read_Offset{Offset: page.NextOffset}
-			}
+			read.From = &api.Read_Offset{Offset: page.NextOffset}
 		}
 	}
 }

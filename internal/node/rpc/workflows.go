@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
 )
 
 type workflows struct{}
@@ -24,10 +25,12 @@ func (workflows) Describe(ctx context.Context, describe *api.DescribeRun) (*api.
 }
 
 func (workflows) Await(ctx context.Context, r *api.AwaitRequest) (*api.RunInfo, error) {
-	wait := waitFor(ctx, r.WaitMs)
-	describe := &api.DescribeRun{RunId: r.RunId, Uid: r.Uid}
-	reply, err := ask(ctx, &api.Query{WaitMs: uint32(wait.Milliseconds()), Kind: &api.Query_DescribeRun{DescribeRun: describe}})
-	return reply.GetRun(), err
+	// Each query gets its wait when it is sent, since an earlier one may have used up much of the caller's time.
+	askInTime := func(ctx context.Context, q *api.Query) (*api.Reply, error) {
+		q.WaitMs = uint32(waitFor(ctx, q.WaitMs).Milliseconds())
+		return ask(ctx, q)
+	}
+	return driver.AwaitRunOnce(ctx, askInTime, &api.DescribeRun{RunId: r.RunId, Uid: r.Uid}, r.WaitMs)
 }
 
 func (workflows) History(ctx context.Context, history *api.History) (*api.HistoryResult, error) {

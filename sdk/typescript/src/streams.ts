@@ -200,17 +200,21 @@ export class Streams<T> {
     if (options.since) from = { case: "timeMs", value: whole("since", options.since.getTime()) };
     else if (options.offset !== undefined) from = { case: "offset", value: whole("the offset", options.offset) };
     if (options.epoch !== undefined) seen.epoch = whole("the epoch", options.epoch);
+    // Until a record has come, those from before the time are passed over, since the time may be still to come.
+    let sinceMs = from.case === "timeMs" ? from.value : undefined;
     for (const stream = this.#short(name); ;) {
       const kind = {
         case: "read",
         value: { stream: name, from, limit: MAX_PAGE, epoch: seen.epoch, provenance: seen.provenance },
       } as const;
-      // It waits only once it knows the epoch, or a recovery during the wait would go unnoticed.
-      const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined ? 0 : waitMs, kind };
+      // It waits only once it knows an offset and its epoch, or a recovery or retention during the wait would go unnoticed.
+      const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined || from.case !== "offset" ? 0 : waitMs, kind };
       const reply = await client.driver.ask(query, options.signal);
       const { records, nextOffset, end, epoch, provenance } = partOf(reply, "read");
       [seen.epoch, seen.provenance] = [epoch, provenance];
       for (const { offset, timeMs, data } of records) {
+        if (sinceMs !== undefined && timeMs < sinceMs) continue;
+        sinceMs = undefined;
         for (let turn; (turn = turnDue());) await turn;
         yield {
           stream,
@@ -222,8 +226,7 @@ export class Streams<T> {
         };
       }
       if (waitMs === 0 && nextOffset >= end) return;
-      // A time that is still to come has no offset yet.
-      if (records.length > 0 || from.case !== "timeMs") from = { case: "offset", value: nextOffset };
+      from = { case: "offset", value: nextOffset };
     }
   }
 

@@ -165,10 +165,11 @@ export class Workflow<In, Out> {
    */
   async result(client: Client, id: string, { uid, signal }: RunOptions = {}): Promise<Out> {
     let run: RunInfo | undefined;
-    while (!run || run.status < RunStatus.COMPLETED) {
+    // It learns the uid before it waits, since a copy of a query that is sent again without one may find a later run.
+    for (let waitMs = uid ? MAX_WAIT_MS : 0; !run || run.status < RunStatus.COMPLETED; waitMs = MAX_WAIT_MS) {
       try {
         const kind = { case: "describeRun", value: { runId: id, uid } } as const;
-        run = partOf(await client.driver.ask({ waitMs: MAX_WAIT_MS, kind }, signal), "run");
+        run = partOf(await client.driver.ask({ waitMs, kind }, signal), "run");
         uid = run.uid;
       } catch (error) {
         if (uid || codeOf(error) !== Code.NOT_FOUND) throw endUnseen(id, error);

@@ -1,8 +1,9 @@
+import { create } from "@bufbuild/protobuf";
 import { leaseClock, onAbort, OVER, within } from "../async.js";
-import { codeOf, giveUp, interrupted } from "../errors.js";
+import { codeOf, giveUp, interrupted, KeelsonError } from "../errors.js";
 import type { Layout } from "../gen/api/cluster_pb.js";
 import { Consistency, type Effect, type Result } from "../gen/api/command_pb.js";
-import { Code } from "../gen/api/errors_pb.js";
+import { Code, ErrorSchema } from "../gen/api/errors_pb.js";
 import type { Job, QueueInfo } from "../gen/api/queues_pb.js";
 import { partOf, type Driver } from "./driver.js";
 import { MAX_WAIT_MS } from "./limits.js";
@@ -16,6 +17,8 @@ const MAX_PART_PATIENCE_MS = 16_000;
 /** How long a finder is kept for new callers after the last one has left, and how many are. */
 const IDLE_FINDER_MS = 60_000;
 const MAX_IDLE_FINDERS = 64;
+/** Bounds the attempts that a pop without a wait uses up, if its lease is shorter than a round trip. */
+const MAX_LATE_POPS = 2;
 
 export interface PopRequest {
   queue: string;
@@ -67,13 +70,16 @@ export class Popper {
     }
   }
 
-  /** Does not wait. The request has a route. */
+  /** Does not wait, and gives no jobs only if the route had none. */
   async popNow(request: PopRequest, signal?: AbortSignal): Promise<Job[]> {
-    for (;;) {
-      const { jobs, repeated } = await this.#popLive(request, 0, 0, signal);
+    for (let late = 0; late < MAX_LATE_POPS;) {
+      const { jobs, repeated, taken } = await this.#popLive(request, 0, 0, signal);
       // A repeated pop may be empty only because a node has abandoned it.
-      if (jobs.length > 0 || !repeated) return jobs;
+      if (jobs.length > 0 || (!repeated && taken === 0)) return jobs;
+      if (!repeated) late++;
     }
+    const message = `the queue "${request.queue}" had jobs, but their leases ran out on their way here: ask for a longer lease`;
+    throw new KeelsonError(create(ErrorSchema, { code: Code.LEASE_LOST, message, outcomeUnknown: true })); // The jobs have lost attempts.
   }
 
   /**
@@ -136,7 +142,12 @@ export class Popper {
    * else left out. Its answer may have been so long on its way that another consumer has the job by now. Or the pop was sent more
    * than once, and a node that lost its connection to us has given the job back.
    */
-  async #popLive(request: PopRequest, slot: number, waitMs: number, signal?: AbortSignal): Promise<Popped & { repeated: boolean }> {
+  async #popLive(
+    request: PopRequest,
+    slot: number,
+    waitMs: number,
+    signal?: AbortSignal,
+  ): Promise<Popped & { repeated: boolean; taken: number }> {
     const since = leaseClock();
     const { reply, repeated } = await this.#driver.pop(
       { slot, waitMs, effects: [{ kind: { case: "pop", value: { ...request } } }] },
@@ -145,6 +156,7 @@ export class Popper {
     const result = reply.results[0]!.kind;
     const { leaseMs } = request;
     const leases = { jobs: result.case === "pop" ? result.value.jobs : [], leaseMs, since, trustedMs: repeated ? 0 : Number(leaseMs) / 2 };
+    const taken = leases.jobs.length;
     try {
       while (isDoubtful(leases)) await this.#extendAll(leases, signal);
       signal?.throwIfAborted();
@@ -152,7 +164,7 @@ export class Popper {
       await this.#driver.giveBack(leases.jobs);
       throw signal?.aborted ? interrupted(signal.reason, true) : giveUp(error, true);
     }
-    return { jobs: leases.jobs, since: leases.since, repeated };
+    return { jobs: leases.jobs, since: leases.since, repeated, taken };
   }
 
   /** Leaves out the jobs whose leases are lost. */
