@@ -120,15 +120,20 @@ func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 
 // work handles one job, and acks or releases it.
 func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
-	// The lease began no earlier than it was asked for, but its answer may have been so long on its way
-	// that another consumer has the job by now.
-	unready := ctx.Err()
-	if unready == nil && driver.Since(asked) > k.opts.Lease/3 {
-		asked = time.Now()
-		unready = k.extend(ctx, Lease(raw.Lease), asked)
+	// The lease began no earlier than it was asked for, but its answer may have been so long on its way,
+	// or the codec so slow, that another consumer has the job by now.
+	isOurs := func() bool {
+		unready := ctx.Err()
+		if unready == nil && driver.Since(asked) > k.opts.Lease/3 {
+			asked = time.Now()
+			unready = k.extend(ctx, Lease(raw.Lease), asked)
+		}
+		if unready != nil {
+			k.client.driver.GiveBack(k.client.namespace, raw)
+		}
+		return unready == nil
 	}
-	if unready != nil {
-		k.client.driver.GiveBack(k.client.namespace, raw)
+	if !isOurs() {
 		return
 	}
 	var job Job[T]
@@ -143,6 +148,9 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 		return
 	}
 	if failure == nil {
+		if !isOurs() {
+			return
+		}
 		failure = k.handleLeased(ctx, job, asked)
 	}
 	reporting, cancel := withGrace(ctx, time.Now().Add(k.opts.Lease))

@@ -68,6 +68,37 @@ func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f.gives(2)(received(f, handled), nil)
 }
 
+// slowCodec calls wait before it decodes.
+type slowCodec struct {
+	keelson.PayloadCodec
+	wait func()
+}
+
+func (c slowCodec) Decode(encoded []byte) ([]byte, error) {
+	c.wait()
+	return c.PayloadCodec.Decode(encoded)
+}
+
+func TestConsumeStartsNoJobWhoseLeaseRanOutInItsCodec(t *testing.T) {
+	f := newFixture(t, nodetest.Options{}).encoding(keyring(1))
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))
+	dead, goOn := context.WithCancel(f.ctx)
+	defer goOn()
+	slow := f.encoding(slowCodec{keyring(1), func() { <-dead.Done() }})
+	handled := make(chan int, 100)
+	f.background(func(ctx context.Context) error {
+		opts := keelson.ConsumeOptions{Concurrency: 1, Lease: 300 * time.Millisecond}
+		return chores.Consume(ctx, slow.client, opts, func(_ context.Context, job keelson.Job[int]) error {
+			handled <- job.Payload
+			return nil
+		})
+	})
+	f.awaitCounts(keelson.QueueInfo{Dead: 1})
+	goOn()
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{MaxAttempts: 100})))
+	f.gives(2)(received(f, handled), nil)
+}
+
 func TestPopReturnsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))

@@ -192,6 +192,9 @@ var onceKeys = NewKeys[[]byte](api.OncePrefix)
 // The key needs the transaction's route in braces, as in "{truck-7}/order-17". It is kept as a key
 // under "keelson.once/", for as long as those of [WriteOptions].
 func (c *Client) TransactOnce(ctx context.Context, idempotencyKey string, fn func(tx *Tx) error) (applied bool, err error) {
+	if idempotencyKey == "" {
+		return false, invalidf("the idempotency key is empty, so all such transactions would count as one: give a key, or use Transact")
+	}
 	// A command's own idempotency key would not do: it answers only the very same command, and keeps a conflict as its answer.
 	keep := time.Duration(c.driver.Layout().GetSettings().GetIdempotencyRetentionMs()) * time.Millisecond
 	err = c.Transact(ctx, func(tx *Tx) error {

@@ -263,6 +263,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [L61](bug-L61-a-damaged-heir.md) | A recovery chose a damaged heir over a whole one. |
 | [L64](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) | A group stopped if retention removed the record that it had just been sent back to. |
 | [L65](bug-L65-stream-read-names-no-provenance.md) | `keelson stream read` advised an epoch without its provenance. |
+| [L75, L77](bug-L75-L77-empty-keys-and-flags.md) | An empty key or flag was taken for a real one, or for none. |
 | [LL1](bug-LL1-a-follower-forgets-its-leader.md) | A follower said for ever that it had no leader, though it followed one. |
 | [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
 | [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
@@ -280,8 +281,11 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [O8, H5](bug-O8-H5-exit-codes.md) | The command line said "not applied" of writes that had applied, and of runs that went on. |
 | [O9](bug-O9-backup-time-in-the-future.md) | One backup through a fast clock silenced the alert for old backups. |
 | [O10, O11, O12](bug-O10-O11-O12-operations-wait-for-ever.md) | A drain, a replacement or a split waited for ever. |
+| [OO1](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md) | A pop said that no job was ready, while ten were. |
+| [OO2](bug-OO2-an-await-that-is-sent-again.md) | After a node had failed, an await gave the end of a later run. |
 | [OO3](bug-OO3-a-panic-without-a-verdict.md) | In Go, a panic that rested on torn reads went on if their confirmation got no verdict. |
 | [OO4](bug-OO4-a-timer-overtakes-a-delayed-job.md) | In `keelsontest`, a timer fired before a delayed job that was due up to 1% sooner. |
+| [OO5](bug-OO5-a-follower-from-a-time-is-overtaken.md) | A follower that began at a time skipped records without an error. |
 | [P1](bug-P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
 | [P2](bug-P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
 | [P2b](bug-P2b-a-release-stands-for-its-loss.md) | After one recovery, a chain of runs was held at every link. |

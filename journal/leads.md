@@ -78,3 +78,7 @@ Testers left these later, mostly from reading the fixes.
 | 72 | A TypeScript member that is stopped after a long turn, while its node refuses new connections, had four records handled again. The cause was not found. | Reproduced with a thread that never answers, and [fixed](bug-YY3-blocks-after-an-outside-await.md). |
 | 73 | A preload in `NODE_OPTIONS` that fails in the worker thread turns TypeScript's relay off without a word (YY3). | Reproduced, and [fixed](bug-YY3-blocks-after-an-outside-await.md). |
 | 74 | `make verify` takes a drill's vouch on another cluster as an excuse for a refused offset. | Real in a forged record, and fixed: `keptRecordsCanBeRead` had matched the fault's name by its prefix. It hid nothing, since the drills begin after the load's last read. |
+| 75 | `TransactOnce("")` is accepted, so in a namespace with a single route all such calls count as one. | Real, and [fixed](bug-L75-L77-empty-keys-and-flags.md) in both SDKs. |
+| 76 | TypeScript's `pop` throws at a payload that it cannot decode, and gives no lease by which to release the job. | Real, and [fixed](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md). |
+| 77 | The command line takes an empty `--route` or `--workflow` for any or all. | Real, and [fixed](bug-L75-L77-empty-keys-and-flags.md). |
+| 78 | Go's `Consume` checks the lease before a slow payload codec runs, and not after. | Reproduced, and [fixed](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md). |

@@ -42,7 +42,7 @@ func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example
 		},
 		RunE: func(cmd *cobra.Command, given []string) error {
 			// An unset shell variable would otherwise take away the very protection that the flag asks for.
-			for _, name := range []string{"idempotency-key", "key", "uid", "namespace"} {
+			for _, name := range []string{"idempotency-key", "key", "uid", "namespace", "route", "workflow", "order-key", "run-id"} {
 				if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 					return fmt.Errorf("--%s is empty: give it a value, or leave it out", name)
 				}

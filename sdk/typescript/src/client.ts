@@ -169,6 +169,10 @@ export class Client {
    * unused. The key needs the transaction's route in braces, as in "{truck-7}/order-17".
    */
   transactOnce(idempotencyKey: string, code: (tx: Tx) => unknown, options: RequestOptions = {}): Promise<boolean> {
+    if (!idempotencyKey)
+      return Promise.reject(
+        invalid("the idempotency key is empty, so all such transactions would count as one: give a key, or use transact"),
+      );
     const [key, ttlMs] = [ONCE_PREFIX + idempotencyKey, this.driver.connection.layout.settings?.idempotencyRetentionMs];
     return this.transact(async (tx) => {
       if ((await tx.readKey(key, false)).version) return false;

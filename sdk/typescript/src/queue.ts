@@ -100,15 +100,19 @@ export class Queue<T> {
 
   /**
    * Waits until a job is ready in any partition, and leases it. Most programs want `consume`. It passes over a job whose lease ran
-   * out on its way here, so ask for far more than a round trip.
+   * out on its way here, so ask for far more than a round trip. If the payload cannot be decoded, the error has the leased
+   * `Job<Uint8Array>` as its `job`, so that it can be released.
    */
   async pop(client: Client, options: PopOptions = {}): Promise<Job<T>> {
     Tx.checkOutside();
     const { jobs } = await client.popper.pop({ ...this.#pop(options), limit: 1 }, options.signal);
-    return this.decode(rawJobOf(jobs[0]!, client.sealer));
+    return this.#decodeLeased(rawJobOf(jobs[0]!, client.sealer));
   }
 
-  /** Leases a ready job of one route, without waiting. It gives undefined if there is none. */
+  /**
+   * Leases a ready job of one route, without waiting. It gives undefined if there is none, and fails with `"lease_lost"` if two leases
+   * run out on their way here. It decodes as `pop` does.
+   */
   popFrom(client: Client, options: PopOptions & { route: string }): Promise<Job<T> | undefined>;
   /**
    * In a Tx the route is that of the other names. The job is known only after the commit, and then needs `decode`. If the commit's
@@ -126,7 +130,16 @@ export class Queue<T> {
   async #popNow(client: Client, options: PopOptions): Promise<Job<T> | undefined> {
     Tx.checkOutside();
     const [job] = await client.popper.popNow({ ...this.#pop(options), limit: 1 }, options.signal);
-    return job && this.decode(rawJobOf(job, client.sealer));
+    return job && this.#decodeLeased(rawJobOf(job, client.sealer));
+  }
+
+  #decodeLeased(job: Job<Uint8Array>): Job<T> {
+    try {
+      return this.decode(job);
+    } catch (error) {
+      // It is not enumerable, so that a log of the error shows neither the payload nor the lease.
+      throw Object.defineProperty(error, "job", { value: job });
+    }
   }
 
   /** Decodes the payload of a job that was popped in a Tx. */

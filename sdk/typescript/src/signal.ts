@@ -1,4 +1,5 @@
 import { encode, json, type Codec, type Stored, type UnlessText } from "./codec.js";
+import { invalid } from "./errors.js";
 import { write, type Answer, type Scope, type WriteOptions } from "./scope.js";
 import type { NewRun } from "./workflow.js";
 
@@ -60,6 +61,10 @@ export class Signal<T> {
       beforeStart,
       start: start?.message(),
     });
-    return write<S, boolean>(scope, () => ({ case: "signal", value: message() }), options);
+    const effect = () => {
+      if (key === "") throw invalid("the signal's key is empty, so it would not make the signal safe to repeat");
+      return { case: "signal", value: message() } as const;
+    };
+    return write<S, boolean>(scope, effect, options);
   }
 }
