@@ -14,9 +14,9 @@ import (
 
 const (
 	// Oldest is the first that this program knows, and the one in which every group begins.
-	Oldest = 4
+	Oldest = 5
 	// Newest is the last that this program knows.
-	Newest = 4
+	Newest = 5
 )
 
 // EraBits is how many of a Raft term's low bits count elections. The others are its era, and each vouch begins a new one.

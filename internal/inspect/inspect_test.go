@@ -33,7 +33,7 @@ func check(t *testing.T, errs ...error) {
 
 // saved is a node's folder and a backup, with every kind of command.
 func saved(t *testing.T) (dir string) {
-	archive, err := zip.OpenReader("../format/testdata/format-4/data.zip")
+	archive, err := zip.OpenReader("../format/testdata/format-5/data.zip")
 	check(t, err)
 	dir = t.TempDir()
 	check(t, os.CopyFS(dir, archive), archive.Close())
@@ -73,7 +73,7 @@ func requireLines(t *testing.T, out string, patterns ...string) {
 func TestCommandsMessagesAndRowsAreDecoded(t *testing.T) {
 	dir := saved(t)
 	requireLines(t, output(t, inspect.Logs, dir, inspect.Options{}),
-		`^log \S+partition-1\S+: entries 2 to \d+`, `^election 2 term 2$`, `^fork \d+ \S+Z term 2 format 4 split:\{partition:3`,
+		`^log \S+partition-1\S+: entries 2 to \d+`, `^election 2 term 2$`, `^fork \d+ \S+Z term 2 format 5 split:\{partition:3`,
 		`^command \d+ .*put:\{key:"\{a\}/kept" value:"first"`, `^poll .*claim:`, `^message .* of partition 1, .*request:.*records:"three"`)
 	rows := output(t, inspect.States, filepath.Join(dir, "backup"), inspect.Options{})
 	requireLines(t, rows,

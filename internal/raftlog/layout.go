@@ -10,7 +10,7 @@ import (
 
 const (
 	// formatVersion is the last format to have changed the manifest, or the segments that it describes, or else the oldest that is known.
-	formatVersion = 4
+	formatVersion = 5
 	// prefixSize is that of the manifest's checksum and version.
 	prefixSize = sumSize + 4
 	// maxSpanBytes ends a span, and so bounds what is read to find one entry.
