@@ -303,6 +303,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [Q8](bug-Q8-expired-key-after-an-outage.md) | After an outage, linearizable reads returned keys that had expired during it. |
 | [Q9](bug-Q9-stopping-member-shares-its-stream.md) | A member that was stopping lost its stream while its handler ran. |
 | [Q10](bug-Q10-dead-member-shown-as-owner.md) | On an idle partition, a dead member was shown as a stream's owner for minutes. |
+| [QQ1](bug-QQ1-an-outage-that-one-clock-hides.md) | Open: after a reboot of all, one slow clock of the two that answer lets a key outlive its TTL. |
 | [R1](bug-R1-bad-sector.md) | A replica that met an unreadable sector stayed down for good. |
 | [R2, R3, O6](bug-R2-R3-O6-no-way-out-of-a-standstill.md) | A group without a leader had no named way out. |
 | [R4](bug-R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
