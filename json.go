@@ -132,11 +132,50 @@ func droppedPart[T any](data []byte, decoded T) string {
 	lost := map[jsonPart]int{}
 	countParts(lost, "input", before, 1)
 	countParts(lost, "input", after, -1)
-	// The names of a map are data, whatever its values are. But code that knows every field has only left out a zero struct.
-	if unmarshalWith(jsonv2.JoinOptions(jsonOptions, jsonv2.RejectUnknownMembers(true)), data, new(T)) == nil {
-		maps.DeleteFunc(lost, func(part jsonPart, _ int) bool { return part.value == someNames{} })
+	// The names of a map are data, whatever its values are. But code that knows the field has only left out a zero struct.
+	for {
+		path := missingPart("input", before, after, lost)
+		if names := (jsonPart{path, someNames{}}); lost[names] > 0 && readsObjectAt[T](data, path) {
+			delete(lost, names)
+			continue
+		}
+		return path
 	}
-	return missingPart("input", before, after, lost)
+}
+
+// readsObjectAt tells whether a type knows a field that holds an object. It does if it refuses something else in that place.
+// An option of the decoder would not do, since it reaches neither an UnmarshalJSON nor a CustomEncoding.
+func readsObjectAt[T any](data []byte, path string) bool {
+	var whole any
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	if decoder.Decode(&whole) != nil {
+		return false
+	}
+	spoiled, err := json.Marshal(spoilObjects("input", whole, path))
+	if err != nil {
+		return false
+	}
+	_, err = decodePlain[T](spoiled)
+	return err != nil
+}
+
+// spoilObjects puts true in place of the objects at a path.
+func spoilObjects(path string, value any, at string) any {
+	switch value := value.(type) {
+	case map[string]any:
+		if path == at {
+			return true
+		}
+		for name, field := range value {
+			value[name] = spoilObjects(path+"."+name, field, at)
+		}
+	case []any:
+		for i, element := range value {
+			value[i] = spoilObjects(path+"[]", element, at)
+		}
+	}
+	return value
 }
 
 // someNames stands for the value of an object that is not empty.

@@ -441,3 +441,33 @@ func TestAMapWhoseDataIsInItsNamesIsNotDropped(t *testing.T) {
 		}
 	}
 }
+
+type withDefaults struct{ ID int }
+
+func (w *withDefaults) UnmarshalJSON(data []byte) error {
+	type plain withDefaults
+	return json.Unmarshal(data, (*plain)(w))
+}
+
+func (w withDefaults) MarshalJSON() ([]byte, error) { return json.Marshal(struct{ ID int }(w)) }
+
+type enveloped struct {
+	Home struct{ City string } `json:",omitzero"`
+}
+
+func (e enveloped) EncodeKeelson() ([]byte, error) {
+	return json.Marshal(struct{ Data enveloped }{e})
+}
+
+func (e *enveloped) DecodeKeelson(data []byte) error {
+	return json.Unmarshal(data, &struct{ Data *enveloped }{e})
+}
+
+func TestADroppedMapIsJudgedByTheTypesOwnDecoding(t *testing.T) {
+	if got := droppedPart([]byte(`{"ID":1,"Paid":{"inv-1":{}}}`), withDefaults{1}); got != "input.Paid" {
+		t.Errorf("with an UnmarshalJSON, got %q", got)
+	}
+	if got := droppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "" {
+		t.Errorf("with an envelope, got %q", got)
+	}
+}

@@ -6,8 +6,13 @@ Found by a tester of the core, on real processes. It is a hole in the fix for [l
 
 **Cause.** An object counted only through its values that are not zero. A set has none, since its data is in its names.
 
-**Fix.** A dropped object that has any names blocks the run, unless the code knows every field of the input and has only left out a zero struct. TypeScript keeps unknown fields, and has no such check.
+**Fix.** A dropped object that has any names blocks the run, unless the code knows that field and has only left out a zero struct. TypeScript keeps unknown fields, and has no such check.
 
 **Test.** `TestAMapWhoseDataIsInItsNamesIsNotDropped`.
 
-**Cost.** In JSON a struct of zeros looks like such a map. So older code now also leaves a run to newer code if its input has a new struct field that is zero.
+**Cost.** In JSON a struct of zeros looks like such a map. So older code now also leaves a run to newer code if its input has a new struct field that is zero. A tag of `omitzero` on the new field avoids that.
+
+## What a tester of this fix found (RR1, RR3)
+
+Whether the code knew every field was first asked by a strict decoding, which reaches neither an `UnmarshalJSON` nor a `CustomEncoding`. With the first, a set was still dropped. With the second, code could be blocked on an input of its own.
+Now `true` is put in the place of the one object, and the type decodes that in its own way. If it refuses, it knows the field. `TestADroppedMapIsJudgedByTheTypesOwnDecoding` shows both.

@@ -12,3 +12,5 @@ and the next step of the runbook failed until a second vouch. Nothing was lost.
 **Test.** `TestAVouchForAllCoversAHalfThatForksAfterIt`, which has a stand-in for the cluster. The tester's script passes on real processes.
 
 **Cost.** None.
+
+**What a tester of this fix found (RR4).** The script still failed in 4 runs of 22, in which the half was only in the directory's log before the vouch. The command now looks for halves in each status, and 42 runs of 42 passed.

@@ -1,6 +1,7 @@
 package keelsontest_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -70,5 +71,21 @@ func TestADelayedJobStartsBeforeALaterTimeOut(t *testing.T) {
 	})
 	if got, err := flow.Execute(t.Context(), env.Client, "order", ""); got != "hi" {
 		t.Errorf("the wait ended with %q, %v", got, err)
+	}
+}
+
+// A lease counts real time, so its end moves on with each skip of the clock.
+func TestALeaseDoesNotHoldUpTheSkipToADelayedJob(t *testing.T) {
+	t.Parallel()
+	env, jobs, other := keelsontest.New(t), keelson.NewQueue[string]("jobs"), keelson.NewQueue[string]("other")
+	flow.HandleQueue(env.Worker, jobs, func(*keelson.Run, string) (string, error) { return "", nil })
+	check(t, errorOf(other.Push(t.Context(), env.Client, "held")))
+	check(t, errorOf(other.Pop(t.Context(), env.Client, keelson.PopOptions{Lease: time.Minute})))
+	const decade = 10 * 365 * 24 * time.Hour
+	check(t, errorOf(jobs.Push(t.Context(), env.Client, "", keelson.PushOptions{Delay: decade, RunID: "late"})))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // With a skip for each lease it would take hours.
+	defer cancel()
+	if _, err := flow.Await(ctx, env.Client, "late"); err != nil {
+		t.Errorf("the clock has come only to %v: %v", env.Now(), err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
 )
 
 // reading is what the node says of all that decides whether the clock may skip, and how far.
@@ -37,9 +38,11 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 		}
 		r.busy = r.busy || jobs.Ready > 0
 		if jobs.Waiting > 0 {
-			if r.delayedUntil, err = e.node.NextTimer(ctx, onlyPartition); err != nil {
+			due, err := e.node.NextTimer(ctx, onlyPartition, api.DefaultNamespace, queue)
+			if err != nil {
 				return r, err
 			}
+			r.delayedUntil = earliest(r.delayedUntil, due)
 		}
 		held += jobs.Held
 	}

@@ -60,14 +60,15 @@ func (s *session) vouchAll(without []uint, force bool) error {
 		return err
 	}
 	// A half that has yet to be forked is in doubt like its parent, and can be vouched for only once that has gone on.
-	var halves []uint32
-	for _, p := range status.Layout.GetPartitions() {
-		if p.Parent != 0 && p.OtherHalf == p.Parent && hasGroup(vouched, p.Parent) && !hasGroup(vouched, p.Id) {
-			halves = append(halves, p.Id)
-		}
-	}
+	// Only a directory that has gone on may show it, so each status is searched anew.
 	halfWaits := false
 	settled := func(status *api.ClusterStatus) bool {
+		var halves []uint32
+		for _, p := range status.Layout.GetPartitions() {
+			if p.Parent != 0 && p.OtherHalf == p.Parent && hasGroup(vouched, p.Parent) && !hasGroup(vouched, p.Id) {
+				halves = append(halves, p.Id)
+			}
+		}
 		unled := func(id uint32) bool { return leaderOf(status, id) == nil }
 		waiting := status.Standstill.GetGroups()
 		halfWaits = len(waiting) > 0 && !slices.ContainsFunc(waiting, func(g *api.WaitingGroup) bool { return !slices.Contains(halves, g.Partition) })
@@ -86,7 +87,6 @@ func (s *session) vouchAll(without []uint, force bool) error {
 			return err
 		}
 		vouched.Groups = append(vouched.Groups, more.Groups...)
-		halves = slices.DeleteFunc(halves, func(id uint32) bool { return hasGroup(more, id) })
 	}
 }
 

@@ -19,7 +19,11 @@ type cutInASplit struct {
 }
 
 func (c *cutInASplit) GetLayout(context.Context, *api.Empty) (*api.Layout, error) {
-	return &api.Layout{ClusterId: "c", Partitions: []*api.Partition{{Id: 1}, {Id: 2, Parent: c.parent, OtherHalf: c.parent}}}, nil
+	layout := &api.Layout{ClusterId: "c", Partitions: []*api.Partition{{Id: 1}}}
+	if c.vouches.Load() > 0 { // Until then the new half is only in the directory's log.
+		layout.Partitions = append(layout.Partitions, &api.Partition{Id: 2, Parent: c.parent, OtherHalf: c.parent})
+	}
+	return layout, nil
 }
 
 func (c *cutInASplit) standstill(partition uint32) *api.Standstill {

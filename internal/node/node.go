@@ -205,8 +205,8 @@ func (n *Node) Layout() *api.Layout {
 	return nil
 }
 
-// NextTimer is a time before which no timer, delay or TTL of a partition ends. It lets a test skip the clock.
-func (n *Node) NextTimer(ctx context.Context, partition uint32) (time.Time, error) {
+// NextTimer is when the first delay of a queue's jobs in a partition ends, or zero. It lets a test skip the clock.
+func (n *Node) NextTimer(ctx context.Context, partition uint32, namespace, queue string) (time.Time, error) {
 	m, err := n.asMember()
 	if err != nil {
 		return time.Time{}, err
@@ -215,8 +215,11 @@ func (n *Node) NextTimer(ctx context.Context, partition uint32) (time.Time, erro
 	if hosted == nil {
 		return time.Time{}, fmt.Errorf("node %d has no replica of partition %d", m.ID, partition)
 	}
-	ms, err := hosted.NextTimer(ctx)
-	return time.UnixMilli(ms), err
+	ms, err := hosted.NextTimer(ctx, namespace, queue)
+	if ms == 0 {
+		return time.Time{}, err
+	}
+	return time.UnixMilli(ms), nil
 }
 
 // Stop is Close for a node that has time. It passes on what it leads, so that its clients see no

@@ -92,5 +92,7 @@ func (p *Partition) TakeCensus(c *view.Census) (more bool) {
 	return false
 }
 
-// NextTimer is a log time before which no timer, delay or TTL ends.
-func (p *Partition) NextTimer() int64 { return p.views.NextTimer() }
+// NextTimer is the log time at which the first delay of a job in a queue ends, and 0 if there is none.
+func (p *Partition) NextTimer(namespace, queue string) int64 {
+	return p.views.NextTimer(namespace, queue)
+}

@@ -19,6 +19,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
 	"keelson.dev/keelson/internal/view/session"
 	"keelson.dev/keelson/internal/view/state"
@@ -121,8 +122,10 @@ func (m *Machine) NextChores() (bySettings, local int64) {
 	return m.tx.NextDue(state.Chores), m.tx.NextDue(state.LocalChores)
 }
 
-// NextTimer is a time before which no deadline is due, but for the ends of leases.
-func (m *Machine) NextTimer() int64 { return m.tx.NextDue(state.Deadlines) }
+// NextTimer is when the first delay of a job in a queue ends, and 0 if there is none.
+func (m *Machine) NextTimer(namespace, name string) int64 {
+	return m.tx.NextDueIn(state.FlowOf(queue.Jobs, namespace, name))
+}
 
 func (m *Machine) nextDeadline() int64 {
 	return min(m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.LeaseEnds))

@@ -224,9 +224,9 @@ func (h *Hosted) Holding(ctx context.Context) (*replica.Holding, uint64, error) 
 }
 
 // NextTimer is partition.Partition's.
-func (h *Hosted) NextTimer(ctx context.Context) (int64, error) {
+func (h *Hosted) NextTimer(ctx context.Context, namespace, queue string) (int64, error) {
 	answer := make(chan int64, 1)
-	if err := h.call(ctx, func(l *loop) { answer <- l.partition.NextTimer() }); err != nil {
+	if err := h.call(ctx, func(l *loop) { answer <- l.partition.NextTimer(namespace, queue) }); err != nil {
 		return 0, err
 	}
 	return <-answer, nil

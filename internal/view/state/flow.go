@@ -134,6 +134,21 @@ func (tx *Tx) WaitingRetries(visit func(row Key, at int64)) {
 	}
 }
 
+// NextDueIn is the time of a flow's first deadline, and 0 if it has none. It walks over those of other flows, so it is for tests.
+func (tx *Tx) NextDueIn(flow Flow) int64 {
+	start := tx.head.DeadlinesFromMs
+	if late := tx.lateFlow(flow); late != nil {
+		start = min(start, late.FromMs)
+	}
+	from := binary.BigEndian.AppendUint64([]byte{byte(Deadlines)}, uint64(start))
+	for key := range tx.store.Scan(from, []byte{byte(Deadlines) + 1}) {
+		if dueFlow(key) == flow {
+			return dueTime(key)
+		}
+	}
+	return 0
+}
+
 // nextDeadline leaves out the late flows that have no row due. The main scan stops at their next rows, as at any others.
 func (tx *Tx) nextDeadline() int64 {
 	next := tx.head.DeadlinesFromMs
