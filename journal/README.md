@@ -313,6 +313,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [S2](bug-S2-a-repeated-restore-trusts-the-cache.md) | A repeated restore trusted files whose sync had failed. |
 | [S3](bug-S3-a-stall-passes-for-damage.md) | A stall made the scrub condemn a sound replica. |
 | [S4](bug-S4-second-refusal.md) | A second refusal in one entry dropped another item. |
+| [SS1](bug-SS1-a-vouch-gives-up-before-its-node.md) | A vouch for one node gave up after 15 s, while the node waited 30 s for a replica to open. |
 | [T1, K3](bug-T1-K3-pops-with-dead-leases.md) | `popFrom` in TypeScript, and a pop in a transaction, handed out jobs that others held. |
 | [T2](bug-T2-a-run-spun-on-a-failure-too-large.md) | A TypeScript run whose error could not be stored was replayed for ever. |
 | [T3](bug-T3-a-commit-with-a-codec-gave-a-placeholder.md) | A TypeScript commit with a codec gave a placeholder. |

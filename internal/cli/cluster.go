@@ -81,7 +81,7 @@ func (g *globals) clusterVouch() *cobra.Command {
 			if cmd.Flags().Changed("partition") {
 				vouch.Partition = &partition
 			}
-			done, err := administer(s, apiconnect.ClusterClient.Vouch, &vouch)
+			done, err := administerSlowly(s, apiconnect.ClusterClient.Vouch, &vouch)
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
@@ -58,5 +59,30 @@ func TestAVouchForAllCoversAHalfThatForksAfterIt(t *testing.T) {
 		if got := cluster.vouches.Load(); err != nil || got != want {
 			t.Errorf("with the parent %d there were %d vouches, and the command gives %v", parent, got, err)
 		}
+	}
+}
+
+// patientNode notes how long its caller will wait for a vouch.
+type patientNode struct {
+	apiconnect.UnimplementedClusterHandler
+	granted atomic.Int64
+}
+
+func (n *patientNode) Vouch(ctx context.Context, _ *api.Vouch) (*api.Empty, error) {
+	deadline, _ := ctx.Deadline()
+	n.granted.Store(int64(time.Until(deadline)))
+	return new(api.Empty), nil
+}
+
+// A node waits up to 30 s for replicas that are still opening.
+func TestAVouchForOneNodeOutwaitsThatNode(t *testing.T) {
+	t.Parallel()
+	node, mux := new(patientNode), http.NewServeMux()
+	mux.Handle(apiconnect.NewClusterHandler(node))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	err := runCluster(t.Context(), "vouch", "--force", "--addr", server.Listener.Addr().String())
+	if granted := time.Duration(node.granted.Load()); err != nil || granted <= 30*time.Second {
+		t.Errorf("the node gets %v, and the command gives %v", granted, err)
 	}
 }
