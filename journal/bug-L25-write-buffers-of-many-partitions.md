@@ -36,7 +36,20 @@ The floods ran for 14 to 20 s against 128 partitions, with all nodes and 1,000 b
 
 Under each of the other 22 kinds, for 10 s, one such node grew by at most 557 MiB, and answered everything within 2.7 s.
 One run of `spread-puts` for two minutes grew it by 1,072 MiB, to a peak of 1,488 MiB, which is a little over the aim of 1 GiB. About 650 MiB were in use near its end, and everything was answered within 1.6 s.
-That is a cost and no broken promise: the documents bound what is in use, and the rest is garbage and stored rows. No longer flood was run.
+That is a cost and no broken promise: the documents bound what is in use, and the rest is garbage and stored rows.
+
+A later run of `spread-puts` lasted 13 minutes, on one node with 534 MiB at the start, and on crowded cores. The well-behaved client had all of its 5,757 requests answered, within 4.2 s.
+
+| after | peak of resident memory, MiB | growth | in use, by a heap profile, without the ballast |
+|---|---|---|---|
+| 2 min | 1,278 | 744 | 767 |
+| 10 min | 1,377 | 843 | |
+| 12 min | 1,841 | 1,307 | 802 |
+| 13 min | 1,855 | 1,321 | |
+
+So what is in use stayed about level, but **the aim of 1 GiB is missed** from the eleventh minute on. What grew in the profile is Pebble's own buffers, from 86 to 180 MiB, and those of connections.
+The step may be the first compactions, which was not checked. The run was too short to show that resident memory stays level after it. The data folder had reached 25 GiB, and was still growing.
+A build with cgo, which `make build` does not make, had a step at the same time. It grew by 1,445 MiB in 15 minutes, and its memory outside Go's heap was still rising.
 
 ## Cost
 
