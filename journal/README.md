@@ -294,6 +294,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [P5, lead 17](bug-P5-lead17-kills-in-a-split.md) | Plain kills in a split left the new half down. |
 | [PP1](bug-PP1-a-half-that-forks-after-a-vouch.md) | After a power cut in a split, `vouch --all` reported success and left the new half stopped. |
 | [PP2](bug-PP2-a-removal-is-saved-late.md) | After a power cut, a directory of one replica waited for a node that had just been removed. |
+| [PP3](bug-PP3-a-release-needs-every-partition.md) | `workflow release` released no run while any partition was down. |
 | [Q1](bug-Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
 | [Q2, Q6](bug-Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
 | [Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |

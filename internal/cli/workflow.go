@@ -153,16 +153,14 @@ func (g *globals) workflowRelease() *cobra.Command {
 		"  keelson workflow release --workflow booking",
 		func(s *session, _ []string) error {
 			// This comes first, so that no run is paused behind the list.
-			ctx, cancel := s.bounded(0)
-			defer cancel()
-			s.wrote = true // The partitions are told in turn, so a failure may leave some released.
-			if err := s.ReleaseRuns(ctx, s.namespace, workflow); err != nil {
+			s.wrote = true // A failure may leave some partitions released.
+			release, err := s.ReleaseRuns(s.ctx, s.namespace, workflow, s.timeout)
+			if err != nil {
 				return err
 			}
 			defer s.paced()()
 			released := 0
-			list := &api.ListRuns{Workflow: workflow, Status: api.RunStatus_RUN_STATUS_PAUSED, Limit: api.MaxPage}
-			for run, err := range pace(s, s.Runs(s.ctx, s.namespace, list)) {
+			for run, err := range pace(s, release.Paused(s.ctx)) {
 				if err == nil && run.HasKeyInDoubt() {
 					resume := &api.Control{RunId: run.RunId, Uid: run.Uid, Action: api.Control_ACTION_RESUME}
 					if _, err = s.apply(&api.Effect{Kind: &api.Effect_Control{Control: resume}}); err == nil {
@@ -175,6 +173,10 @@ func (g *globals) workflowRelease() *cobra.Command {
 					return fmt.Errorf("after %s had been released: %w", counted(released, "run"), err)
 				}
 			}
+			if len(release.Missed) > 0 {
+				return fmt.Errorf("released %s in the partitions that answered, but partitions %v did not, so run this again when they are back: %w",
+					counted(released, "run"), release.Missed, release.Why)
+			}
 			return s.print(&api.Empty{}, "released %s, and no more will be paused over the losses so far", counted(released, "run"))
 		})
 	cmd.Long = `Resume all runs of a namespace whose idempotency keys a restore, a recovery or a vouch has put in doubt.
@@ -184,7 +186,10 @@ released, its calls have the keys that they had then. That is right for a workfl
 asks for the same thing, such as the one charge of a booking. It is wrong for one that charges for each signal,
 unless the signals have come again in their old order. Runs that are paused for other reasons stay so.
 
-The release also covers the runs that have yet to come to such a call, or to start. It covers no later loss.`
+The release also covers the runs that have yet to come to such a call, or to start. It covers no later loss.
+
+If some partitions do not answer within --timeout, it releases the runs of all others, names those partitions and
+exits with 3. Run it again when they are back. Until then a run anywhere can still be paused over a loss of theirs.`
 	cmd.Flags().StringVar(&workflow, "workflow", "", "only runs of this workflow")
 	return cmd
 }

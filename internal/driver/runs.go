@@ -142,27 +142,3 @@ func (d *Driver) schedules(namespace string, list *api.ListSchedules) lister[sch
 			return reply.GetListSchedules().GetSchedules(), reply.GetListSchedules(), err
 		})
 }
-
-// ReleaseRuns tells each partition that no more runs of a workflow, or with "" of any, are to be paused over the losses so far.
-// A first round has each name its own losses, and a second tells each of the others'.
-func (d *Driver) ReleaseRuns(ctx context.Context, namespace, workflow string) error {
-	covers, err := d.releaseRound(ctx, namespace, &api.ReleaseRuns{Workflow: workflow})
-	if err == nil {
-		_, err = d.releaseRound(ctx, namespace, &api.ReleaseRuns{Workflow: workflow, Covers: covers})
-	}
-	return err
-}
-
-// releaseRound goes to each partition in turn. Each says where its slots end, so a split on the way leaves none out.
-func (d *Driver) releaseRound(ctx context.Context, namespace string, release *api.ReleaseRuns) (results []*api.ReleaseRunsResult, err error) {
-	effect := &api.Effect{Kind: &api.Effect_ReleaseRuns{ReleaseRuns: release}}
-	for s := spanOf(namespace, ""); s.slot < s.end; {
-		reply, err := d.Do(ctx, &api.Command{Namespace: namespace, Slot: s.slot, Effects: []*api.Effect{effect}})
-		if err != nil {
-			return nil, err
-		}
-		result := reply.Results[0].GetReleaseRuns()
-		results, s.slot = append(results, result), result.GetSlotEnd()
-	}
-	return results, nil
-}
