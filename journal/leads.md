@@ -82,3 +82,4 @@ Testers left these later, mostly from reading the fixes.
 | 76 | TypeScript's `pop` throws at a payload that it cannot decode, and gives no lease by which to release the job. | Real, and [fixed](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md). |
 | 77 | The command line takes an empty `--route` or `--workflow` for any or all. | Real, and [fixed](bug-L75-L77-empty-keys-and-flags.md). |
 | 78 | Go's `Consume` checks the lease before a slow payload codec runs, and not after. | Reproduced, and [fixed](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md). |
+| 82 | `cluster refuse` waits for nodes to have the refusal in memory, and not on disk. | Real, on a node that could not save its layout, and [fixed](bug-L82-a-refusal-that-is-only-in-memory.md). No divergence was produced. |

@@ -10,7 +10,7 @@ import (
 )
 
 // Refuse changes the layout twice. The first change names the item, while too few replicas are open to commit anything.
-// The second reopens the others, once all know of the first. Otherwise an open replica could learn that the entry is
+// The second reopens the others, once all have saved the first. Otherwise an open or restarted replica could learn that the entry is
 // committed before it learned of the refusal. If this breaks off in between, it can be repeated.
 func (s clusterService) Refuse(ctx context.Context, wish *api.Refuse) (*api.Quarantine, error) {
 	m, err := s.Member()
@@ -33,7 +33,7 @@ func (s clusterService) Refuse(ctx context.Context, wish *api.Refuse) (*api.Quar
 	s.Logger.Warn("an operator has refused a part of an entry", "partition", wish.Partition, "index", wish.Index, "item", quarantine.Description)
 	for id, status := range statuses {
 		if status.Error == "" && !awaitLayoutAt(ctx, m, layout, id) {
-			return nil, brokeOff("node %d has not heard of the refusal, so the replicas stay closed: run this again", id)
+			return nil, brokeOff("node %d has not saved the refusal, so the replicas stay closed: run this again", id)
 		}
 	}
 	// The request's id is used up by now.
@@ -45,12 +45,12 @@ func (s clusterService) Reopen(ctx context.Context, wish *api.Reopen) (*api.Layo
 	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.Reopen(layout, wish.Partition) })
 }
 
-// awaitLayoutAt reports whether a node had this layout, or a later one, in time.
+// awaitLayoutAt reports whether a node had this layout, or a later one, on its disk in time.
 func awaitLayoutAt(ctx context.Context, m *member.Member, layout *api.Layout, node uint32) bool {
 	ctx, cancel := context.WithTimeout(ctx, changeTime)
 	defer cancel()
 	var pause driver.Backoff
-	for m.AskSome(ctx, layout, []uint32{node})[node].GetLayoutVersion() < layout.Version {
+	for m.AskSome(ctx, layout, []uint32{node})[node].GetSavedLayoutVersion() < layout.Version {
 		if pause.Wait(ctx) != nil {
 			return false
 		}

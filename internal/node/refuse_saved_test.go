@@ -1,0 +1,47 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// A replica that is reopened before its node has saved the refusal would start without it after a power cut.
+func TestARefusalReopensNoReplicaUntilItIsOnTheDisks(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, nodetest.Options{Partitions: 1})
+	c.Stop(0)
+	const quarantine = `{"item": {"term": 2, "index": 1000, "kind": "KIND_COMMAND", "number": 1}, "applied": {}}`
+	if err := os.WriteFile(filepath.Join(c.Dir(0), "partition-1", "quarantine.json"), []byte(quarantine), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart(0)
+	admin := apiconnect.NewClusterClient(c.Client.At(c.Addrs[0]))
+	draft := filepath.Join(c.Dir(0), "identity.new") // No layout can be saved while a folder is in the way.
+	c.Await("the way to be blocked", func() bool { return os.MkdirAll(filepath.Join(draft, "full"), 0o700) == nil })
+	partition := func() *api.Partition { return c.Node(0).Layout().Partition(1) }
+	refuse := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		_, err := admin.Refuse(ctx, &api.Refuse{Partition: 1, Index: 1000, Force: true})
+		return err
+	}
+	c.Await("the refusal", func() bool { return refuse(2*time.Second) == nil || len(partition().Refused) > 0 })
+	if partition().Reopenings > 0 {
+		t.Fatal("the replica was reopened, and the refusal is only in memory")
+	}
+	if err := os.RemoveAll(draft); err != nil {
+		t.Fatal(err)
+	}
+	c.Restart(0)
+	c.Await("the repeated command", func() bool { return refuse(time.Minute) == nil })
+	if p := partition(); len(p.Refused) != 1 || p.Reopenings != 1 {
+		t.Errorf("the partition is %v", p)
+	}
+}
