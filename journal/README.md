@@ -264,6 +264,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [L64](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) | A group stopped if retention removed the record that it had just been sent back to. |
 | [L65](bug-L65-stream-read-names-no-provenance.md) | `keelson stream read` advised an epoch without its provenance. |
 | [L75, L77](bug-L75-L77-empty-keys-and-flags.md) | An empty key or flag was taken for a real one, or for none. |
+| [L79](bug-L79-a-backup-waits-for-a-frozen-node.md) | A backup took 100 s if a frozen node was named first. |
 | [L82](bug-L82-a-refusal-that-is-only-in-memory.md) | `cluster refuse` reopened replicas whose nodes had not saved the refusal. |
 | [LL1](bug-LL1-a-follower-forgets-its-leader.md) | A follower said for ever that it had no leader, though it followed one. |
 | [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |

@@ -82,4 +82,7 @@ Testers left these later, mostly from reading the fixes.
 | 76 | TypeScript's `pop` throws at a payload that it cannot decode, and gives no lease by which to release the job. | Real, and [fixed](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md). |
 | 77 | The command line takes an empty `--route` or `--workflow` for any or all. | Real, and [fixed](bug-L75-L77-empty-keys-and-flags.md). |
 | 78 | Go's `Consume` checks the lease before a slow payload codec runs, and not after. | Reproduced, and [fixed](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md). |
+| 79 | A backup takes 100 s if a frozen node is first in `--addr`. | Reproduced, and [fixed](bug-L79-a-backup-waits-for-a-frozen-node.md). |
+| 80 | After a recovery, a reboot before the directory has regrown waits for the given-up nodes in `--join`, though other nodes are up. | Reproduced, and meant: a lone voter cannot tell its disk from an old copy, and any node in `--join` may know better. `cluster vouch` for that node ended the wait, and nothing was lost. docs/operations.md had said so only for a cluster of one node, and now says it for all. |
+| 81 | A replica with known damage in its log is discarded at a restart while a third node is dead, and its group loses its majority. | Reproduced, and meant: a replica that cannot read its log may not vote, so two of three have failed. The group went on when the dead node came back, with all 372 acknowledged writes. docs/operations.md now warns of such a restart. |
 | 82 | `cluster refuse` waits for nodes to have the refusal in memory, and not on disk. | Real, on a node that could not save its layout, and [fixed](bug-L82-a-refusal-that-is-only-in-memory.md). No divergence was produced. |

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/trust"
@@ -60,6 +62,19 @@ func call[Request, Response any](ctx context.Context, j Job, addr string, patien
 		return response, &nodeError{addr, wire.Unwrap()}
 	}
 	return response, err
+}
+
+// answeringFirst moves the addresses to the end that do not answer a short question, up to the first that does.
+// A frozen node would otherwise use up all the time of a long call.
+func (j Job) answeringFirst(ctx context.Context) []string {
+	i := 0
+	for ; i < len(j.Addrs)-1; i++ {
+		// No backup has the number 0, so this keeps nothing.
+		if _, err := call(ctx, j, j.Addrs[i], questionTime, apiconnect.BackupsClient.KeepCopies, &api.KeepCopies{}); err == nil || driver.Refusal(err) != nil {
+			break
+		}
+	}
+	return slices.Concat(j.Addrs[i:], j.Addrs[:i])
 }
 
 // callAny is for a call that is safe to repeat, and that any node can answer.

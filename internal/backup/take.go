@@ -46,6 +46,7 @@ func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, j.FS.RemoveAll(t.draft)) }()
+	j.Addrs = j.answeringFirst(ctx)
 	if t.manifest, err = callAny(ctx, j, longCallTime, apiconnect.BackupsClient.Cut, &api.Empty{}); err != nil {
 		return nil, err
 	}
