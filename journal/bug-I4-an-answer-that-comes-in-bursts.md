@@ -19,5 +19,10 @@ Found by a second reader of the fix for [F8](bug-F7-F8-a-large-answer-on-a-narro
 So in both SDKs a client now doubles that patience whenever it has run out, for the slow answers that begin within the next minute. Links that fall silent together double it once. `TestALargeAnswerArrivesOverALinkThatStallsForSeconds` does not end without that.
 The cost is that a second node which stops in the middle of an answer within that minute is left after 6 s, a third after 12 s, and so on.
 
-**Still open.** If the link stands still in the other direction too, it is the node that hangs up: after 1.4 s without a ping, or 2.6 s if the client pings slowly, as TypeScript does. `TestALargeAnswerArrivesOverALinkThatStallsInBothDirections` is expected to fail.
-No code was tried for that. The client would have to ask for more patience, which the protocol has no word for, and the node would hold a dead client's requests for that much longer.
+**A stall in both directions.** Then it was the node that hung up, after 1.4 s without a ping, or 2.6 s if the client pings slowly. The client's next ping met a closed socket, whose reset discarded the rest of the answer.
+More patience at the node would have let a dead client's pops and claims take work for that much longer. So the node gives the client up as soon as ever, and withdraws its calls, and only the socket stays, in a lingering close.
+The batch that is being written can still arrive, and whatever the client sends is dropped. The client finds the end of the stream behind its answer, and connects anew.
+`TestALargeAnswerArrivesOverALinkThatStallsInBothDirections`, whose proxy now lingers as a node does, and `TestANodeLetsALargeAnswerArriveAfterItHasGivenItsClientUp` fail without that.
+
+The cost is that a silent client which has ever been sent a batch of 32 KiB keeps a socket, and at most one batch, for up to two minutes. It stays a guest of the lobby, which counts that memory and can evict it,
+and the lingering ends as soon as memory is scarce (`TestALingeringCloseIsBounded`). So an answer that needs more than those two minutes, or whose node is short of memory, is still begun anew. Links between nodes do not linger.

@@ -47,11 +47,13 @@ var (
 // and will look at it again before it stops. So batches grow with load, a
 // message on a quiet Conn leaves at once, and an idle Conn has no goroutine.
 type Conn struct {
-	socket   eagerSocket
-	in       reader                      // belongs to the goroutine that calls Receive
-	inSlow   atomic.Bool                 // see InSlowMessage
-	patience int                         // in beats
-	unneeded atomic.Pointer[func() bool] // see RestWhen
+	socket    eagerSocket
+	wrapped   net.Conn                    // what socket was made from
+	mayLinger bool                        // see LingerAfterSilence
+	in        reader                      // belongs to the goroutine that calls Receive
+	inSlow    atomic.Bool                 // see InSlowMessage
+	patience  int                         // in beats
+	unneeded  atomic.Pointer[func() bool] // see RestWhen
 	// These are nil unless SetMeter was called.
 	meter   Meter
 	life    context.Context
@@ -66,6 +68,7 @@ type Conn struct {
 	writing     bool          // a batch or a ping is on its way to the socket
 	gathering   bool          // gather is running
 	sent        bool          // a message was queued since the last beat
+	wroteLarge  bool          // a batch has had lingerBytes
 	progress    chan struct{} // if not nil, closed when queued falls or err is set
 	pinger      *time.Timer   // nil in a Pipe
 	pace        pace
@@ -82,7 +85,7 @@ func Pipe() (*Conn, *Conn) {
 
 // newConn wraps a socket from which the bytes in early were already read.
 func newConn(socket net.Conn, early []byte) *Conn {
-	return &Conn{socket: eager(socket), in: newReader(early)}
+	return &Conn{socket: eager(socket), wrapped: socket, in: newReader(early)}
 }
 
 // Close gives queued messages a moment to leave, then ends the connection and

@@ -127,8 +127,11 @@ func (c *Conn) abort(err error) error {
 		err = ErrClosed
 	}
 	c.fail(err)
+	lingers := c.lingers(err)
 	c.mu.Unlock()
-	_ = c.socket.Close() // frees a blocked writer
+	if !lingers {
+		_ = c.socket.Close() // frees a blocked writer
+	}
 	c.in = reader{err: err}
 	c.inSlow.Store(false)
 	return err

@@ -167,6 +167,7 @@ func (c *Conn) claim() (batch []byte) {
 	batch = c.out
 	c.out, c.spare = c.spare, nil
 	c.writing, c.hurry, c.calls = true, false, 0
+	c.wroteLarge = c.wroteLarge || len(batch) >= lingerBytes
 	return batch
 }
 

@@ -143,6 +143,7 @@ func (f *fronts) serve(c *cluster.Cluster, index int, w http.ResponseWriter, r *
 
 func (f *fronts) forwardCalls(client, node *transport.Conn, index int, calls *sync.Map) {
 	defer node.Close()
+	defer client.LingerAfterSilence()() // as a node does
 	for messages, err := client.Receive(); err == nil; messages, err = client.Receive() {
 		for _, message := range messages {
 			call := new(api.Call)

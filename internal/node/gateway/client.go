@@ -41,9 +41,10 @@ func (g *Gateway) Serve(ctx context.Context, conn *transport.Conn, client Client
 		return
 	}
 	out, in := &served{Client: client, conn: conn, number: g.lastClient.Add(1)}, Calls{Conn: conn}
-	defer g.leave(out)
 	defer context.AfterFunc(g.ctx, func() { conn.Close() })()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	defer conn.LingerAfterSilence()() // Its calls are withdrawn first.
+	defer g.leave(out)
 
 	for {
 		messages, err := in.next()

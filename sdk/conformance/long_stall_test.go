@@ -1,5 +1,3 @@
-//go:build open
-
 package conformance
 
 import (
@@ -37,7 +35,7 @@ func (c *deafConn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
-// I4: the side that has accepted the link hears no ping, and hangs up. The client's patience would have let the answer in after 19 s.
+// I4: the side that has accepted the link hears no ping, and gives the client up. Its lingering close lets the answer in, after 19 s.
 func TestALargeAnswerArrivesOverALinkThatStallsInBothDirections(t *testing.T) {
 	readOverALinkThatStalls(t, frontRules{wrap: func(l net.Listener) net.Listener { return deafListener{l} }}, 30*time.Second)
 }
