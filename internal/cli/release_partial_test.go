@@ -59,8 +59,11 @@ func TestAReleaseResumesTheRunsOfThePartitionsThatAnswer(t *testing.T) {
 			return nil
 		}))
 	})
-	stopped := make(chan error)
-	go func() { stopped <- worker.Run(ctx) }()
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		_ = worker.Run(ctx) // It ends with the test.
+	}()
 	defer func() { cancel(); <-stopped }()
 	d, err := driver.Connect(ctx, driver.Options{Addrs: []string{addr}})
 	check(err)
