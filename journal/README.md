@@ -273,6 +273,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
 | [N2d](bug-N2d-a-renewal-that-is-late-after-the-time-out.md) | In Go, a renewal that was late only after a time-out excused that time-out. |
 | [NN1](bug-NN1-a-map-whose-data-is-in-its-names.md) | After a rollback, older code dropped a map of zeros, such as a set, from a continued run's input. |
+| [NN2](bug-NN2-quick-terms-outrun-the-time.md) | Quick restarts took versions past the time, so the next restore gave out lower ones. |
 | [NN3](bug-NN3-one-entry-for-each-turn.md) | Followers got one large entry for each turn, and so fell ever further behind. |
 | [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
 | [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |

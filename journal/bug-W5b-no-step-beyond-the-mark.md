@@ -15,7 +15,7 @@ so a later leap passes the steps as it does numbers that were given out. The ter
 `TestTermsFromBeforeARecoveryTakeTheCounterPastNoLaterLeap` and `TestElectionsTakeTheCounterPastNoLaterLeap` guard the other side.
 
 **Cost.** An entry that begins a term can give other numbers, within format 4. After a leap by a wrong clock, each term makes the time in which ZZ1 can happen a quarter of a second longer.
-With right clocks, hand-overs that come faster than four in a second just after a leap can take the counter beyond its mark, by up to a quarter of a second for each.
+With right clocks, hand-overs that come faster than four in a second just after a leap could take the counter beyond its mark. That was [NN2](bug-NN2-quick-terms-outrun-the-time.md), and a leader now waits instead.
 
 ## Two more ways to the same numbers (lead 66)
 

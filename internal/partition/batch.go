@@ -35,6 +35,9 @@ func (l *leader) gather() (*batch, time.Duration) {
 	if wait := l.nextEntryAt() - l.host.Mono(); wait > 0 {
 		return nil, wait
 	}
+	if wait := l.untilTermMayBegin(); wait > 0 {
+		return nil, wait
+	}
 	if b := l.splitEntry(); b != nil {
 		return b, 0
 	}
@@ -61,6 +64,20 @@ func (l *leader) gather() (*batch, time.Duration) {
 	entry.Delivered = l.courier.takeDelivered()
 	b.riders, l.riders = l.riders, nil
 	return b, 0
+}
+
+// untilTermMayBegin holds back a term's first entry while that would take the counter of versions ahead of the time.
+// A leader's log time advances with its monotonic clock, so the wait ends whatever the wall clocks do.
+func (l *leader) untilTermMayBegin() time.Duration {
+	if l.lastIndex != 0 {
+		return 0
+	}
+	now := l.Now()
+	earliest := l.views.EarliestBegin(now.Term)
+	if earliest == 0 {
+		return 0
+	}
+	return time.UnixMilli(earliest).Sub(time.UnixMicro(now.Time))
 }
 
 // nextEntryAt is the earliest time for the next entry.

@@ -101,6 +101,9 @@ func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 // Now is the log time of the last entry.
 func (m *Machine) Now() int64 { return m.tx.Now }
 
+// EarliestBegin is the log time before which a term's first entry must not be made, or 0.
+func (m *Machine) EarliestBegin(term uint64) int64 { return m.tx.EarliestBegin(term) }
+
 // SettingsKnownUntil is the log time up to which the cluster's retentions have counted.
 func (m *Machine) SettingsKnownUntil() int64 {
 	return m.tx.Now - (m.tx.Aging() - m.tx.RetentionClock())

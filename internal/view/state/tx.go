@@ -83,7 +83,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 		now := at.Now + at.Lag
 		tx.leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, 0, now)
 	} else if tx.head.Term != 0 && term > tx.head.Term {
-		tx.passDeposedLeaders(term - tx.head.Term)
+		tx.head.Counter = tx.passDeposedLeaders(term - tx.head.Term)
 	}
 	tx.noteAgreement(at)
 	tx.age(at)
@@ -97,23 +97,38 @@ func (tx *Tx) Begin(at Time, term uint64) {
 // termLeap is more numbers than the entries that a leader has in flight give out.
 const termLeap = 10_000_000
 
-// leastTermLeap is what a term may add even beyond the mark. That is less than a number for each microsecond that terms last,
-// so a later leap passes it as it does numbers that were given out.
+// leastTermLeap is what a term may add even beyond the mark. A leader waits a microsecond for each number that goes beyond it
+// (EarliestBegin), so a later leap or restore passes them as it does numbers that were given out.
 const leastTermLeap = 250_000
 
-// passDeposedLeaders passes over the numbers of entries that the leaders of earlier terms have logged in vain, since a recovery or
+// passDeposedLeaders gives a counter that is past the numbers of entries that the leaders of earlier terms have logged in vain, since a recovery or
 // a vouch may yet bring those back. It stops at the mark of the last entry's time, so that any later leap or restore passes it.
 // But each further term adds the least step, and so does the first if there is no room below the mark.
 //
 // A deposed leader's first entry may follow the same state as this one. So the step must grow with the terms,
 // and must not depend on this entry's own time, which may be the earlier of the two.
-func (tx *Tx) passDeposedLeaders(terms uint64) {
+func (tx *Tx) passDeposedLeaders(terms uint64) uint64 {
 	counter, least := tx.head.Counter, uint64(leastTermLeap)
 	if n := len(tx.head.Tails); n > 0 && tx.head.Tails[n-1].Term == tx.head.Term && counter == tx.head.LastLoss {
 		least = 0 // These terms came before a recovery, whose leap has passed their numbers and used up their time.
 	}
 	first := max(counter+least, counterMark(counter, uint64(tx.head.NowMs)*1000))
-	tx.head.Counter = min(counter+terms*termLeap, first+(terms-1)*least)
+	return min(counter+terms*termLeap, first+(terms-1)*least)
+}
+
+// EarliestBegin is the log time before which a term's first entry must not be made, or 0. By then the mark has reached the counter
+// with which the term begins, however short the terms before it were. A counter that a wrong clock has left far beyond its mark
+// waits only for its own step and one least step more, so it comes nearer to the mark.
+func (tx *Tx) EarliestBegin(term uint64) int64 {
+	if tx.head.Term == 0 || term <= tx.head.Term || format.VouchedBetween(tx.head.Term, term) {
+		return 0
+	}
+	from, to := tx.head.Counter, tx.passDeposedLeaders(term-tx.head.Term)
+	mark := counterMark(from, uint64(tx.head.NowMs)*1000)
+	if to <= max(from, mark) {
+		return 0
+	}
+	return tx.head.NowMs + int64((min(to-mark, to-from+leastTermLeap)+999)/1000)
 }
 
 // End finishes an entry, and returns the topics that it woke.
