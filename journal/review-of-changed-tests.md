@@ -1,8 +1,8 @@
 # A review of every changed test
 
 A reader who wrote none of them went through each change from `83aab9c` to `d1486a44` in the tests, harnesses and checkers that existed at the first.
-The question was whether each is as strict as before, or follows from an intended change of behavior. No test file was deleted.
-Eight things were tightened or added. One bound of real time stays looser (5), and three mutants are still left to stories (1).
+The question was whether each is as strict as before, or follows from an intended change of behavior. No test file was deleted in that span. [The later changes](#the-later-changes) have a review of their own.
+Eight things were tightened or added. One bound of real time stays looser (5), and three of the old mutants are still left to stories (1).
 The stricter checks showed no lost data and no wrong answer. `stuck-code.test.ts` is [judged elsewhere](flaky-tests.md).
 
 ## The files
@@ -38,7 +38,7 @@ A name without a folder is in the folder of the one before it.
 | `verify/main.go`, `run.go`, `verify/record/faults.go`, `op.go`, `terms.go`, `verify/rig/cluster.go`, `disks.go`, `faults.go`, `nemesis.go`, `network.go`, `process.go` | There are more faults and drills, so each old fault comes less often in a run of the same length. The old trap still probes stale reads. | as strict for each fault |
 | `internal/directory/placement/world_test.go` | In a split, any replica that did not vote could be moved, where only a silent one could. | intended (O10 to O12), and **tightened**, see 8 |
 | `internal/directory/placement/quarantine_test.go`, `rebuild_test.go`, `recovery_test.go` | There are more cases, and an old disk says that it is old. | as strict |
-| `internal/format/saved_test.go`, `shape_test.go`, `script_test.go`, `internal/inspect/inspect_test.go`, `cluster.txtar` of the command line | Format 3 is the oldest, so 1 and 2 are no longer replayed. `TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs` has them. A format cannot be saved twice. | intended |
+| `internal/format/saved_test.go`, `shape_test.go`, `script_test.go`, `internal/inspect/inspect_test.go`, `cluster.txtar` of the command line | Format 3 was then the oldest (now it is 5), so 1 and 2 are no longer replayed. `TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs` has them. A format cannot be saved twice. | intended |
 | `internal/node/history_test.go` | The many timelines are written to the disks, and no longer made by changes of the layout. The assertions are the same. | intended (K17) |
 | `internal/node/rights_test.go`, `internal/node/lobby/http_test.go`, `internal/node/nodetest/nodetest.go`, `internal/node/hosting/quarantine_test.go`, `internal/dev/dev_test.go` | Only the set-up differs. Log lines after a test's end are dropped. The one skip is in a new test, for systems without a folder in memory. | as strict |
 | `internal/store/fault_test.go`, `internal/transport/conn_test.go`, `internal/driver/export_test.go`, `retry_test.go`, `internal/worker/reuse_test.go`, `./json_test.go`, `internal/view/limits_test.go`, `split_test.go`, `internal/view/workflow/cluster_test.go` | They follow new signatures, or have more cases. | as strict |
@@ -81,3 +81,33 @@ A name without a folder is in the folder of the one before it.
 - `TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise` plays seeds 1 to 4, and seed 5 ended without progress. A node loses power before the leader has had the rival rebuilt, and the group then waits for an operator.
   That is a [stated cost](bug-R5c-two-vouches-make-rival-histories.md) of the fix for R5c, and the story had no such operator. So the story was wrong: a rival counts as silent, and a rebooted replica waits for a silent peer unless the others are a majority.
   The story now has the runbook's operator, who acts only if an unproven replica says that a peer has another history once the faults are over. That vouch must lose nothing. Seeds 1 to 24 pass, and `TestARebootBesideARivalBreaksNoPromise` plays seed 5.
+
+## The later changes
+
+Another reader, who wrote none of them either, went through the changes from `d1486a44` to `77531d2f`. One limit had been loosened without need, and is back.
+No mutant is gone, and no seed or count of seeds has changed. The tightenings above are not repeated here.
+
+| test | what changed | verdict |
+|---|---|---|
+| `TestALargeAnswerArrivesOverALinkThatStallsForSeconds` (I4) | It waited 20 s while it was open, and 3 minutes in the suite. | loosened, and **tightened** to 20 s again. With three busy loops on each core it takes under 15 s, set-up included. |
+| The open test of [K16](bug-K16-a-deposed-heir-applies-a-step-twice.md#a-split-from-an-earlier-term-cannot-be-missed) | It was deleted without a fix, since it set terms by hand to an order that no replica produces. | The test was wrong. The argument holds, and its replacement checks the premise on replicas, and fails under `leader-proposes-at-once`. No test has the whole story on nodes. |
+| `endRivalry`, in the simulator's stories of overrides | An operator vouches once more, if a group has no leader and a replica names another history. | intended (R5c). It is the runbook's step, and all audits follow it. But it runs in every such story, so these no longer show that a group gets past a rival unaided. |
+| The open test of KK1 | One write of three had to commit without an election. Now all three must, on links that stay narrow. | stricter |
+| The open tests of CC2, YY3, BB3, A6, L25, L34 and Z1, and `TestABacklogThatNobodyPopsDoesNotSlowAnotherKeyForLong` | They moved into the suite with their limits. That of Z1 repeats a refused vouch, and checks more afterwards. | as strict |
+| `TestADeposedLeadersVersionsAreItsOwnAfterALeapByAFastClock` | It moved into the suite, and demands an order where it demanded a difference. | stricter |
+| `TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem` | It moved into the suite, and its reader now sends a provenance. | intended. The reader without one keeps an open test. |
+| `TestAVouchForADeposedLeaderDoesNotApplyAStepThatWentElsewhereTwice` | It moved into the suite, and recovers where home's marks have the vouch refused. | intended (L32). A test on nodes shows the refusal, and the vouch that goes through keeps an open test. |
+| `TestAReadNamesTheEpochOfItsOffsets` | The hint must have the provenance too. | stricter |
+| Two tests in `internal/driver/room_test.go` | The awaits name a uid, since one without it now looks once before it waits. The assertions are the same. | as strict |
+| `TestASweepLeavesEachRowOfASlotInOneHalf` | The first ticket of each fairness key may have an earlier turn. All its other bytes, and all other rows, must match. | intended (A6). `TestLineAgainstModelAcrossSplits` judges the turns. |
+| `TestAKeyThatWaitsDoesNotGetEmptiedTurnsEither` | It expects another exact order, in which the key whose items were removed waits less. | intended (A6) |
+| `TestLineAgainstModel` | A removal no longer excuses a lost turn, or a wrong oldest item. | stricter |
+| `TestARecoveryThatIsRepeatedKeepsItsHeir` | The heir is found damaged in between, and must still be kept. | stricter |
+| The views' model, stories, fuzzer and test of sessions | Answers have a provenance, and local chores have a table of their own. | as strict |
+| `internal/inspect/inspect_test.go`, `cluster.txtar` of the command line | Format 5 is the oldest. | intended |
+| `sdk/conformance/links_test.go` | The proxy lingers as a node does. | intended (I4). A test on a node covers the node's own close. |
+| The mutants `bad-sector-is-no-damage` and `relay-skips-a-batch` | They follow the code. | as strict |
+| `keelsontest/clock.go`, `reading.go` | The clock skips to a delayed job's own time, and not in strides. | intended |
+
+Most of the new tests were read as well, though not the new files of `internal/partition`, and few of `internal/view`. None was found that cannot fail.
+The closest limit of real time is that of `TestALargeAnswerArrivesOverALinkThatStallsInBothDirections`, which has 30 s. Under the same load it took under 26 s with its set-up, in six runs of six, so it stays.

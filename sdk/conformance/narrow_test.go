@@ -193,5 +193,5 @@ func TestALargeAnswerArrivesOverALinkThatStallsAtItsFirstBytes(t *testing.T) {
 
 // Each new link begins the answer anew, and meets the same stall.
 func TestALargeAnswerArrivesOverALinkThatStallsForSeconds(t *testing.T) {
-	readOverALinkThatStalls(t, frontRules{stall: 5 * time.Second}, giveUp)
+	readOverALinkThatStalls(t, frontRules{stall: 5 * time.Second}, 20*time.Second)
 }
