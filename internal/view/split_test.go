@@ -230,6 +230,12 @@ func TestASweepLeavesEachRowOfASlotInOneHalf(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Fatalf("the half from %d has %d rows, and should have %d", h.slots.From, len(got), len(want))
 		}
+		for range 2 { // A job that has moved too far up would be behind the place of service, where no pop finds it.
+			h.pop(api.MaxPage)
+		}
+		if c := h.count(); c.Ready != 0 || c.Leased == 0 {
+			t.Fatalf("after its pops, the half from %d counts %v", h.slots.From, c)
+		}
 	}
 }
 
