@@ -10,4 +10,12 @@ Found by a tester of the clients, on real processes, in both SDKs and the comman
 
 **Test.** `TestAFollowerWithoutAnOffsetIsToldIfRetentionOvertakesIt`, and TypeScript's `asked-again.test.ts`. `TestAFollowerFromATimeToComePassesOverEarlierRecords` guards the other side.
 
-**Cost.** A follower from a time that is still to come is sent the records that are appended before then. It fails as `truncated` if retention or a recovery takes such records, though it did not want them.
+**Cost.** A follower from a time that is still to come is sent the records that are appended before then. Each such page takes one more query. It fails as `truncated` if a recovery takes such records, or retention takes all of them, though it did not want them.
+
+## What a tester of this fix found
+
+**UU1: it brought [C5](bug-C3-C4-C5-Q11-one-wrong-clock.md) back.** A record that is appended while clocks disagree shows too early a time. Its partition allows for that, and the client then passed over it. C5's own check failed too.
+The client now passes over no record of a read by time, and otherwise only over those below the offset at which the partition begins such a read. `TestAReadFromATimeKeepsRecordsThatOnlySeemOlder` shows it.
+
+**UU2: a follower from a time to come failed over records that it did not want.** It now goes on if the first record that is kept is still too old.
+`TestAFollowerFromATimeToComeGoesOnPastRecordsThatRetentionTakesBeforeThen` shows it. Both have twins in TypeScript.

@@ -145,3 +145,47 @@ func TestAFollowerFromATimeToComePassesOverEarlierRecords(t *testing.T) {
 		break
 	}
 }
+
+// A record that was appended while clocks disagreed shows too early a time, and its partition allows for that.
+func TestAReadFromATimeKeepsRecordsThatOnlySeemOlder(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	other := connect(t, nil, cluster.Addrs...)
+	for _, follow := range []bool{false, true} {
+		stream := fmt.Sprint(follow)
+		p := beforeFirstWait(func() { other.meanwhile(appendTo(stream, "new")) })
+		if !follow {
+			other.meanwhile(appendTo(stream, "new"))
+		}
+		p.onAnswer = func(_ *request, a *api.Answer) bool {
+			if reply := new(api.Reply); reply.UnmarshalVT(a.Reply) == nil && len(reply.GetRead().GetRecords()) > 0 {
+				reply.GetRead().Records[0].TimeMs = 1
+				a.Reply, _ = reply.MarshalVT()
+			}
+			return true
+		}
+		c := connect(t, p, cluster.Addrs...)
+		for page, err := range c.Records(c.ctx, "", linearizable, &api.Read{Stream: stream, From: &api.Read_TimeMs{TimeMs: 2}}, follow) {
+			if len(page.GetRecords()) != 1 {
+				t.Errorf("with follow %v, the read gave %v and %v", follow, page, err)
+			}
+			break
+		}
+	}
+}
+
+func TestAFollowerFromATimeToComeGoesOnPastRecordsThatRetentionTakesBeforeThen(t *testing.T) {
+	t.Parallel()
+	cluster := nodetest.Start(t, nodetest.Options{})
+	other := connect(t, nil, cluster.Addrs...)
+	other.meanwhile(&api.Effect{Kind: &api.Effect_Retain{Retain: &api.Retain{Stream: "s", MaxBytes: 50}}})
+	many := appendTo("s", slices.Repeat([]string{"ten bytes."}, 20)...)
+	c := connect(t, beforeFirstWait(func() { other.meanwhile(many) }), cluster.Addrs...)
+	read := &api.Read{Stream: "s", From: &api.Read_TimeMs{TimeMs: time.Now().Add(time.Hour).UnixMilli()}}
+	for page, err := range c.Records(c.ctx, "", linearizable, read, true) {
+		if got := fmt.Sprint(len(page.GetRecords()), page.GetNextOffset(), err); got != "0 20 <nil>" {
+			t.Errorf("the follower got %v and %v", page, err)
+		}
+		break
+	}
+}

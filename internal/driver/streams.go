@@ -19,18 +19,26 @@ func (d *Driver) Records(
 		sinceMs := from.GetTimeMs()
 		for {
 			// It waits only once it knows an offset and its epoch, or a recovery or retention during the wait would go unnoticed.
-			if _, byOffset := read.From.(*api.Read_Offset); follow && byOffset && read.Epoch != nil {
+			_, byOffset := read.From.(*api.Read_Offset)
+			if follow && byOffset && read.Epoch != nil {
 				q.WaitMs = longWaitMs
 			}
 			reply, err := d.Ask(ctx, q)
 			page := reply.GetRead()
-			if err == nil && sinceMs != 0 {
-				for len(page.Records) > 0 && page.Records[0].TimeMs < sinceMs {
-					page.Records = page.Records[1:]
+			if gone := Refusal(err); sinceMs != 0 && byOffset && gone.GetCode() == api.Code_CODE_TRUNCATED && gone.Epoch == read.GetEpoch() {
+				// If the first record that is kept is too old, so were those before it. The next read shows that it was still kept.
+				if first, err := d.firstSince(ctx, q, sinceMs); err == nil && first > gone.Offset && gone.Offset > read.GetOffset() {
+					read.From = &api.Read_Offset{Offset: gone.Offset}
+					continue
 				}
-				if len(page.Records) > 0 {
-					sinceMs = 0
-				}
+			}
+			if err == nil && sinceMs != 0 && byOffset {
+				err = d.passOverOlder(ctx, q, page, sinceMs)
+			}
+			if err != nil {
+				page = nil
+			} else if len(page.Records) > 0 {
+				sinceMs = 0
 			}
 			tellsNothing := err == nil && follow && q.WaitMs == 0 && len(page.Records) == 0
 			if !tellsNothing && !yield(page, err) || err != nil {
@@ -43,6 +51,26 @@ func (d *Driver) Records(
 			read.From = &api.Read_Offset{Offset: page.NextOffset}
 		}
 	}
+}
+
+// passOverOlder takes the leading records that are older than a time out of the page that answers q. A record that was appended
+// while clocks disagreed may be newer than it shows, and only its partition can tell.
+func (d *Driver) passOverOlder(ctx context.Context, q *api.Query, page *api.ReadResult, sinceMs int64) error {
+	if len(page.Records) == 0 || page.Records[0].TimeMs >= sinceMs {
+		return nil
+	}
+	first, err := d.firstSince(ctx, q, sinceMs)
+	for len(page.Records) > 0 && page.Records[0].Offset < first && page.Records[0].TimeMs < sinceMs {
+		page.Records = page.Records[1:]
+	}
+	return err
+}
+
+// firstSince is the offset at which a read of q's stream from a time begins.
+func (d *Driver) firstSince(ctx context.Context, q *api.Query, sinceMs int64) (uint64, error) {
+	byTime := &api.Read{Stream: q.GetRead().Stream, From: &api.Read_TimeMs{TimeMs: sinceMs}, Limit: 1}
+	reply, err := d.Ask(ctx, &api.Query{Namespace: q.Namespace, Consistency: q.Consistency, Kind: &api.Query_Read{Read: byTime}})
+	return reply.GetRead().GetNextOffset() - uint64(len(reply.GetRead().GetRecords())), err
 }
 
 // ListStreams is one page of streams, in name order.

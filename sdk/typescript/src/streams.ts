@@ -4,7 +4,7 @@ import { decode, encode, fullName, json, millis, whole, type Codec, type Stored,
 import { partOf } from "./driver/driver.js";
 import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
-import { invalid } from "./errors.js";
+import { invalid, KeelsonError } from "./errors.js";
 import { consumeInGroup, type GroupOptions } from "./group.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
@@ -202,6 +202,11 @@ export class Streams<T> {
     if (options.epoch !== undefined) seen.epoch = whole("the epoch", options.epoch);
     // Until a record has come, those from before the time are passed over, since the time may be still to come.
     let sinceMs = from.case === "timeMs" ? from.value : undefined;
+    const firstSince = async (value: bigint) => {
+      const kind = { case: "read", value: { stream: name, from: { case: "timeMs", value }, limit: 1 } } as const;
+      const found = partOf(await client.driver.ask({ consistency: consistencyOf(options), kind }, options.signal), "read");
+      return found.records[0]?.offset ?? found.nextOffset;
+    };
     for (const stream = this.#short(name); ;) {
       const kind = {
         case: "read",
@@ -209,11 +214,24 @@ export class Streams<T> {
       } as const;
       // It waits only once it knows an offset and its epoch, or a recovery or retention during the wait would go unnoticed.
       const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined || from.case !== "offset" ? 0 : waitMs, kind };
-      const reply = await client.driver.ask(query, options.signal);
+      let reply;
+      try {
+        reply = await client.driver.ask(query, options.signal);
+      } catch (gone) {
+        if (sinceMs === undefined || from.case !== "offset" || !(gone instanceof KeelsonError) || gone.code !== "truncated") throw gone;
+        // If the first record that is kept is too old, so were those before it. The next read shows that it was still kept.
+        const kept = BigInt(gone.offset);
+        if (BigInt(gone.epoch) !== seen.epoch || kept <= from.value || (await firstSince(sinceMs)) <= kept) throw gone;
+        from = { case: "offset", value: kept };
+        continue;
+      }
       const { records, nextOffset, end, epoch, provenance } = partOf(reply, "read");
       [seen.epoch, seen.provenance] = [epoch, provenance];
+      // A record that was appended while clocks disagreed may be newer than it shows, and only its partition can tell.
+      let first = 0n;
+      if (sinceMs !== undefined && from.case === "offset" && records[0] && records[0].timeMs < sinceMs) first = await firstSince(sinceMs);
       for (const { offset, timeMs, data } of records) {
-        if (sinceMs !== undefined && timeMs < sinceMs) continue;
+        if (sinceMs !== undefined && offset < first && timeMs < sinceMs) continue;
         sinceMs = undefined;
         for (let turn; (turn = turnDue());) await turn;
         yield {

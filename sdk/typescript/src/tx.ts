@@ -323,7 +323,7 @@ export class Tx {
   #collect<T>(make: () => EffectInit, options: WriteOptions | undefined, keep: (effect: Effect) => T | Promise<T>): Promise<T> {
     let result: T | Promise<T>;
     try {
-      if (options?.idempotencyKey !== undefined)
+      if (typeof options?.idempotencyKey === "string")
         throw invalid("a write in a Tx can have no idempotency key of its own: use Client.transactOnce");
       const effect = create(EffectSchema, { kind: make() });
       result = this.#inOrder(() => keep(effect));

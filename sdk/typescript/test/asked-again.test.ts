@@ -64,3 +64,33 @@ test("a follower from a time to come passes over earlier records", async (t) => 
   const first = await following.next().catch(() => undefined);
   assert.deepEqual([first?.value, stop.signal.aborted], [undefined, true]);
 });
+
+// A record that was appended while clocks disagreed shows too early a time, and its partition allows for that.
+for (const how of ["read", "follow"] as const) {
+  test(`a ${how} from a time keeps records that only seem older`, async (t) => {
+    const client = await open(t);
+    const ask = client.driver.ask.bind(client.driver);
+    client.driver.ask = async (...request) => {
+      const reply = await ask(...request);
+      if (reply.kind.case === "read") for (const record of reply.kind.value.records) if (record.offset === 0n) record.timeMs = 1n;
+      return reply;
+    };
+    const append = () => events.appendAll(client, "s", ["first", "second"]);
+    if (how === "read") await append();
+    else beforeFirstWait(client, append);
+    const { value } = await events[how](client, "s", { since: new Date(2) }).next();
+    assert.equal(value?.value, "first");
+  });
+}
+
+test("a follower from a time to come goes on past records that retention takes before then", async (t) => {
+  const [client, stop] = [await open(t), new AbortController()];
+  await events.retain(client, "s", { maxBytes: 50 });
+  beforeFirstWait(client, async () => {
+    for (let i = 0; i < 10; i++) await events.append(client, "s", "a record of some length");
+    beforeFirstWait(client, async () => stop.abort(new Error("it has asked for more")));
+  });
+  const following = events.follow(client, "s", { since: new Date(Date.now() + 3_600_000), signal: stop.signal });
+  const first = await following.next().catch(() => undefined);
+  assert.deepEqual([first?.value, stop.signal.aborted], [undefined, true]);
+});
