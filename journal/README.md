@@ -333,6 +333,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [V7](bug-V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
 | [VV1](bug-VV1-an-errors-own-marshaler.md) | An error whose marshaler wrote its message blocked its run. |
 | [VV2, VV3](bug-VV2-VV3-answers-that-wait-in-line.md) | In TypeScript, an answer's wait in line timed its call out, and a signal let all answers go at once. |
+| [VX1](bug-VX1-a-forged-call-moves-leads.md) | A stranger's forged call made a node with an expired certificate take leads. |
 | [W1](bug-W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
 | [W2](bug-W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
 | [W3](bug-W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |

@@ -1,6 +1,6 @@
 # Leads
 
-These were suspected at `83aab9c`, from reading or from one sighting. This is the verdict on each so far. A lead that was real has its test named in the [entry](README.md#bugs) of its own or of its nearest bug.
+These were suspected at `83aab9c`, from reading or from one sighting. This is the verdict on each. A lead that was real has its test named in the [entry](README.md#bugs) of its own or of its nearest bug.
 
 | lead | the suspicion | verdict |
 |---|---|---|
@@ -86,3 +86,14 @@ Testers left these later, mostly from reading the fixes.
 | 80 | After a recovery, a reboot before the directory has regrown waits for the given-up nodes in `--join`, though other nodes are up. | Reproduced, and meant: a lone voter cannot tell its disk from an old copy, and any node in `--join` may know better. `cluster vouch` for that node ended the wait, and nothing was lost. docs/operations.md had said so only for a cluster of one node, and now says it for all. |
 | 81 | A replica with known damage in its log is discarded at a restart while a third node is dead, and its group loses its majority. | Reproduced, and meant: a replica that cannot read its log may not vote, so two of three have failed. The group went on when the dead node came back, with all 372 acknowledged writes. docs/operations.md now warns of such a restart. |
 | 82 | `cluster refuse` waits for nodes to have the refusal in memory, and not on disk. | Real, on a node that could not save its layout, and [fixed](bug-L82-a-refusal-that-is-only-in-memory.md). No divergence was produced. |
+
+These come from reading the last fixes. Each has been judged by reading only, and none was run.
+
+| lead | the suspicion | verdict |
+|---|---|---|
+| 83 | A group that is sent back after a recovery from a deposed leader passes over records that retention has removed there (W5). | True, but only of the deposed leader's own records, which nobody was told had been saved. Those from after the recovery are never passed over. |
+| 84 | A forged call may also move leads to a node that the others refuse for a wrong authority or a revoked key (VX1). A follower that has lost the old authority may take the lead while the third node is down, and a node that takes no connections gets the lead if it asks. | Not tried. Each needs a broken certificate first, and costs availability only. |
+| 85 | After a power cut in a split, a vouch for one node at a time can leave the new half waiting (PP1). | Seen once. The status then names `vouch --all`, which ends the wait. |
+| 86 | `recover --force` looks for leaders for 30 s, which is also how long an heir may wait for a replica that hangs. | True. It then exits with 3 and says that the recovery goes on, which is so. |
+| 87 | Go's `Consume` does not extend a lease while a payload codec runs, so a codec that is slower than the lease uses up a job's attempts. | Not tried. The job would be a dead letter, and not lost. |
+| 88 | A pop that was repeated asks once more after its wait, so a tight deadline can turn "empty" into an error (OO1). | Not tried. The error is true. |

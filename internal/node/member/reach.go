@@ -39,9 +39,13 @@ type reach struct {
 }
 
 // NoteCall is given each request for /livez. Anyone can forge a call, but it only matters while this node cannot reach its leader.
+// No true one comes once this node's certificate has expired, since a leader checks it.
 func (m *Member) NoteCall(r *http.Request) {
 	node := parseID(r.Header.Get(leaderHeader))
 	if node == 0 || m.Layout().Addr(node) == "" {
+		return
+	}
+	if certs := m.cfg.Peers.Certs; certs != nil && time.Now().After(certs.Expiry()) {
 		return
 	}
 	m.reach.mu.Lock()
