@@ -3,6 +3,7 @@ package member
 import (
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -12,11 +13,15 @@ import (
 // A leader checks the certificate of the follower that it calls, so only a stranger gets through to one that has expired.
 func TestANodeWhoseCertificateHasExpiredBelievesNoCall(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, believesNoCall)
+}
+
+func believesNoCall(t *testing.T) {
 	authority, err := trust.NewAuthority(t.TempDir() + "/certs")
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir, err := authority.Issue(trust.Holder{Role: trust.Node, Names: []string{"db2"}}, 4*time.Second)
+	dir, err := authority.Issue(trust.Holder{Role: trust.Node, Names: []string{"db2"}}, time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
