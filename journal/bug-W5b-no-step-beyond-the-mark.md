@@ -31,4 +31,6 @@ The step now goes by the time of the entry before, which the two logs share, and
 **Cost.** An entry that begins a term near the mark gives other numbers, which changes the format. A partition that has had no entry since a leap takes only the least step at its next election.
 A partition with a distant majority commits about 80,000 effects in a round trip, or four entries if that is more. That was not timed.
 
-**What is left.** The bound counts effects, and not numbers. By reading, entries in which pops, messages and timers take as many numbers again could still pass 250,000. That was not reproduced.
+**Numbers that no effect shows.** Pops, messages and timers take numbers too, and a tester estimated that six entries of pushes and ten of pops would give out 267,000. That was not reproduced.
+So while the step would be cut short, a leader keeps to four entries in flight whatever they hold. `TestNearTheMarkFewEntriesAreInFlight` fails without that. It costs latency where the majority is distant, for about ten seconds after a restore or a leap,
+and for as long as a wrong clock has left the counter ahead. That four entries stay below 250,000 rests on the 24,576 that one was seen to give out, and is not proved.

@@ -96,7 +96,7 @@ func (l *leader) hasRoomInFlight() bool {
 	for _, b := range l.inFlight {
 		effects += b.effects
 	}
-	overloaded := effects >= effectsInFlight || l.queue.fillsEntry() || l.Committed() > l.Applied() || l.pacer.congested()
+	overloaded := effects >= effectsInFlight || l.views.NearMark() || l.queue.fillsEntry() || l.Committed() > l.Applied() || l.pacer.congested()
 	return len(l.inFlight) < entriesInFlight || len(l.inFlight) < smallEntriesInFlight && !overloaded
 }
 

@@ -121,3 +121,30 @@ func TestATermDoesNotWaitForTheTimeOfAFastClock(t *testing.T) {
 		}
 	}
 }
+
+// Pops, messages and timers take numbers too, which no count of effects shows. So where a later term may add only its least step, few entries are in flight.
+func TestNearTheMarkFewEntriesAreInFlight(t *testing.T) {
+	c := newCrashLoop(t)
+	inFlight := func() uint64 {
+		before := c.p.Status().LastIndex
+		for range partition.SmallEntriesInFlight {
+			c.send(push())
+			c.now += replica.TickInterval
+			c.advance()
+		}
+		entries := c.p.Status().LastIndex - before
+		c.put()
+		return entries
+	}
+	c.restore(0)
+	if entries := inFlight(); entries != partition.EntriesInFlight {
+		t.Errorf("just after a restore, %d entries are in flight", entries)
+	}
+	for range 11 * time.Second / replica.TickInterval {
+		c.pass(replica.TickInterval)
+	}
+	c.put()
+	if entries := inFlight(); entries <= partition.EntriesInFlight {
+		t.Errorf("with room below the mark, %d entries are in flight", entries)
+	}
+}

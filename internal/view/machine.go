@@ -101,6 +101,9 @@ func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
 // Now is the log time of the last entry.
 func (m *Machine) Now() int64 { return m.tx.Now }
 
+// NearMark tells whether the next term would pass over fewer numbers than usual. A leader then keeps few entries in flight.
+func (m *Machine) NearMark() bool { return m.tx.NearMark() }
+
 // EarliestBegin is the log time before which a term's first entry must not be made, or 0.
 func (m *Machine) EarliestBegin(term uint64) int64 { return m.tx.EarliestBegin(term) }
 

@@ -116,6 +116,9 @@ func (tx *Tx) passDeposedLeaders(terms uint64) uint64 {
 	return min(counter+terms*termLeap, first+(terms-1)*least)
 }
 
+// NearMark tells whether the counter's mark would cut the next term's step short.
+func (tx *Tx) NearMark() bool { return tx.passDeposedLeaders(1) < tx.head.Counter+termLeap }
+
 // EarliestBegin is the log time before which a term's first entry must not be made, or 0. By then the mark has reached the counter
 // with which the term begins, however short the terms before it were. A counter that a wrong clock has left far beyond its mark
 // waits only for its own step and one least step more, so it comes nearer to the mark.
