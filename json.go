@@ -152,12 +152,15 @@ func readsObjectAt[T any](data []byte, path string) bool {
 	if decoder.Decode(&whole) != nil {
 		return false
 	}
-	spoiled, err := json.Marshal(spoilObjects("input", whole, path))
-	if err != nil {
-		return false
+	decodes := func(value any) bool {
+		text, err := json.Marshal(value)
+		if err == nil {
+			_, err = decodePlain[T](text)
+		}
+		return err == nil
 	}
-	_, err = decodePlain[T](spoiled)
-	return err != nil
+	// A type that refuses any other spelling of its input, as by a checksum, shows nothing by refusing this one.
+	return decodes(whole) && !decodes(spoilObjects("input", whole, path))
 }
 
 // spoilObjects puts true in place of the objects at a path.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -469,5 +470,26 @@ func TestADroppedMapIsJudgedByTheTypesOwnDecoding(t *testing.T) {
 	}
 	if got := droppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "" {
 		t.Errorf("with an envelope, got %q", got)
+	}
+}
+
+// prefixed reads only its own spelling, in which the names are not sorted.
+type prefixed struct{ ID int }
+
+func (p prefixed) EncodeKeelson() ([]byte, error) {
+	return []byte(`{"v":1,"data":{"ID":` + strconv.Itoa(p.ID) + `}}`), nil
+}
+
+func (p *prefixed) DecodeKeelson(data []byte) error {
+	body, ok := strings.CutPrefix(string(data), `{"v":1,"data":`)
+	if !ok {
+		return strconv.ErrSyntax
+	}
+	return json.Unmarshal([]byte(body[:len(body)-1]), p)
+}
+
+func TestATypeThatRefusesAnotherSpellingDropsNoMap(t *testing.T) {
+	if got := droppedPart([]byte(`{"v":1,"data":{"ID":1,"Paid":{"inv-1":{}}}}`), prefixed{1}); got != "input.data.Paid" {
+		t.Errorf("got %q", got)
 	}
 }

@@ -8,6 +8,8 @@ Found by a tester of the last fix for [L32](bug-L32-a-vouched-site-repeats-a-req
 
 **Fix.** It gets a minute by default, as a vouch for all does. The tester's script then passes in 30.2 s.
 
-**Test.** `TestAVouchForOneNodeOutwaitsThatNode`.
+**Test.** `TestAVouchOrARefusalOutwaitsItsNode`.
 
 **Cost.** A vouch at a frozen node takes a minute to fail.
+
+**A twin.** Since lead 82, a refusal waits up to 30 s for the nodes to save it, so its command would not have heard which one could not. It gets a minute too. A tester found that by reading.

@@ -28,7 +28,7 @@ func (g *globals) clusterRefuse() *cobra.Command {
 			if wish.Index, err = strconv.ParseUint(args[1], 10, 64); err != nil {
 				return fmt.Errorf("%q is not the index of an entry", args[1])
 			}
-			quarantine, err := administer(s, apiconnect.ClusterClient.Refuse, &wish)
+			quarantine, err := administerSlowly(s, apiconnect.ClusterClient.Refuse, &wish)
 			if err != nil {
 				return err
 			}

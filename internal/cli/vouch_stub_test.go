@@ -62,7 +62,7 @@ func TestAVouchForAllCoversAHalfThatForksAfterIt(t *testing.T) {
 	}
 }
 
-// patientNode notes how long its caller will wait for a vouch.
+// patientNode notes how long its caller will wait.
 type patientNode struct {
 	apiconnect.UnimplementedClusterHandler
 	granted atomic.Int64
@@ -74,15 +74,22 @@ func (n *patientNode) Vouch(ctx context.Context, _ *api.Vouch) (*api.Empty, erro
 	return new(api.Empty), nil
 }
 
-// A node waits up to 30 s for replicas that are still opening.
-func TestAVouchForOneNodeOutwaitsThatNode(t *testing.T) {
+func (n *patientNode) Refuse(ctx context.Context, _ *api.Refuse) (*api.Quarantine, error) {
+	_, err := n.Vouch(ctx, nil)
+	return new(api.Quarantine), err
+}
+
+// A node waits up to 30 s for replicas that are still opening, or for others to save a refusal.
+func TestAVouchOrARefusalOutwaitsItsNode(t *testing.T) {
 	t.Parallel()
-	node, mux := new(patientNode), http.NewServeMux()
-	mux.Handle(apiconnect.NewClusterHandler(node))
-	server := httptest.NewServer(mux)
-	defer server.Close()
-	err := runCluster(t.Context(), "vouch", "--force", "--addr", server.Listener.Addr().String())
-	if granted := time.Duration(node.granted.Load()); err != nil || granted <= 30*time.Second {
-		t.Errorf("the node gets %v, and the command gives %v", granted, err)
+	for _, args := range [][]string{{"vouch"}, {"refuse", "1", "7"}} {
+		node, mux := new(patientNode), http.NewServeMux()
+		mux.Handle(apiconnect.NewClusterHandler(node))
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		err := runCluster(t.Context(), append(args, "--force", "--addr", server.Listener.Addr().String())...)
+		if granted := time.Duration(node.granted.Load()); err != nil || granted <= 30*time.Second {
+			t.Errorf("for %s the node gets %v, and the command gives %v", args[0], granted, err)
+		}
 	}
 }
