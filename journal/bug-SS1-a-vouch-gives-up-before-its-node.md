@@ -12,4 +12,4 @@ Found by a tester of the last fix for [L32](bug-L32-a-vouched-site-repeats-a-req
 
 **Cost.** A vouch at a frozen node takes a minute to fail.
 
-**A twin.** Since lead 82, a refusal waits up to 30 s for the nodes to save it, so its command would not have heard which one could not. It gets a minute too. A tester found that by reading.
+**A twin.** Since lead 82, a refusal waits up to 30 s for the nodes to save it, so its command would not have heard which one could not. It gets a minute too. A tester showed that on real processes (WX2).

@@ -97,3 +97,4 @@ These come from reading the last fixes. Each has been judged by reading only, an
 | 86 | `recover --force` looks for leaders for 30 s, which is also how long an heir may wait for a replica that hangs. | True. It then exits with 3 and says that the recovery goes on, which is so. |
 | 87 | Go's `Consume` does not extend a lease while a payload codec runs, so a codec that is slower than the lease uses up a job's attempts. | Not tried. The job would be a dead letter, and not lost. |
 | 88 | A pop that was repeated asks once more after its wait, so a tight deadline can turn "empty" into an error (OO1). | Not tried. The error is true. |
+| 89 | Older code may still drop a set from a continued input: in a list of several kinds, where another kind has a struct of that name, or under a checksum of a body whose names are sorted (NN1). | Not tried. Both need a type with its own decoding, and a rollback. |
