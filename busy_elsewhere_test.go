@@ -151,3 +151,36 @@ func TestAMistakeAfterTheReadOfABusyKeyIsReported(t *testing.T) {
 		}
 	}
 }
+
+// The sleep leaves no chance to an attempt that has no turn.
+func TestAStepOnABusyKeyElsewhereEndsWithoutLuck(t *testing.T) {
+	stock := keelson.NewCounters("stock/")
+	for name, step := range map[string]struct {
+		then func(*keelson.Tx) error
+		want error
+	}{
+		"a look at another key's version": {func(tx *keelson.Tx) error { return errorOf(stock.LookupTx(tx, busyTruck)) }, nil},
+		"a bound at the site":             {func(tx *keelson.Tx) error { return errorOf(stock.AddWithinTx(tx, busyTruck, -1, 0, 9)) }, keelson.ErrOutOfBounds},
+		"a second route":                  {func(tx *keelson.Tx) error { return stock.PutTx(tx, "{other}", 1) }, keelson.ErrPanic},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newBusyFixture(t, true)
+			booking := keelson.NewWorkflow[int, int]("booking")
+			worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+			booking.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+				return 0, run.Commit("plan", func(tx *keelson.Tx) error {
+					if _, err := busyLoads.GetTx(tx, busyTruck); err != nil {
+						return err
+					}
+					time.Sleep(30 * time.Millisecond) // It tries to plan the load.
+					return step.then(tx)
+				})
+			})
+			f.background(worker.Run)
+			f.ok(errorOf(booking.Start(f.ctx, f.client, id, 0)))
+			if err := f.endedOrBlocked(id).Err; !errors.Is(err, step.want) {
+				t.Errorf("the run has %v, and should have %v", err, step.want)
+			}
+		})
+	}
+}

@@ -298,6 +298,12 @@ func (tx *Tx) readKey(key string, withVersion bool) (*api.KeyValue, error) {
 	if err := tx.fail(nil); err != nil {
 		return nil, err
 	}
+	if withVersion && !tx.needsVersions && tx.keys.first != nil && key != tx.keys.first.Key && key != tx.contended {
+		// The version of another key must not cost the busy one its turn, or the function might never win.
+		if kv, err := tx.keyAfter(key, tx.effects); err != nil || tx.keys.get(key).GetVersion() != api.Uncommitted {
+			return kv, err
+		}
+	}
 	tx.needsVersions = tx.needsVersions || withVersion
 	return tx.keyAfter(key, tx.effects)
 }

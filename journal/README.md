@@ -335,6 +335,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [VV2, VV3](bug-VV2-VV3-answers-that-wait-in-line.md) | In TypeScript, an answer's wait in line timed its call out, and a signal let all answers go at once. |
 | [VX1](bug-VX1-a-forged-call-moves-leads.md) | A stranger's forged call made a node with an expired certificate take leads. |
 | [W1](bug-W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
+| [W14](bug-W14-steps-that-won-only-by-luck.md) | A step on a busy key starved if it looked up another key, was refused at its site, or touched two routes. |
 | [W2](bug-W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
 | [W3](bug-W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |
 | [W4](bug-W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |

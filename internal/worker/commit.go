@@ -83,9 +83,19 @@ func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
 	if conflict == nil {
 		return nil
 	}
-	if s.site == "" && s.readBusyKey { // Without a turn at the site, the next attempt would lose as well.
+	return s.afterLosing(conflict, attempt.Conditions)
+}
+
+// afterLosing gives the outcome of an attempt whose reads were found stale. If its busy key is in another partition,
+// it asks for a visit, since without a turn there the next attempt would lose as well.
+func (s *step) afterLosing(conflict *api.Error, reads []*api.Condition) *api.StepOutcome {
+	if s.site == "" && s.readBusyKey {
 		cmd := s.command()
-		cmd.Conditions = attempt.Conditions
+		for _, condition := range reads { // A mistaken attempt may have read other routes too.
+			if key := conflict.Current.GetKey(); key == "" || condition.Route() == api.Route(key) {
+				cmd.Conditions = append(cmd.Conditions, condition)
+			}
+		}
 		if outcome := s.beginVisit(cmd); outcome != nil {
 			return outcome
 		}
@@ -100,7 +110,7 @@ func (s *step) confirmRefusal(cmd *api.Command, outcome *api.StepOutcome) *api.S
 	}
 	if driver.SkipsConditions(outcome.Refusal) {
 		if conflict := s.confirm(); conflict != nil {
-			return &api.StepOutcome{Refusal: conflict}
+			return s.afterLosing(conflict, cmd.Conditions)
 		}
 	}
 	return outcome

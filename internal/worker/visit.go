@@ -39,7 +39,11 @@ func (s *step) beginVisit(cmd *api.Command) *api.StepOutcome {
 // sendToSite returns nil once the step has closed at its site with nothing applied. An attempt that
 // does not belong there has it closed, and waits until home knows.
 func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
-	if route, _ := cmd.Site(); route == s.site {
+	route, twoRoutes := cmd.Site()
+	if twoRoutes != nil {
+		return &api.StepOutcome{Refusal: twoRoutes} // The visit and its turn are still needed, to confirm the reads.
+	}
+	if route == s.site {
 		if outcome := s.doAtSite(cmd); outcome.Event != nil || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
 			s.answeredBySite = &api.Place{Branch: s.place.Branch, Number: s.place.Number}
 			return outcome
@@ -54,7 +58,8 @@ func (s *step) sendToSite(cmd *api.Command) *api.StepOutcome {
 	s.turn.Pass()
 	outcome := s.await(s.run.News, visitPatience)
 	s.site = ""
-	if outcome.Event == nil {
+	// The site's final refusal stands. Sent again through home, the attempt would only lose on its busy key.
+	if outcome.Event == nil && (outcome.Refusal == nil || outcome.Refusal.Code == api.Code_CODE_CONFLICT) {
 		return nil
 	}
 	return outcome

@@ -285,8 +285,18 @@ export class Tx {
 
   /** @internal Without `withVersion`, a key that exists may have any version but 0. */
   readKey(key: string, withVersion: boolean): Promise<KeyValue> {
-    this.#contention.needsVersions ||= withVersion;
-    return Promise.resolve(this.#inOrder(() => this.#keyAfter(key, this.#effects.length)));
+    return Promise.resolve(this.#inOrder(() => (withVersion ? this.#keyWithVersion(key) : this.#keyAfter(key, this.#effects.length))));
+  }
+
+  /** The version of another key must not cost the busy one its turn, or the function might never win. */
+  async #keyWithVersion(key: string): Promise<KeyValue> {
+    const [first] = this.#keys.keys();
+    if (first !== undefined && key !== first && key !== this.#contention.key) {
+      const found = await this.#keyAfter(key, this.#effects.length);
+      if (this.#keys.get(key)?.version !== UNCOMMITTED) return found;
+    }
+    this.#contention.needsVersions = true;
+    return this.#keyAfter(key, this.#effects.length);
   }
 
   /** @internal Fails the Tx, since the function might go on to overwrite the value that it could not decode. */
@@ -353,8 +363,7 @@ export class Tx {
   async #judge({ kind }: Effect): Promise<void> {
     if (kind.case === "put" || kind.case === "delete") {
       const [{ key, ifVersion }, ifValue] = [kind.value, kind.case === "put" ? kind.value.ifValue : undefined];
-      this.#contention.needsVersions ||= !!ifVersion;
-      const { version, value } = await this.#keyAfter(key, this.#effects.length);
+      const { version, value } = await (ifVersion ? this.#keyWithVersion(key) : this.#keyAfter(key, this.#effects.length));
       if ((ifVersion ?? version) !== version || (ifValue && (!version || Buffer.compare(ifValue, this.sealer.open(value)) !== 0))) {
         throw refuse(Code.CONFLICT, `the key "${key}" is not as expected`);
       }

@@ -3,7 +3,7 @@ import { Backoff, ignore, leaseClock, never, startDue, type Piece } from "../asy
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
-import { nameSlot, routeSlot, siteOf } from "../driver/route.js";
+import { conditionRoute, nameSlot, routeOf, routeSlot, siteOf } from "../driver/route.js";
 import type { Turn } from "../driver/turn.js";
 import { codeOf, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
@@ -287,7 +287,10 @@ export class Step {
     if (!conditions?.length) return (turn?.pass(), next());
     return this.#confirm(conditions, turn).then<Command | Refusal>((conflict) => {
       if (!conflict) return next();
-      return readBusyKey && !this.#site ? this.#openingFor(this.#command({}, conditions)) : conflict;
+      if (!readBusyKey || this.#site) return conflict;
+      const key = conflict.current?.key; // A mistaken attempt may have read other routes too.
+      const there = conditions.filter((condition) => !key || conditionRoute(condition) === routeOf(key));
+      return this.#openingFor(this.#command({}, there));
     });
   }
 
@@ -432,7 +435,8 @@ export class Step {
     this.#turn?.pass();
     const outcome = await this.#await(this.#run.activation.news, VISIT_PATIENCE_MS);
     this.#site = "";
-    return outcome.event && outcome;
+    // The site's final refusal stands. Sent again through home, the attempt would only lose on its busy key.
+    return outcome.event || (outcome.refusal && outcome.refusal.code !== Code.CONFLICT) ? outcome : undefined;
   }
 
   /** Sends an attempt again if it may have overtaken the message that opens the step. */
