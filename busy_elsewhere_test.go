@@ -160,8 +160,13 @@ func TestAStepOnABusyKeyElsewhereEndsWithoutLuck(t *testing.T) {
 		want error
 	}{
 		"a look at another key's version": {func(tx *keelson.Tx) error { return errorOf(stock.LookupTx(tx, busyTruck)) }, nil},
-		"a bound at the site":             {func(tx *keelson.Tx) error { return errorOf(stock.AddWithinTx(tx, busyTruck, -1, 0, 9)) }, keelson.ErrOutOfBounds},
-		"a second route":                  {func(tx *keelson.Tx) error { return stock.PutTx(tx, "{other}", 1) }, keelson.ErrPanic},
+		"a bound at the site": {func(tx *keelson.Tx) error {
+			return errors.Join(busyLoads.PutTx(tx, busyTruck, 0), errorOf(stock.AddWithinTx(tx, busyTruck, -1, 0, 9)))
+		}, keelson.ErrOutOfBounds},
+		"a second route": {func(tx *keelson.Tx) error {
+			_, _ = stock.GetTx(tx, "{other}")
+			return busyLoads.PutTx(tx, busyTruck, 0)
+		}, keelson.ErrPanic},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, id := newBusyFixture(t, true)

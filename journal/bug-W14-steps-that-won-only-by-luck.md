@@ -13,7 +13,7 @@ Found by `TestAStepEndsTheSameWayWhereverItsDataIs`, whose story `endings` waite
 **Fix.** In both SDKs, a version switches turns off only if it is that of the first key, of the one that was lost on, or of one that was read in turn. The final refusal that home has heard of stands.
 A visit is asked for on the route of the key that was lost on, and stays open while the mistake's reads are confirmed. The story now takes 2 s.
 
-**Test.** That story, which is unchanged. Without the fix it fails only now and then. In Go, `TestAStepOnABusyKeyElsewhereEndsWithoutLuck` has one step of each kind, and leaves them no luck.
+**Test.** That story, which is unchanged. Without the fix it fails only now and then. In Go, `TestAStepOnABusyKeyElsewhereEndsWithoutLuck` has one step of each kind, and the first and third never end without the fix. The second passes without it, so only the story has shown that cause: it stood at its bound until that was mended.
 
 **Cost.** None was measured. No tester has tried to break this fix.
 
