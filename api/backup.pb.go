@@ -370,9 +370,12 @@ type Restore struct {
 	// Running nodes, all of which must be empty.
 	Addrs []string `protobuf:"bytes,2,rep,name=addrs,proto3" json:"addrs,omitempty"`
 	// 0 means as many as before, or as Init would choose if there are too few nodes for that.
-	Replicas      uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replicas uint32 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// What the caller's clock shows as it sends this, in Unix milliseconds. It is required. Versions and tokens
+	// leap by the median of the nodes' clocks, so the restore is refused if that is over a second from it.
+	OperatorTimeMs int64 `protobuf:"varint,4,opt,name=operator_time_ms,json=operatorTimeMs,proto3" json:"operator_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restore) Reset() {
@@ -422,6 +425,13 @@ func (x *Restore) GetAddrs() []string {
 func (x *Restore) GetReplicas() uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Restore) GetOperatorTimeMs() int64 {
+	if x != nil {
+		return x.OperatorTimeMs
 	}
 	return 0
 }
@@ -589,11 +599,12 @@ const file_api_backup_proto_rawDesc = "" +
 	"\n" +
 	"KeepCopies\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x18\n" +
-	"\arelease\x18\x02 \x01(\bR\arelease\"m\n" +
+	"\arelease\x18\x02 \x01(\bR\arelease\"\x97\x01\n" +
 	"\aRestore\x120\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x14.keelson.v1.ManifestR\bmanifest\x12\x14\n" +
 	"\x05addrs\x18\x02 \x03(\tR\x05addrs\x12\x1a\n" +
-	"\breplicas\x18\x03 \x01(\rR\breplicas\"o\n" +
+	"\breplicas\x18\x03 \x01(\rR\breplicas\x12(\n" +
+	"\x10operator_time_ms\x18\x04 \x01(\x03R\x0eoperatorTimeMs\"o\n" +
 	"\vRestoration\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x18\n" +
 	"\afounded\x18\x02 \x01(\bR\afounded\x12\x1a\n" +

@@ -346,6 +346,11 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OperatorTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperatorTimeMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Replicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replicas))
 		i--
@@ -626,6 +631,9 @@ func (m *Restore) SizeVT() (n int) {
 	}
 	if m.Replicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Replicas))
+	}
+	if m.OperatorTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OperatorTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1467,6 +1475,25 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Replicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorTimeMs", wireType)
+			}
+			m.OperatorTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OperatorTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2545,6 +2572,25 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Replicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorTimeMs", wireType)
+			}
+			m.OperatorTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OperatorTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

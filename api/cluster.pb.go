@@ -2304,9 +2304,11 @@ type Vouch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without one, it is for all of the node's replicas. If the node has stopped them because the cluster has
 	// two histories, it starts them again instead.
-	Partition     *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partition *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
+	// Required, as in Recover.
+	OperatorTimeMs int64 `protobuf:"varint,2,opt,name=operator_time_ms,json=operatorTimeMs,proto3" json:"operator_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Vouch) Reset() {
@@ -2346,13 +2348,22 @@ func (x *Vouch) GetPartition() uint32 {
 	return 0
 }
 
+func (x *Vouch) GetOperatorTimeMs() int64 {
+	if x != nil {
+		return x.OperatorTimeMs
+	}
+	return 0
+}
+
 // VouchAll lets every group of a Standstill go on.
 type VouchAll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The silent nodes to go on without. It is refused if a group waits for any other.
-	Without       []uint32 `protobuf:"varint,1,rep,packed,name=without,proto3" json:"without,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Without []uint32 `protobuf:"varint,1,rep,packed,name=without,proto3" json:"without,omitempty"`
+	// Required, as in Recover.
+	OperatorTimeMs int64 `protobuf:"varint,2,opt,name=operator_time_ms,json=operatorTimeMs,proto3" json:"operator_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VouchAll) Reset() {
@@ -2390,6 +2401,13 @@ func (x *VouchAll) GetWithout() []uint32 {
 		return x.Without
 	}
 	return nil
+}
+
+func (x *VouchAll) GetOperatorTimeMs() int64 {
+	if x != nil {
+		return x.OperatorTimeMs
+	}
+	return 0
 }
 
 // Standstill lists the groups that have no leader only because rebooted replicas wait to hear from silent nodes.
@@ -2449,8 +2467,11 @@ type WaitingGroup struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The nodes whose replicas wait. With those that need not, they are a majority.
-	Waiting       []uint32 `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
-	Silent        []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	Waiting []uint32 `protobuf:"varint,2,rep,packed,name=waiting,proto3" json:"waiting,omitempty"`
+	Silent  []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	// The partitions that may know of a step in its last entries that was replaced, and of which too few replicas answer.
+	// A vouch leaves the group out until they have been started or recovered.
+	SilentHomes   []uint32 `protobuf:"varint,4,rep,packed,name=silent_homes,json=silentHomes,proto3" json:"silent_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,6 +2523,13 @@ func (x *WaitingGroup) GetWaiting() []uint32 {
 func (x *WaitingGroup) GetSilent() []uint32 {
 	if x != nil {
 		return x.Silent
+	}
+	return nil
+}
+
+func (x *WaitingGroup) GetSilentHomes() []uint32 {
+	if x != nil {
+		return x.SilentHomes
 	}
 	return nil
 }
@@ -2831,21 +2859,24 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"A\n" +
 	"\bHandOver\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x17\n" +
-	"\ato_node\x18\x02 \x01(\rR\x06toNode\"8\n" +
+	"\ato_node\x18\x02 \x01(\rR\x06toNode\"b\n" +
 	"\x05Vouch\x12!\n" +
-	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01B\f\n" +
+	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12(\n" +
+	"\x10operator_time_ms\x18\x02 \x01(\x03R\x0eoperatorTimeMsB\f\n" +
 	"\n" +
-	"_partition\"$\n" +
+	"_partition\"N\n" +
 	"\bVouchAll\x12\x18\n" +
-	"\awithout\x18\x01 \x03(\rR\awithout\"V\n" +
+	"\awithout\x18\x01 \x03(\rR\awithout\x12(\n" +
+	"\x10operator_time_ms\x18\x02 \x01(\x03R\x0eoperatorTimeMs\"V\n" +
 	"\n" +
 	"Standstill\x12\x16\n" +
 	"\x06silent\x18\x01 \x03(\rR\x06silent\x120\n" +
-	"\x06groups\x18\x02 \x03(\v2\x18.keelson.v1.WaitingGroupR\x06groups\"^\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.keelson.v1.WaitingGroupR\x06groups\"\x81\x01\n" +
 	"\fWaitingGroup\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\awaiting\x18\x02 \x03(\rR\awaiting\x12\x16\n" +
-	"\x06silent\x18\x03 \x03(\rR\x06silent\"C\n" +
+	"\x06silent\x18\x03 \x03(\rR\x06silent\x12!\n" +
+	"\fsilent_homes\x18\x04 \x03(\rR\vsilentHomes\"C\n" +
 	"\x05Scrub\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1c\n" +
 	"\n" +

@@ -27,9 +27,15 @@ type Recover struct {
 	// The nodes that are gone for good. They are taken out of the cluster.
 	GiveUp []uint32 `protobuf:"varint,1,rep,packed,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
 	// Without this, nothing is changed.
-	Confirm       bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Confirm bool `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// What the caller's clock shows as it sends this, in Unix milliseconds. It is required with confirm. Versions and
+	// tokens leap by the heirs' clocks, so the recovery is refused if one of those is over a second from it.
+	OperatorTimeMs int64 `protobuf:"varint,3,opt,name=operator_time_ms,json=operatorTimeMs,proto3" json:"operator_time_ms,omitempty"`
+	// The partitions' heirs drop the entries that they do not know to be committed.
+	// Keeping those can bring back a refused write, and dropping them can lose an acknowledged one.
+	DropUnconfirmed bool `protobuf:"varint,4,opt,name=drop_unconfirmed,json=dropUnconfirmed,proto3" json:"drop_unconfirmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Recover) Reset() {
@@ -72,6 +78,20 @@ func (x *Recover) GetGiveUp() []uint32 {
 func (x *Recover) GetConfirm() bool {
 	if x != nil {
 		return x.Confirm
+	}
+	return false
+}
+
+func (x *Recover) GetOperatorTimeMs() int64 {
+	if x != nil {
+		return x.OperatorTimeMs
+	}
+	return 0
+}
+
+func (x *Recover) GetDropUnconfirmed() bool {
+	if x != nil {
+		return x.DropUnconfirmed
 	}
 	return false
 }
@@ -290,7 +310,9 @@ type Holding struct {
 	// The members that were silent at a vouch which it knows to have taken effect.
 	Fences []*Fence `protobuf:"bytes,30,rep,name=fences,proto3" json:"fences,omitempty"`
 	// The last number that its state has given out.
-	Counter       uint64 `protobuf:"varint,31,opt,name=counter,proto3" json:"counter,omitempty"`
+	Counter uint64 `protobuf:"varint,31,opt,name=counter,proto3" json:"counter,omitempty"`
+	// It is left out while the replica has a leader, or if its log cannot be read.
+	Tail          *LogTail `protobuf:"bytes,32,opt,name=tail,proto3" json:"tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +445,68 @@ func (x *Holding) GetCounter() uint64 {
 	return 0
 }
 
+func (x *Holding) GetTail() *LogTail {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+// LogTail describes the end of a replica's log.
+type LogTail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest stamp of an entry, applied or not.
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The slots of the runs whose remote steps are in its unconfirmed entries, in order.
+	HomeSlots     []uint32 `protobuf:"varint,2,rep,packed,name=home_slots,json=homeSlots,proto3" json:"home_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogTail) Reset() {
+	*x = LogTail{}
+	mi := &file_api_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogTail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogTail) ProtoMessage() {}
+
+func (x *LogTail) ProtoReflect() protoreflect.Message {
+	mi := &file_api_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogTail.ProtoReflect.Descriptor instead.
+func (*LogTail) Descriptor() ([]byte, []int) {
+	return file_api_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LogTail) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *LogTail) GetHomeSlots() []uint32 {
+	if x != nil {
+		return x.HomeSlots
+	}
+	return nil
+}
+
 // Fence says that a member must be rebuilt if the term of its last entry is below some term.
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -434,7 +518,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_recovery_proto_msgTypes[5]
+	mi := &file_api_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +530,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_recovery_proto_msgTypes[5]
+	mi := &file_api_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +543,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetMember() uint64 {
@@ -481,10 +565,12 @@ var File_api_recovery_proto protoreflect.FileDescriptor
 const file_api_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/recovery.proto\x12\n" +
-	"keelson.v1\"<\n" +
+	"keelson.v1\"\x91\x01\n" +
 	"\aRecover\x12\x17\n" +
 	"\agive_up\x18\x01 \x03(\rR\x06giveUp\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"|\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\x12(\n" +
+	"\x10operator_time_ms\x18\x03 \x01(\x03R\x0eoperatorTimeMs\x12)\n" +
+	"\x10drop_unconfirmed\x18\x04 \x01(\bR\x0fdropUnconfirmed\"|\n" +
 	"\bRecovery\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.keelson.v1.StrickenGroupR\x06groups\x12\x16\n" +
 	"\x06silent\x18\x02 \x03(\rR\x06silent\x12%\n" +
@@ -496,7 +582,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
 	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x18\n" +
-	"\adamaged\x18\x03 \x01(\bR\adamaged\"\xa9\x03\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"\xd2\x03\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -515,7 +601,12 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\ttable_era\x18\x16 \x01(\x04R\btableEra\x12\x19\n" +
 	"\bclock_ms\x18\x17 \x01(\x03R\aclockMs\x12)\n" +
 	"\x06fences\x18\x1e \x03(\v2\x11.keelson.v1.FenceR\x06fences\x12\x18\n" +
-	"\acounter\x18\x1f \x01(\x04R\acounter\"5\n" +
+	"\acounter\x18\x1f \x01(\x04R\acounter\x12'\n" +
+	"\x04tail\x18  \x01(\v2\x13.keelson.v1.LogTailR\x04tail\"A\n" +
+	"\aLogTail\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\n" +
+	"home_slots\x18\x02 \x03(\rR\thomeSlots\"5\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x04R\x06member\x12\x14\n" +
 	"\x05below\x18\x02 \x01(\x04R\x05belowB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
@@ -532,25 +623,27 @@ func file_api_recovery_proto_rawDescGZIP() []byte {
 	return file_api_recovery_proto_rawDescData
 }
 
-var file_api_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_recovery_proto_goTypes = []any{
 	(*Recover)(nil),       // 0: keelson.v1.Recover
 	(*Recovery)(nil),      // 1: keelson.v1.Recovery
 	(*StrickenGroup)(nil), // 2: keelson.v1.StrickenGroup
 	(*Survivor)(nil),      // 3: keelson.v1.Survivor
 	(*Holding)(nil),       // 4: keelson.v1.Holding
-	(*Fence)(nil),         // 5: keelson.v1.Fence
+	(*LogTail)(nil),       // 5: keelson.v1.LogTail
+	(*Fence)(nil),         // 6: keelson.v1.Fence
 }
 var file_api_recovery_proto_depIdxs = []int32{
 	2, // 0: keelson.v1.Recovery.groups:type_name -> keelson.v1.StrickenGroup
 	3, // 1: keelson.v1.StrickenGroup.survivors:type_name -> keelson.v1.Survivor
 	4, // 2: keelson.v1.Survivor.holding:type_name -> keelson.v1.Holding
-	5, // 3: keelson.v1.Holding.fences:type_name -> keelson.v1.Fence
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: keelson.v1.Holding.fences:type_name -> keelson.v1.Fence
+	5, // 4: keelson.v1.Holding.tail:type_name -> keelson.v1.LogTail
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_recovery_proto_init() }
@@ -564,7 +657,7 @@ func file_api_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_recovery_proto_rawDesc), len(file_api_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

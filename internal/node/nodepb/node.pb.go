@@ -571,7 +571,9 @@ type Recollection struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Overtaken bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// A replica is still opening, or has much to apply, so it may soon know more.
-	Pending       bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Pending bool `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	// The partitions whose replicas could not be asked, or could not read their logs.
+	Silent        []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,14 +622,23 @@ func (x *Recollection) GetPending() bool {
 	return false
 }
 
+func (x *Recollection) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
 type Bequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Layout    *api.Layout            `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
 	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// There is no copy, and none is needed.
-	FromNothing   bool `protobuf:"varint,3,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromNothing bool `protobuf:"varint,3,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
+	// As in keelson.v1.Recover.
+	DropUnconfirmed bool `protobuf:"varint,4,opt,name=drop_unconfirmed,json=dropUnconfirmed,proto3" json:"drop_unconfirmed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Bequest) Reset() {
@@ -677,6 +688,13 @@ func (x *Bequest) GetPartition() uint32 {
 func (x *Bequest) GetFromNothing() bool {
 	if x != nil {
 		return x.FromNothing
+	}
+	return false
+}
+
+func (x *Bequest) GetDropUnconfirmed() bool {
+	if x != nil {
+		return x.DropUnconfirmed
 	}
 	return false
 }
@@ -733,14 +751,16 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1c\n" +
 	"\n" +
-	"up_to_term\x18\x05 \x01(\x04R\bupToTerm\"F\n" +
+	"up_to_term\x18\x05 \x01(\x04R\bupToTerm\"^\n" +
 	"\fRecollection\x12\x1c\n" +
 	"\tovertaken\x18\x01 \x01(\bR\tovertaken\x12\x18\n" +
-	"\apending\x18\x02 \x01(\bR\apending\"v\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12\x16\n" +
+	"\x06silent\x18\x03 \x03(\rR\x06silent\"\xa1\x01\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
-	"\ffrom_nothing\x18\x03 \x01(\bR\vfromNothing2|\n" +
+	"\ffrom_nothing\x18\x03 \x01(\bR\vfromNothing\x12)\n" +
+	"\x10drop_unconfirmed\x18\x04 \x01(\bR\x0fdropUnconfirmed2|\n" +
 	"\bFounding\x12<\n" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x19.keelson.node.Reservation\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/recovery.proto.
  */
 export const file_api_recovery: GenFile = /*@__PURE__*/
-  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiKwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgiXQoIUmVjb3ZlcnkSKQoGZ3JvdXBzGAEgAygLMhkua2VlbHNvbi52MS5TdHJpY2tlbkdyb3VwEg4KBnNpbGVudBgCIAMoDRIWCg5sYXlvdXRfdmVyc2lvbhgDIAEoBCJZCg1TdHJpY2tlbkdyb3VwEhEKCXBhcnRpdGlvbhgBIAEoDRInCglzdXJ2aXZvcnMYAiADKAsyFC5rZWVsc29uLnYxLlN1cnZpdm9yEgwKBGhlaXIYAyABKA0iTwoIU3Vydml2b3ISDAoEbm9kZRgBIAEoDRIkCgdob2xkaW5nGAIgASgLMhMua2VlbHNvbi52MS5Ib2xkaW5nEg8KB2RhbWFnZWQYAyABKAgingIKB0hvbGRpbmcSEgoKcmVjb3ZlcmllcxgBIAEoDRIRCglsYXN0X3Rlcm0YAiABKAQSEgoKbGFzdF9pbmRleBgDIAEoBBITCgt1bmNvbmZpcm1lZBgEIAEoBBIPCgd0aW1lX21zGAUgASgDEg0KBXRhYmxlGAYgASgNEg4KBnZvdGVycxgHIAMoBBISCgpvbGRfdm90ZXJzGAggAygEEgwKBGxvc3QYFCABKAgSGAoQdGFibGVfcmVjb3ZlcmllcxgVIAEoDRIRCgl0YWJsZV9lcmEYFiABKAQSEAoIY2xvY2tfbXMYFyABKAMSIQoGZmVuY2VzGB4gAygLMhEua2VlbHNvbi52MS5GZW5jZRIPCgdjb3VudGVyGB8gASgEIiYKBUZlbmNlEg4KBm1lbWJlchgBIAEoBBINCgViZWxvdxgCIAEoBEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
+  fileDesc("ChJhcGkvcmVjb3ZlcnkucHJvdG8SCmtlZWxzb24udjEiXwoHUmVjb3ZlchIPCgdnaXZlX3VwGAEgAygNEg8KB2NvbmZpcm0YAiABKAgSGAoQb3BlcmF0b3JfdGltZV9tcxgDIAEoAxIYChBkcm9wX3VuY29uZmlybWVkGAQgASgIIl0KCFJlY292ZXJ5EikKBmdyb3VwcxgBIAMoCzIZLmtlZWxzb24udjEuU3RyaWNrZW5Hcm91cBIOCgZzaWxlbnQYAiADKA0SFgoObGF5b3V0X3ZlcnNpb24YAyABKAQiWQoNU3RyaWNrZW5Hcm91cBIRCglwYXJ0aXRpb24YASABKA0SJwoJc3Vydml2b3JzGAIgAygLMhQua2VlbHNvbi52MS5TdXJ2aXZvchIMCgRoZWlyGAMgASgNIk8KCFN1cnZpdm9yEgwKBG5vZGUYASABKA0SJAoHaG9sZGluZxgCIAEoCzITLmtlZWxzb24udjEuSG9sZGluZxIPCgdkYW1hZ2VkGAMgASgIIsECCgdIb2xkaW5nEhIKCnJlY292ZXJpZXMYASABKA0SEQoJbGFzdF90ZXJtGAIgASgEEhIKCmxhc3RfaW5kZXgYAyABKAQSEwoLdW5jb25maXJtZWQYBCABKAQSDwoHdGltZV9tcxgFIAEoAxINCgV0YWJsZRgGIAEoDRIOCgZ2b3RlcnMYByADKAQSEgoKb2xkX3ZvdGVycxgIIAMoBBIMCgRsb3N0GBQgASgIEhgKEHRhYmxlX3JlY292ZXJpZXMYFSABKA0SEQoJdGFibGVfZXJhGBYgASgEEhAKCGNsb2NrX21zGBcgASgDEiEKBmZlbmNlcxgeIAMoCzIRLmtlZWxzb24udjEuRmVuY2USDwoHY291bnRlchgfIAEoBBIhCgR0YWlsGCAgASgLMhMua2VlbHNvbi52MS5Mb2dUYWlsIi4KB0xvZ1RhaWwSDwoHdGltZV9tcxgBIAEoAxISCgpob21lX3Nsb3RzGAIgAygNIiYKBUZlbmNlEg4KBm1lbWJlchgBIAEoBBINCgViZWxvdxgCIAEoBEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
 
 /**
  * Recover is about the groups that have lost their majority. See docs/operations.md.
@@ -31,6 +31,22 @@ export type Recover = Message<"keelson.v1.Recover"> & {
    * @generated from field: bool confirm = 2;
    */
   confirm: boolean;
+
+  /**
+   * What the caller's clock shows as it sends this, in Unix milliseconds. It is required with confirm. Versions and
+   * tokens leap by the heirs' clocks, so the recovery is refused if one of those is over a second from it.
+   *
+   * @generated from field: int64 operator_time_ms = 3;
+   */
+  operatorTimeMs: bigint;
+
+  /**
+   * The partitions' heirs drop the entries that they do not know to be committed.
+   * Keeping those can bring back a refused write, and dropping them can lose an acknowledged one.
+   *
+   * @generated from field: bool drop_unconfirmed = 4;
+   */
+  dropUnconfirmed: boolean;
 };
 
 /**
@@ -231,6 +247,13 @@ export type Holding = Message<"keelson.v1.Holding"> & {
    * @generated from field: uint64 counter = 31;
    */
   counter: bigint;
+
+  /**
+   * It is left out while the replica has a leader, or if its log cannot be read.
+   *
+   * @generated from field: keelson.v1.LogTail tail = 32;
+   */
+  tail?: LogTail | undefined;
 };
 
 /**
@@ -239,6 +262,34 @@ export type Holding = Message<"keelson.v1.Holding"> & {
  */
 export const HoldingSchema: GenMessage<Holding> = /*@__PURE__*/
   messageDesc(file_api_recovery, 4);
+
+/**
+ * LogTail describes the end of a replica's log.
+ *
+ * @generated from message keelson.v1.LogTail
+ */
+export type LogTail = Message<"keelson.v1.LogTail"> & {
+  /**
+   * The latest stamp of an entry, applied or not.
+   *
+   * @generated from field: int64 time_ms = 1;
+   */
+  timeMs: bigint;
+
+  /**
+   * The slots of the runs whose remote steps are in its unconfirmed entries, in order.
+   *
+   * @generated from field: repeated uint32 home_slots = 2;
+   */
+  homeSlots: number[];
+};
+
+/**
+ * Describes the message keelson.v1.LogTail.
+ * Use `create(LogTailSchema)` to create a new message.
+ */
+export const LogTailSchema: GenMessage<LogTail> = /*@__PURE__*/
+  messageDesc(file_api_recovery, 5);
 
 /**
  * Fence says that a member must be rebuilt if the term of its last entry is below some term.
@@ -262,5 +313,5 @@ export type Fence = Message<"keelson.v1.Fence"> & {
  * Use `create(FenceSchema)` to create a new message.
  */
 export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
-  messageDesc(file_api_recovery, 5);
+  messageDesc(file_api_recovery, 6);
 
