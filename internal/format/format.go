@@ -16,7 +16,7 @@ const (
 	// Oldest is the first that this program knows, and the one in which every group begins.
 	Oldest = 5
 	// Newest is the last that this program knows.
-	Newest = 5
+	Newest = 6
 )
 
 // EraBits is how many of a Raft term's low bits count elections. The others are its era, and each vouch begins a new one.

@@ -204,13 +204,18 @@ func replay(t *testing.T, dir string, id uint32, after func(index uint64, s *sto
 	}
 	s := store.NewMemory()
 	defer s.Close()
-	views, own := view.New(s), open(id)
+	var views view.StateMachine
+	var viewsFormat uint32
+	own := open(id)
 	play := func(log *raftlog.Survey, to uint64) {
 		for raw, err := range log.Entries(0, to) {
 			check(t, err)
 			e, err := replica.ReadEntry(raw)
 			var work int
 			if check(t, err); e.Kind == "proposal" || e.Data != nil {
+				if e.Format != viewsFormat {
+					views, viewsFormat = partition.OpenViews(e.Format, s, nil), e.Format
+				}
 				applied, err := views.Apply(partition.ViewTime(e.Stamp, e.Format), e.Stamp.Term, e.Data)
 				check(t, err)
 				work = applied.Work

@@ -92,7 +92,7 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 	all.SetLimit(foundedAtOnce)
 	for _, p := range identity.Layout.Partitions {
 		if slices.Contains(p.Nodes, identity.Node) && identity.Layout.RestoredFrom == 0 {
-			all.Go(func() error { return replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes) })
+			all.Go(func() error { return replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes, identity.Layout.Format) })
 		}
 	}
 	if err := all.Wait(); err != nil {

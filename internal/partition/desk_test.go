@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -36,7 +37,7 @@ func newDesk(t *testing.T) *desk { return newDeskOf(t, 1, &api.Partition{Id: 1, 
 func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
 	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, vfs.NewMem()
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
-	err := replica.Found(fs, "p", 1, []uint32{1})
+	err := replica.Found(fs, "p", 1, []uint32{1}, format.Newest)
 	if err == nil {
 		settle := func(o *replica.Offspring) error {
 			born, err := o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"})

@@ -35,7 +35,7 @@ type Request struct {
 	// watchedFrom is the position that a watch came with. The views move that in its query.
 	watchedFrom uint64
 	// For a query that browses: its answer so far, and reads.answered when it joined the line.
-	draft          *view.Draft
+	draft          view.Draft
 	answeredBefore int
 	// arrivals are those of a relay batch, and reply is that of a step, while it is held back.
 	arrivals []view.Arrival

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/witness"
@@ -32,7 +33,7 @@ func newCrashLoop(t *testing.T) *crashLoop {
 		desk: &desk{t: t, answers: map[uint64]*api.Answer{}}, fs: vfs.NewMem(),
 		layout: &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: []*api.Partition{{Id: 1, SlotEnd: api.Slots}}},
 	}
-	if err := replica.Found(c.fs, "p", 1, []uint32{1}); err != nil {
+	if err := replica.Found(c.fs, "p", 1, []uint32{1}, format.Newest); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.stop)

@@ -63,8 +63,7 @@ func (p *Partition) Backlog() *Backlog {
 	}
 	defer p.failOnBadRead()
 	b := &Backlog{Queued: l.queue.len, Parked: l.polls.len() + p.reads.parked.len()}
-	b.Deadlines = p.views.Overdue(state.Deadlines)
-	b.Chores = max(p.views.Overdue(state.Chores), p.views.Overdue(state.LocalChores))
+	b.Deadlines, b.Chores = p.views.Overdue()
 	for _, line := range l.queue.order {
 		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].since)
 	}

@@ -31,8 +31,9 @@ type Host interface {
 // may call Propose and Barrier.
 type Machine interface {
 	// Load is called within Open, and whenever a snapshot has replaced the
-	// state. The store that it was given before must not be used again.
-	Load(s *store.Store)
+	// state. The store that it was given before must not be used again. The format is that of
+	// the state's last entry, or 0 for an empty one.
+	Load(s *store.Store, format uint32)
 	// Apply gets each proposal once, in order. data is immutable. Indexes skip
 	// the replica's own entries.
 	Apply(index uint64, at Stamp, data []byte)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -123,14 +124,14 @@ func TestOddOneOutStopsAndIsRebuilt(t *testing.T) {
 func TestFoundRefusesBadInput(t *testing.T) {
 	fs := vfs.NewMem()
 	for _, founders := range [][]uint32{nil, {2, 3}, {1, 1, 2}, {0, 1, 2}} {
-		if replica.Found(fs, dataDir, 1, founders) == nil {
+		if replica.Found(fs, dataDir, 1, founders, format.Oldest) == nil {
 			t.Errorf("node 1 founded a group of %v", founders)
 		}
 	}
-	if err := replica.Found(fs, dataDir, 1, []uint32{1}); err != nil {
+	if err := replica.Found(fs, dataDir, 1, []uint32{1}, format.Oldest); err != nil {
 		t.Fatal(err)
 	}
-	if err := replica.Found(fs, dataDir, 1, []uint32{1}); !errors.Is(err, replica.ErrFounded) {
+	if err := replica.Found(fs, dataDir, 1, []uint32{1}, format.Oldest); !errors.Is(err, replica.ErrFounded) {
 		t.Errorf("founding again: %v", err)
 	}
 	if _, err := replica.Open(replica.Config{Node: 2, FS: fs, Dir: dataDir}, nil, nil); err == nil || !strings.Contains(err.Error(), "node 1's") {

@@ -18,15 +18,15 @@ import (
 var ErrFounded = errors.New("the folder already holds a replica")
 
 // Found makes dir hold a founding member of a new group. Every founder calls it
-// with the same list; the first of them stands for election first. It is atomic,
+// with the same list and format; the first of them stands for election first. It is atomic,
 // and refuses a folder that has ever held a member.
-func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID) error {
+func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID, firstFormat uint32) error {
 	f := folder{fs, dir}
 	h, members, err := f.prepareFounder(node, founders)
 	if err != nil {
 		return err
 	}
-	return f.found(h, &replicapb.State{Members: members})
+	return f.found(h, &replicapb.State{Format: firstFormat, Members: members})
 }
 
 // Restore is Found for a group that begins with a copy's state and log time. Every founder needs the
@@ -77,7 +77,7 @@ func (f folder) prepareFounder(node NodeID, founders []NodeID) (home, *replicapb
 // found makes the folder of a member that has applied nothing.
 func (f folder) found(h home, state *replicapb.State) error {
 	start, stateDir := position{term: 1, index: 1}, f.path(scratchName, "founding")
-	state.Format, state.Applied = format.Oldest, start.proto()
+	state.Applied = start.proto()
 	// Pebble makes dozens of syncs for a new store, and nothing counts on this one before it is moved.
 	var syncs durable.Batch
 	err := useStore(syncs.FS(f.fs), stateDir, func(s *store.Store) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 )
 
@@ -22,7 +23,7 @@ func TestAFoundingWaitsForFewSyncs(t *testing.T) {
 			return nil
 		}))
 		began := time.Now()
-		if err := replica.Found(slow, dir+"/replica", 1, []uint32{1}); err != nil {
+		if err := replica.Found(slow, dir+"/replica", 1, []uint32{1}, format.Oldest); err != nil {
 			t.Fatal(err)
 		}
 		if syncs := int(time.Since(began) / time.Hour); syncs > 10 {

@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
@@ -83,7 +84,7 @@ func newGroup(t *testing.T, seed uint64, size int, tune ...func(*replica.Config)
 	g.placement = &replica.Placement{Nodes: g.ids}
 	for _, id := range g.ids {
 		g.told[id] = g.placement
-		if err := replica.Found(g.Node(id).Disk(), dataDir, id, g.ids); err != nil {
+		if err := replica.Found(g.Node(id).Disk(), dataDir, id, g.ids, format.Oldest); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -98,7 +98,7 @@ func (r *Replica) openEmpty() error {
 	r.doubt = r.newDoubt("this disk is empty")
 	r.doubt.lost = true
 	r.store = store.NewMemory()
-	r.machine.Load(r.store)
+	r.machine.Load(r.store, r.format)
 	r.callRoll()
 	return nil
 }
@@ -174,7 +174,7 @@ func (r *Replica) start() {
 	r.writer.kept = r.last().index
 	r.fitLogToState()
 	r.servesFrom = max(r.servesFrom, r.log.HardState().GetCommit())
-	r.machine.Load(r.store)
+	r.machine.Load(r.store, r.format)
 	r.startRaft()
 	r.checkRefusals()
 }

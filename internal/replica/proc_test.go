@@ -199,7 +199,7 @@ func rowKey(n int) []byte {
 	return append(binary.BigEndian.AppendUint64([]byte{2}, uint64(n)), 0xff, 0xff)
 }
 
-func (p *proc) Load(s *store.Store) {
+func (p *proc) Load(s *store.Store, _ uint32) {
 	p.require(!p.leading, "loaded a state while leading")
 	p.store, p.count = s, 0
 	p.loads++

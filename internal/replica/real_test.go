@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -50,7 +51,7 @@ func newRealGroup(tb testing.TB, cfg replica.Config) *realGroup {
 func (g *realGroup) found() {
 	for _, id := range trio {
 		dir := fmt.Sprint(g.cfg.Dir, "/", id)
-		if err := replica.Found(g.cfg.FS, dir, id, trio); err != nil {
+		if err := replica.Found(g.cfg.FS, dir, id, trio, format.Oldest); err != nil {
 			g.tb.Fatal(err)
 		}
 		g.start(id, dir)
@@ -131,9 +132,9 @@ func (l *loop) Send(to uint32, m *replicapb.Message) {
 	}
 }
 
-func (l *loop) Load(s *store.Store) { l.store = s }
-func (l *loop) Leap(uint64)         {}
-func (l *loop) Lead(leading bool)   { l.leading, l.applied = leading, map[uint64]func(){} }
+func (l *loop) Load(s *store.Store, _ uint32) { l.store = s }
+func (l *loop) Leap(uint64)                   {}
+func (l *loop) Lead(leading bool)             { l.leading, l.applied = leading, map[uint64]func(){} }
 
 func (l *loop) Apply(index uint64, _ replica.Stamp, data []byte) {
 	l.store.Put(rowKey(int(index%1000)), data[:100])

@@ -29,6 +29,7 @@ var floors = [][]string{
 	{"internal/backup", "internal/inspect", "internal/directory"},
 	{"internal/partition"},
 	{"internal/replica"},
+	{"internal/view5"},
 	{"internal/view"},
 	{"internal/raftlog", "internal/store", "internal/witness"},
 	{"."},
@@ -36,7 +37,7 @@ var floors = [][]string{
 	{"internal/driver"},
 	{"internal/trust"},
 	{"internal/transport"},
-	{"api", "workloads", "internal/nap", "internal/freelist", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub"},
+	{"api", "workloads", "internal/invariant", "internal/nap", "internal/freelist", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }
@@ -114,7 +115,7 @@ func TestTheCoreHasNoWorldOfItsOwn(t *testing.T) {
 	eachSource(t, func(name string, file *ast.File, imports []string) {
 		banned := []string{"os", "net", "sync", "syscall"}
 		switch {
-		case within(name, "internal/view"):
+		case within(name, "internal/view"), within(name, "internal/view5"):
 			banned = append(banned, "math/rand", "crypto/rand", "log")
 		case !within(name, "internal/replica") && !within(name, "internal/partition"):
 			return

@@ -31,7 +31,7 @@ func (m *Machine) receive(data []byte) []byte {
 
 // deliver gives up on a message that meets a bug, or its channel would be stuck for good. What a user has sent is kept as a dead letter.
 func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
-	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, message: message}, func() *api.Error {
+	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, Message: message}, func() *api.Error {
 		switch message.View {
 		case viewpb.RelayMessage_VIEW_LIMIT:
 			limit.Deliver(tx, message.Body, offer, queue.Recall)
@@ -67,7 +67,7 @@ func offer(tx *state.Tx, grant *limit.Grant) bool {
 
 // executeGuarded makes a step's effects an item of their own, so that a bug in them fails only the step, and its run goes on.
 func (m *Machine) executeGuarded(tx *state.Tx, kind api.EntryItem_Kind, conditions []*api.Condition, effects []*api.Effect) (results []*api.Result, err *api.Error) {
-	err = m.applyItem(Item{Kind: kind, effects: effects}, func() (err *api.Error) {
+	err = m.applyItem(Item{Kind: kind, Effects: effects}, func() (err *api.Error) {
 		results, err = execute(tx, conditions, effects)
 		return err
 	})
@@ -92,7 +92,7 @@ func configure(tx *state.Tx, config *viewpb.Config) {
 
 // handleDue leaves a row that meets a bug off the agenda, so that it holds up no other.
 func (m *Machine) handleDue(tx *state.Tx, row state.Key, at int64) (rows int) {
-	_ = m.applyItem(Item{Kind: api.EntryItem_KIND_DUE_ROW, row: row}, func() *api.Error {
+	_ = m.applyItem(Item{Kind: api.EntryItem_KIND_DUE_ROW, Row: row}, func() *api.Error {
 		rows = m.due(tx, row, at)
 		return nil
 	})

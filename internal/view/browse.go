@@ -14,21 +14,25 @@ func Browses(q *api.Query) bool {
 	return true
 }
 
-// Draft is a page that has run out of time.
+// pageDraft is the machine's Draft.
 //
 // Each time slice is a whole query, which begins where the last one ended. So entries may be applied in
 // between, and the answer is what a client would have made of several short pages.
-type Draft struct {
+type pageDraft struct {
 	reply *api.Reply
 	page  state.Page
 }
 
-// Empty tells whether it has no items yet. To send it then would get its reader nowhere.
-func (d *Draft) Empty() bool { return d.page.Bytes() == 0 }
+func (d *pageDraft) Empty() bool       { return d.page.Bytes() == 0 }
+func (d *pageDraft) Reply() *api.Reply { return d.reply }
 
 // Browse is Query, but stops soon after it is late. It then gives a draft to go on from, with the same
 // query, and the reply is a short page that may be sent instead.
-func (m *Machine) Browse(q *api.Query, draft *Draft, late func() bool) (*api.Reply, state.Topic, *Draft) {
+func (m *Machine) Browse(q *api.Query, earlier Draft, late func() bool) (*api.Reply, state.Topic, Draft) {
+	draft, own := earlier.(*pageDraft)
+	if earlier != nil && !own && !earlier.Empty() {
+		return earlier.Reply(), 0, nil // The format has changed since, and the client goes on from this short page.
+	}
 	tx := m.tx
 	tx.Enter(q.Namespace)
 	if draft != nil {
@@ -49,7 +53,7 @@ func (m *Machine) Browse(q *api.Query, draft *Draft, late func() bool) (*api.Rep
 	if !inOneSlice(q) {
 		resumeAfter(q, reply)
 	}
-	return reply, 0, &Draft{reply, tx.Room}
+	return reply, 0, &pageDraft{reply, tx.Room}
 }
 
 // inOneSlice is true of two pages whose rows lie together, and so are cheap. That of a route's keys must not

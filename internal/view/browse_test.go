@@ -12,7 +12,7 @@ import (
 )
 
 // browse answers a query that is always late, and counts its goes. It calls between after each but the last.
-func (p *partition) browse(op proto.Message, narrow bool, between func(*view.Draft)) (reply *api.Reply, goes int) {
+func (p *partition) browse(op proto.Message, narrow bool, between func(view.Draft)) (reply *api.Reply, goes int) {
 	q := query(op)
 	q.Namespace, q.SlotEnd = api.DefaultNamespace, api.Slots
 	if narrow {
@@ -20,7 +20,7 @@ func (p *partition) browse(op proto.Message, narrow bool, between func(*view.Dra
 		q.SlotEnd = q.Slot + 1
 	}
 	q.Address()
-	for draft := (*view.Draft)(nil); ; between(draft) {
+	for draft := (view.Draft)(nil); ; between(draft) {
 		goes++
 		reply, _, draft = p.Browse(q, draft, func() bool { return true })
 		if draft == nil {
@@ -68,7 +68,7 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 			&api.ListRuns{IdContains: "7", Limit: limit},
 			&api.ListRuns{Workflow: "w1", Limit: limit},
 		} {
-			got, goes := p.browse(proto.Clone(op), false, func(*view.Draft) { p.do(effect(&api.Append{Stream: "other", Records: [][]byte{nil}})) })
+			got, goes := p.browse(proto.Clone(op), false, func(view.Draft) { p.do(effect(&api.Append{Stream: "other", Records: [][]byte{nil}})) })
 			if want, _ := p.ask(query(op)); !proto.Equal(got, want) || goes < 2 {
 				t.Errorf("%T %v took %d goes, and gave %v; want several, and %v", op, op, goes, got, want)
 			}
@@ -79,7 +79,7 @@ func TestAPageReadInManyGoesIsThatOfOne(t *testing.T) {
 func TestARoutesKeysAreReadAtOneInstant(t *testing.T) {
 	p := newPartition(t)
 	p.stock(700)
-	reply, goes := p.browse(&api.Scan{Prefix: "{a}", Limit: api.MaxPage}, true, func(*view.Draft) {
+	reply, goes := p.browse(&api.Scan{Prefix: "{a}", Limit: api.MaxPage}, true, func(view.Draft) {
 		value := fmt.Append(nil, p.requests)
 		p.do(effect(&api.Put{Key: "{a}0000", Value: value}), effect(&api.Put{Key: "{a}0699", Value: value}))
 	})
@@ -97,7 +97,7 @@ func TestDeletedRowsAreCrossedInManyGoes(t *testing.T) {
 		p.do(effect(&api.Delete{Key: fmt.Sprintf("{a}%04d", i)}))
 	}
 	p.flush()
-	reply, goes := p.browse(&api.Scan{}, false, func(draft *view.Draft) {
+	reply, goes := p.browse(&api.Scan{}, false, func(draft view.Draft) {
 		if !draft.Empty() {
 			t.Fatal("the draft has an item before the last go")
 		}
@@ -110,7 +110,7 @@ func TestDeletedRowsAreCrossedInManyGoes(t *testing.T) {
 func TestAPageThatRetentionOvertakesKeepsWhatItHasRead(t *testing.T) {
 	p := newPartition(t)
 	p.stock(100)
-	reply, _ := p.browse(&api.Read{Stream: "s", From: &api.Read_Offset{}}, false, func(*view.Draft) {
+	reply, _ := p.browse(&api.Read{Stream: "s", From: &api.Read_Offset{}}, false, func(view.Draft) {
 		p.do(effect(&api.Retain{Stream: "s", MaxBytes: 1}))
 	})
 	if read := reply.GetRead(); len(read.GetRecords()) == 0 || read.NextOffset != uint64(len(read.Records)) || read.NextOffset == read.End {

@@ -16,7 +16,8 @@ type Census struct {
 	Workflows []WorkflowCensus
 	Queues    []QueueCensus
 	Retries   []RetryCensus
-	next      state.Key
+	// Next is where the machine goes on.
+	Next []byte
 }
 
 // RetryCensus is a workflow's step whose retries are due, and wait for their budget or their turn.
@@ -44,14 +45,14 @@ type QueueCensus struct {
 // TakeCensus adds at most one row to a census, and tells whether there may be more.
 func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
 	tx, now := m.tx, max(at.Now, m.tx.Now)
-	if c.next == nil {
+	if c.Next == nil {
 		tx.WaitingRetries(func(row state.Key, dueAt int64) {
 			name, step := workflow.RetriedStep(tx, row)
 			subject := state.Subject{Table: workflow.Runs, Namespace: tx.Namespace, Name: name}
 			c.Retries = append(c.Retries, RetryCensus{subject, step, time.Duration(now-dueAt) * time.Millisecond})
 		})
 	}
-	subject, counts, next := tx.NextCounted(c.next)
+	subject, counts, next := tx.NextCounted(c.Next)
 	tx.Enter(subject.Namespace)
 	switch subject.Table {
 	case workflow.Runs:
@@ -62,11 +63,12 @@ func (m *Machine) TakeCensus(c *Census, at state.Time) (more bool) {
 		pushed := cmp.Or(queue.OldestPush(tx, subject.Name), now)
 		c.Queues = append(c.Queues, QueueCensus{subject, info, time.Duration(now-pushed) * time.Millisecond})
 	}
-	c.next = next
+	c.Next = next
 	return next != nil
 }
 
-// Overdue is for how long the first row that the last entry left on an agenda had been due.
-func (m *Machine) Overdue(agenda state.Table) time.Duration {
-	return time.Duration(m.tx.OverdueMs(agenda)) * time.Millisecond
+// Overdue is for how long the first deadline and the first chore that the last entry left had been due.
+func (m *Machine) Overdue() (deadline, chore time.Duration) {
+	choreMs := max(m.tx.OverdueMs(state.Chores), m.tx.OverdueMs(state.LocalChores))
+	return time.Duration(m.tx.OverdueMs(state.Deadlines)) * time.Millisecond, time.Duration(choreMs) * time.Millisecond
 }

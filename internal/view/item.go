@@ -16,13 +16,13 @@ type Item struct {
 	Kind   api.EntryItem_Kind
 	Number uint32
 
-	namespace string
-	// position is that of a command or a poll in the entry's list, from 1.
-	position int
+	Namespace string
+	// Position is that of a command or a poll in the entry's list, from 1.
+	Position int
 	// One of these says what it is about.
-	effects []*api.Effect
-	message *viewpb.RelayMessage
-	row     state.Key
+	Effects []*api.Effect
+	Message *viewpb.RelayMessage
+	Row     []byte
 }
 
 // Supervisor follows the work on an entry. guarded survives a bug that panics, but nothing survives one that exhausts
@@ -38,7 +38,7 @@ var errRefused = api.Errorf(api.Code_CODE_INTERNAL, "an operator has had this re
 // beginItem numbers an item, and returns the one to go back to with endItem.
 func (m *Machine) beginItem(item Item) (outer Item) {
 	m.items++
-	item.Number, item.namespace = m.items, m.tx.Namespace
+	item.Number, item.Namespace = m.items, m.tx.Namespace
 	outer, m.item = m.item, item
 	m.refusing = m.Supervisor != nil && m.Supervisor.Enter(item)
 	if m.refusing {
@@ -73,9 +73,9 @@ func (m *Machine) applyItem(item Item, fn func() *api.Error) *api.Error {
 // commandItem is for a command whose reply is the next to be made.
 func (m *Machine) commandItem(cmd *api.Command, poll bool) Item {
 	if poll {
-		return Item{Kind: api.EntryItem_KIND_POLL, position: len(m.applied.Polls) + 1, effects: cmd.Effects}
+		return Item{Kind: api.EntryItem_KIND_POLL, Position: len(m.applied.Polls) + 1, Effects: cmd.Effects}
 	}
-	return Item{Kind: api.EntryItem_KIND_COMMAND, position: len(m.applied.Commands) + 1, effects: cmd.Effects}
+	return Item{Kind: api.EntryItem_KIND_COMMAND, Position: len(m.applied.Commands) + 1, Effects: cmd.Effects}
 }
 
 // checkRefused stops a replica that has applied an item which its leader has refused. That can happen if it was away
@@ -94,17 +94,18 @@ func (m *Machine) Refused() uint32 { return m.tx.Refused() }
 func (i Item) String() string {
 	switch i.Kind {
 	case api.EntryItem_KIND_COMMAND:
-		return fmt.Sprintf("command %d, of namespace %q with %s", i.position, i.namespace, describeEffects(i.effects))
+		return fmt.Sprintf("command %d, of namespace %q with %s", i.Position, i.Namespace, describeEffects(i.Effects))
 	case api.EntryItem_KIND_POLL:
-		return fmt.Sprintf("poll %d, of namespace %q with %s", i.position, i.namespace, describeEffects(i.effects))
+		return fmt.Sprintf("poll %d, of namespace %q with %s", i.Position, i.Namespace, describeEffects(i.Effects))
 	case api.EntryItem_KIND_EFFECTS:
-		return fmt.Sprintf("a workflow's step, of namespace %q with %s", i.namespace, describeEffects(i.effects))
+		return fmt.Sprintf("a workflow's step, of namespace %q with %s", i.Namespace, describeEffects(i.Effects))
 	case api.EntryItem_KIND_SENT_WRITE:
-		return fmt.Sprintf("a write from a step's outbox, of namespace %q with %s", i.namespace, describeEffects(i.effects))
+		return fmt.Sprintf("a write from a step's outbox, of namespace %q with %s", i.Namespace, describeEffects(i.Effects))
 	case api.EntryItem_KIND_MESSAGE:
-		return fmt.Sprintf("message %d from partition %d, in namespace %q", i.message.Number, i.message.From, i.namespace)
+		return fmt.Sprintf("message %d from partition %d, in namespace %q", i.Message.Number, i.Message.From, i.Namespace)
 	case api.EntryItem_KIND_DUE_ROW:
-		return fmt.Sprintf("a due row of table %s, in namespace %q and slot %d", Schemas()[i.row.Table()].Name, i.namespace, i.row.Slot())
+		row := state.Key(i.Row)
+		return fmt.Sprintf("a due row of table %s, in namespace %q and slot %d", Schemas()[row.Table()].Name, i.Namespace, row.Slot())
 	}
 	return "its bookkeeping"
 }

@@ -121,7 +121,7 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 		c.groups[p.Id] = newGroup()
 		c.routes = append(c.routes, c.findRoute(p, "a"), c.findRoute(p, "b"))
 		for _, id := range p.Nodes {
-			err := replica.Found(c.Node(id).Disk(), folderOf(p.Id), id, p.Nodes)
+			err := replica.Found(c.Node(id).Disk(), folderOf(p.Id), id, p.Nodes, c.layout.Format)
 			c.require(err == nil, protocol, "found partition %d: %v", p.Id, err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/witness"
 )
@@ -20,7 +21,7 @@ import (
 func TestClosingDoesNotWaitForARestToEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
-		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}, format.Newest); err != nil {
 			t.Fatal(err)
 		}
 		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
@@ -55,7 +56,7 @@ func TestACallThatTimesOutAsTheReplicaIsClosedLeavesItsProgressAlone(t *testing.
 	layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
 	for range 32 { // A select chooses at random between the caller's end and the replica's.
 		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
-		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}, format.Newest); err != nil {
 			t.Fatal(err)
 		}
 		progress := new(witness.Progress)
@@ -72,7 +73,7 @@ func TestACallThatTimesOutAsTheReplicaIsClosedLeavesItsProgressAlone(t *testing.
 func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
-		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}, format.Newest); err != nil {
 			t.Fatal(err)
 		}
 		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})
@@ -106,7 +107,7 @@ func TestAfterAnOutageALeaderFetchesTheLayoutBeforeItsFirstEntry(t *testing.T) {
 func TestAHungReplicasQueueDoesNotShutItsNamespaceOutOfOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
-		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+		if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}, format.Newest); err != nil {
 			t.Fatal(err)
 		}
 		layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})

@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/replica"
 )
@@ -38,7 +39,7 @@ func TestNoCallComesThroughALinkFromBeforeCloseLinks(t *testing.T) {
 		t.Run(when, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cfg := replica.Config{Group: 1, Node: 1, FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
-				if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}); err != nil {
+				if err := replica.Found(cfg.FS, cfg.Dir, 1, []uint32{1}, format.Newest); err != nil {
 					t.Fatal(err)
 				}
 				layout, _ := directory.Plan(&api.Init{Addrs: []string{"node:1"}})

@@ -22,6 +22,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
@@ -74,7 +75,7 @@ func startGroupOver(t *testing.T, size, flushBytes int, connect func(g *group, f
 			Group: 1, Node: node, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(g.delayDisk)), Dir: "data", FlushBytes: flushBytes,
 			Logger: slog.New(slog.NewTextHandler(g, &slog.HandlerOptions{Level: slog.LevelDebug})), Store: store.Options{BlockCache: noCache},
 		}
-		if err := replica.Found(cfg.FS, cfg.Dir, node, nodes); err != nil {
+		if err := replica.Found(cfg.FS, cfg.Dir, node, nodes, format.Newest); err != nil {
 			t.Fatal(err)
 		}
 		dial := func(_ context.Context, to uint32) (*transport.Conn, error) { return connect(g, node, to) }

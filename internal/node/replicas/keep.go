@@ -241,6 +241,6 @@ func (s *Set) FoundAlone(ctx context.Context, partition uint32) error {
 		if err := folder.Trash(partition); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return replica.Found(folder.FS, folder.ReplicaDir(partition), s.cfg.Node, []uint32{s.cfg.Node})
+		return replica.Found(folder.FS, folder.ReplicaDir(partition), s.cfg.Node, []uint32{s.cfg.Node}, s.cfg.Layouts.Layout().Format)
 	})
 }

@@ -1,0 +1,6 @@
+//go:build !invariants
+
+package invariant
+
+// Costly says whether to make the checks that are too slow for production.
+const Costly = false
