@@ -20,7 +20,7 @@ race: ## Run the tests of the Go SDK and what is under it with the race detector
 	tools/need $(C_COMPILER)
 	CGO_ENABLED=1 go test -race -timeout 30m . ./internal/driver ./internal/worker ./internal/transport
 
-open-bugs: test-programs ## Run the tests of the README's known issues, which are expected to fail
+open-bugs: test-programs ## Run the tests of the known issues, which are expected to fail
 	go run ./internal/lab/cmd/openbugs
 
 STRESS_RUNS ?= 20

@@ -142,7 +142,9 @@ func TestCommandsPrintWhatThePagesSay(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, page := range []string{"README.md", "docs/tutorial.md"} {
+	guides, _ := fs.Glob(repository, "docs/guides/*.md")
+	guides = slices.DeleteFunc(guides, func(guide string) bool { return !strings.Contains(read(t, guide), "```console") })
+	for _, page := range append(guides, "README.md", "docs/tutorial.md") {
 		t.Run(page, func(t *testing.T) {
 			follow(t, checkout, read(t, page))
 			if err := os.RemoveAll(filepath.Join(checkout, "keelson-data")); err != nil {

@@ -142,7 +142,7 @@ In about the order of the work.
 ## Bugs
 
 Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. An id is only a name, and a *lead* was first found by reading.
-Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../README.md#known-issues).
+Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../docs/guarantees.md#known-issues).
 
 | bug | what went wrong |
 |---|---|

@@ -85,7 +85,7 @@ In 600 seeds, 823 cuts were made and held, and 2,269 attempts were refused. The 
 
 ## Measured
 
-[backup.md](../docs/backup.md#what-it-costs) has the table. Each of its two runs took five backups, 30 s apart, on a noisy machine. Of the
+[backup.md](runs/costs-to-format-5.md#backups) has the table. Each of its two runs took five backups, 30 s apart, on a noisy machine. Of the
 p99s of single seconds, in milliseconds:
 
 | the command | during backups: median, ninth decile, worst | between them |

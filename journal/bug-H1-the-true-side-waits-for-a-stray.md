@@ -39,4 +39,4 @@ None in format or protocol. The true side goes on once gossip has reached the st
 ## Relatives
 
 - A replica of the true side that reboots later goes on in the same way, for as long as the stray is up. If the stray is stopped, it is a dead node like any other.
-- If the stray had other nodes before, or has admitted some since, rebooted replicas wait for it until an operator follows [the runbook](../docs/operations.md#two-histories), unless their group has a leader.
+- If the stray had other nodes before, or has admitted some since, rebooted replicas wait for it until an operator follows [the runbook](../docs/recovery.md#two-histories), unless their group has a leader.

@@ -1,6 +1,6 @@
 # PP3: a release needed every partition
 
-Found by a tester who followed [After a power cut](../docs/operations.md#after-a-power-cut) on real processes.
+Found by a tester who followed [After a power cut](../docs/recovery.md#after-a-power-cut) on real processes.
 
 **How it showed.** With two of five nodes down and some majorities lost, the runbook's release failed until a recovery had been made, and the runbook did not give that order.
 With one replica of each partition and one node dead, it failed for as long as that node was away, so the held runs of the living partitions stayed paused.

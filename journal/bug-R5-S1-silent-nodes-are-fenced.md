@@ -90,4 +90,4 @@ The fence of a split's new half had no test. It holds, and `TestAChildThatWasFor
 ## A snapshot from an earlier era
 
 A third reader paused a leader that had a snapshot ready, and vouched for the others. When it woke and heard only requests for chunks, a sound follower installed the history that had been given up, and served it.
-A replica now wants no offer from an earlier era than its own. `TestASnapshotOfAHistoryThatWasGivenUpIsNotInstalled` fails without that. The change came after the [check from outside](../docs/verification.md) of `857e68f`.
+A replica now wants no offer from an earlier era than its own. `TestASnapshotOfAHistoryThatWasGivenUpIsNotInstalled` fails without that. The change came after the [check from outside](runs/verification-to-format-5.md) of `857e68f`.

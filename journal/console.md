@@ -1,7 +1,7 @@
 # The console, and finding a run among millions
 
 An operator has an order number and a complaint. The console must find that run among 2 million, and say why it is stuck, while bookings
-go on. [docs/console.md](../docs/console.md#how-quick-it-is) has the times of its pages. The figures here are from the same machine.
+go on. [docs/console.md](runs/costs-to-format-5.md#the-console) has the times of its pages. The figures here are from the same machine.
 
 ## The page
 

@@ -58,7 +58,7 @@ its target:** it should end within 20% of the first measured phase, and was 46% 
 | most open files | 704 | 728 | 682 | |
 | CPU stolen by the hosts: mean and worst of the five, % | 1.4, 3.4 | 1.4, 3.5 | 1.9, 6.5 | |
 
-![Memory, disk and CPU over the hour](../docs/plots/soak.svg)
+![Memory, disk and CPU over the hour](runs/plots/soak.svg)
 
 No measured second was healthy by the benchmark's limits. Two things shaped the tail.
 

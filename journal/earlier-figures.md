@@ -1,6 +1,6 @@
 # The figures before the work on the peak
 
-These are all the runs up to `2d69213`. [docs/benchmarks.md](../docs/benchmarks.md) has the present ones. Times are in milliseconds.
+These are all the runs up to `2d69213`. [docs/benchmarks.md](runs/benchmarks-to-format-5.md) has the present ones. Times are in milliseconds.
 
 ## On the Xeon: peak, failover and storm
 

@@ -2,7 +2,7 @@
 
 The first hour of `soak.json` ended with a p99 46% above its start ([disk-cost.md](disk-cost.md)). There were three suspects: the audit's
 lists of runs, a crowded host, and the store's age. **Lists did hurt bookings badly, and that is fixed. The p99 still drifts by more than 20% in
-some hours.** It follows the host's speed, but we have not ruled out age. [benchmarks.md](../docs/benchmarks.md#an-hour-with-retention) has the hours.
+some hours.** It follows the host's speed, but we have not ruled out age. [benchmarks.md](runs/benchmarks-to-format-5.md#an-hour-with-retention) has the hours.
 
 Unless it says otherwise, a figure here is from a virtual machine of 8 EPYC cores with three nodes and one partition, at the 3,200 bookings a
 second that a partition carries at peak.

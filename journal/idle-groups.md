@@ -100,4 +100,4 @@ seeds less often the longer they wait.
 
 Later, in most runs, a node of the 999 held 165 MiB from its start, where the median held 36. The difference is the size of the collector's ballast, which
 we had taken to be untouched. Go clears the whole of a large allocation if any page of it was used before, and that happens once a cycle has run before the ballast is made.
-A test that frees some memory first went from 5 MiB to 133. The node now gives the ballast's pages back as soon as it has them. [The runs](../docs/benchmarks.md#999-nodes) had at most 69 MiB after that.
+A test that frees some memory first went from 5 MiB to 133. The node now gives the ballast's pages back as soon as it has them. [The runs](runs/benchmarks-to-format-5.md#999-nodes) had at most 69 MiB after that.

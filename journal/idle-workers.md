@@ -33,7 +33,7 @@ waits fall on the partition's own moment, so a group wakes once in 30 s however 
 
 ## Measured
 
-[benchmarks.md](../docs/benchmarks.md#999-nodes) has the idle figures. Two workers now add 0.4 to 0.9 cores, where they added 4.3 to 5.0. We have not profiled what is left: eleven groups still wake each second,
+[benchmarks.md](runs/benchmarks-to-format-5.md#999-nodes) has the idle figures. Two workers now add 0.4 to 0.9 cores, where they added 4.3 to 5.0. We have not profiled what is left: eleven groups still wake each second,
 and a link with a waiting claim still has pings. With 20 workers, their tours wake 20 more.
 
 The same machine, in turn. It is noisy, and every audit passed.

@@ -53,7 +53,7 @@ the second, which its workers share. On the VM, with 100 partitions on 15 nodes,
 
 ## Results
 
-[benchmarks.md](../docs/benchmarks.md#many-partitions) has the plots. With the load, the nodes and the workers all in proportion, a step now costs about the same from 5 partitions to 333,
+[benchmarks.md](runs/benchmarks-to-format-5.md#many-partitions) has the plots. With the load, the nodes and the workers all in proportion, a step now costs about the same from 5 partitions to 333,
 and the p99 stays level until the machine is full. An overload of 20 partitions and 8 workers also ran the payment gateway out of files, so that now bounds its connections.
 
 ## What is left

@@ -146,7 +146,7 @@ Reading the code for this did turn up a pop that never got its job, but only whe
 ## What it costs
 
 Before the changes above, at 81,000 steps a second on one machine, the slowest booking around each of three splits took 310, 291 and 382 ms, and one second in each had a p99 of 150 to 200 ms
-([benchmarks](../docs/benchmarks.md#a-split-at-peak)). We have not measured how that divides between the flush, the opening of the new store and its election, nor split a partition
+([benchmarks](runs/benchmarks-to-format-5.md#a-split-at-peak)). We have not measured how that divides between the flush, the opening of the new store and its election, nor split a partition
 of more than a few hundred megabytes. A sweep takes about 170,000 rows a second by arithmetic, so minutes for a large one.
 
 ## Limits

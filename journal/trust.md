@@ -41,7 +41,7 @@ data. The first run met one panic: a claim under the number of an earlier put.
 
 ## What it costs
 
-At 80,000 steps a second, TLS and tokens add 3 to 8% to the nodes' CPU, and nothing that shows to the p99 ([the runs](../docs/benchmarks.md#what-security-limits-and-monitoring-cost)).
+At 80,000 steps a second, TLS and tokens add 3 to 8% to the nodes' CPU, and nothing that shows to the p99 ([the runs](runs/benchmarks-to-format-5.md#what-security-limits-and-monitoring-cost)).
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # A faster TypeScript worker
 
 A worker in Node has one thread, so its highest rate is set by that thread's time for a step. The aim was 1.3 times the [second baseline](baseline.md), or better 2 times,
-and as few round trips as a Go worker takes. It reached 1.5 times, and the same round trips. [The runs](../docs/benchmarks.md#the-typescript-sdk).
+and as few round trips as a Go worker takes. It reached 1.5 times, and the same round trips. [The runs](runs/benchmarks-to-format-5.md#the-typescript-sdk).
 
 Timings are from one 8-core virtual EPYC with Node 20.20, whose speed changed threefold within the hour. So only runs that were made in turn are compared, and single changes
 were judged by their share of a profile, and by counts.

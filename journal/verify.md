@@ -1,7 +1,7 @@
 # The check from outside
 
 `make chaos` and the simulator were written by people who know the code, and share its blind spots. `verify/` was written from the documents alone,
-without reading the implementation or its tests. [verification.md](../docs/verification.md) has what it found.
+without reading the implementation or its tests. [verification.md](runs/verification-to-format-5.md) has what it found.
 
 ## Decisions
 

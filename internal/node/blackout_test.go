@@ -130,7 +130,7 @@ func (o *blackout) restartAndHear(nodes ...int) {
 	}
 }
 
-// followRunbook does what docs/operations.md says under "After a power cut", unless the group has gone on by itself.
+// followRunbook does what docs/recovery.md says under "After a power cut", unless the group has gone on by itself.
 func (o *blackout) followRunbook() {
 	o.t.Helper()
 	leads := func() bool { return slices.ContainsFunc(o.others, func(i int) bool { return o.replica(i, 1).Leads() }) }

@@ -14,7 +14,7 @@ import (
 )
 
 // One node of three is dead for good, and another has come back with a disk that is known to be old. So fewer than
-// a majority of the disks are there and may be current, which docs/operations.md says needs a recovery.
+// a majority of the disks are there and may be current, which docs/recovery.md says needs a recovery.
 func TestAGroupWithADeadNodeAndAnOldDiskCanBeRecovered(t *testing.T) {
 	t.Parallel()
 	c := nodetest.Start(t, nodetest.Options{Nodes: 3})

@@ -237,7 +237,7 @@ func lostMajority(s *script) {
 	s.find("the key", s.textAt(s.connect(), "k"), "kept")
 }
 
-// twoHistories lets the nodes that a recovery has given up go on by themselves, and then follows docs/operations.md.
+// twoHistories lets the nodes that a recovery has given up go on by themselves, and then follows docs/recovery.md.
 func twoHistories(s *script) {
 	layout, heir, lost := s.layout(), s.nodes[0], s.nodes[1:]
 	at := func(n *node) *keelson.Client { return s.connectWith(func(o *keelson.Options) { o.Addr = n.addr }) }
@@ -358,7 +358,7 @@ func lostCall(s *script) {
 	s.find("the key after the release", need(job.Await(s.soon(), client, "account")), lostKey)
 }
 
-// poison follows docs/operations.md after a put that kills each node which applies it.
+// poison follows docs/recovery.md after a put that kills each node which applies it.
 func poison(s *script) {
 	audit, client, layout := s.keepWriting(), s.connect(), s.layout()
 	poisoned := layout.Owner(api.NameSlot(api.DefaultNamespace, poisonKey))

@@ -130,7 +130,7 @@ func vouch(h *hand, op *record.Op) error {
 	}, &silent.process)
 }
 
-// vouchWithout does as docs/operations.md says after a power cut: it looks at the groups that wait, and then vouches for them.
+// vouchWithout does as docs/recovery.md says after a power cut: it looks at the groups that wait, and then vouches for them.
 func (c *Cluster) vouchWithout(silent uint32) (err error) {
 	for deadline := time.Now().Add(20 * time.Second); time.Now().Before(deadline); time.Sleep(300 * time.Millisecond) {
 		if _, err = c.run(10*time.Second, "cluster", "vouch", "--all"); err != nil {

@@ -59,7 +59,7 @@ func playOverrideAt(t *testing.T, from, seeds uint64, override func(n *nemesis) 
 	}
 }
 
-// endRivalry is the operator of docs/operations.md. A rival counts as silent, so a replica that reboots before the rival is rebuilt
+// endRivalry is the operator of docs/recovery.md. A rival counts as silent, so a replica that reboots before the rival is rebuilt
 // waits for it, as it would for a dead node. The operator acts only if a replica asks for that, and the vouch must lose nothing.
 func (n *nemesis) endRivalry() {
 	var rival uint32

@@ -24,7 +24,7 @@ const (
 	// maxDiverged bounds how many are remembered. The links of any others are refused too, but more slowly.
 	maxDiverged = 256
 
-	runbook = `see "Two histories" in docs/operations.md`
+	runbook = `see "Two histories" in docs/recovery.md`
 )
 
 // divergedNodes are the nodes whose layouts belong to another history, by address.

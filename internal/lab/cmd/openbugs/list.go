@@ -11,17 +11,20 @@ import (
 	"strings"
 )
 
-const tag = "open"
+const (
+	tag  = "open"
+	page = "docs/guarantees.md"
+)
 
 var (
-	// A row of the known issues begins with the bug's id, and ends with its test.
-	rowPattern  = regexp.MustCompile("^\\| (\\w+) \\|.*\\| `(Test\\w+)` \\|$")
+	// A row of the known issues says what a user sees, and ends with its test.
+	rowPattern  = regexp.MustCompile("^\\| .+ \\| `(Test\\w+)` \\|$")
 	testPattern = regexp.MustCompile(`(?m)^func (Test\w+)\(\w+ \*testing\.T\)`)
 )
 
-type bug struct{ id, test, dir string }
+type bug struct{ test, dir string }
 
-// list reads the known issues, and finds their tests. It fails if either is without the other.
+// list reads the known issues, and finds their tests. It fails if either is without the other. There may be none.
 func list(root fs.FS) (bugs []bug, err error) {
 	if bugs, err = knownIssues(root); err != nil {
 		return nil, err
@@ -44,31 +47,31 @@ func list(root fs.FS) (bugs []bug, err error) {
 			if i := slices.IndexFunc(bugs, func(b bug) bool { return b.test == string(match[1]) }); i >= 0 {
 				bugs[i].dir = path.Dir(name)
 			} else {
-				problems = append(problems, fmt.Errorf("%s in %s is not among the README's known issues", match[1], name))
+				problems = append(problems, fmt.Errorf("%s in %s is not among the known issues of %s", match[1], name, page))
 			}
 		}
 		return nil
 	})
 	for _, b := range bugs {
 		if b.dir == "" {
-			problems = append(problems, fmt.Errorf("bug %s names %s, and no file with the build tag %q has that", b.id, b.test, tag))
+			problems = append(problems, fmt.Errorf("a known issue names %s, and no file with the build tag %q has that", b.test, tag))
 		}
 	}
 	return bugs, errors.Join(append(problems, err)...)
 }
 
 func knownIssues(root fs.FS) (bugs []bug, err error) {
-	readme, err := fs.ReadFile(root, "README.md")
+	text, err := fs.ReadFile(root, page)
 	if err != nil {
 		return nil, err
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	_, section, _ := strings.Cut(string(text), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for line := range strings.SplitSeq(section, "\n") {
 		if match := rowPattern.FindStringSubmatch(line); match != nil {
-			bugs = append(bugs, bug{id: match[1], test: match[2]})
-		} else if strings.HasPrefix(line, "| ") && !strings.HasPrefix(line, "| bug |") {
-			return nil, fmt.Errorf("this known issue does not begin with an id and end with a test: %s", line)
+			bugs = append(bugs, bug{test: match[1]})
+		} else if strings.HasPrefix(line, "| ") && !strings.HasPrefix(line, "| what you see |") {
+			return nil, fmt.Errorf("this known issue does not end with a test: %s", line)
 		}
 	}
 	return bugs, nil

@@ -1,11 +1,11 @@
 // Command openbugs runs the tests that show the bugs which are still open, and expects each to fail.
 //
-// The one list of open bugs is the table of known issues in the README. Each row names a test, whose file begins with
+// The one list of open bugs is the table of known issues in docs/guarantees.md. Each row names a test, whose file begins with
 // "//go:build open", so that `go test` leaves it out. To close a bug, take out that line and the row.
 // A test of the TypeScript SDK is started by such a test in sdk/conformance.
 //
-//	go run ./internal/lab/cmd/openbugs         # all of them, from the root of the repository
-//	go run ./internal/lab/cmd/openbugs -v X2   # one, with its output
+//	go run ./internal/lab/cmd/openbugs           # all of them, from the root of the repository
+//	go run ./internal/lab/cmd/openbugs -v TEST   # one, with its output
 //
 // It fails if the list and the tests do not match, or if a test does not build or run. A test that passes is only
 // reported, since some bugs are races.
@@ -41,15 +41,15 @@ func main() {
 	}
 }
 
-func runAll(ctx context.Context, ids []string, limit bounds, width int, verbose bool) error {
+func runAll(ctx context.Context, tests []string, limit bounds, width int, verbose bool) error {
 	bugs, err := list(os.DirFS("."))
 	if err != nil {
 		return err
 	}
-	if len(ids) > 0 {
-		bugs = slices.DeleteFunc(bugs, func(b bug) bool { return !slices.Contains(ids, b.id) })
-		if len(bugs) < len(ids) {
-			return fmt.Errorf("not all of %v are among the README's known issues", ids)
+	if len(tests) > 0 {
+		bugs = slices.DeleteFunc(bugs, func(b bug) bool { return !slices.Contains(tests, b.test) })
+		if len(bugs) < len(tests) {
+			return fmt.Errorf("not all of %v are among the known issues of %s", tests, page)
 		}
 	}
 	var mu sync.Mutex
@@ -60,7 +60,7 @@ func runAll(ctx context.Context, ids []string, limit bounds, width int, verbose 
 		mu.Lock()
 		defer mu.Unlock()
 		counts[v]++
-		fmt.Printf("%-4s %s (%s, %.0f s)\n", bugs[i].id, v, bugs[i].test, time.Since(began).Seconds())
+		fmt.Printf("%s %s (%.0f s)\n", bugs[i].test, v, time.Since(began).Seconds())
 		if verbose || v == didNotRun {
 			fmt.Println(output)
 		}

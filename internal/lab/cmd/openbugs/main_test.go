@@ -18,14 +18,16 @@ func TestTheKnownIssuesAndTheirTestsMatch(t *testing.T) {
 }
 
 func TestAnIssueWithoutATestAndATestWithoutAnIssueAreRefused(t *testing.T) {
-	const row, test = "| A1 | It hangs. | `TestA` |\n", "func TestA(t *testing.T) {}\n"
+	const row, test = "| It hangs. | `TestA` |\n", "func TestA(t *testing.T) {}\n"
 	for _, c := range []struct{ rows, source, want string }{
 		{row, "//go:build open\n" + test, ""},
+		{"None is known.\n", test, ""},
+		{"| what you see | test |\n|---|---|\n", test, ""},
 		{row, test, "no file with the build tag"},
 		{"", "//go:build open\n" + test, "is not among"},
-		{"| A1 | It hangs. | |\n", "", "does not begin with an id and end with a test"},
+		{"| It hangs. | |\n", "", "does not end with a test"},
 	} {
-		_, err := list(fstest.MapFS{"README.md": {Data: []byte("# A\n## Known issues\n" + c.rows)}, "a/a_test.go": {Data: []byte(c.source)}})
+		_, err := list(fstest.MapFS{page: {Data: []byte("# A\n## Known issues\n" + c.rows)}, "a/a_test.go": {Data: []byte(c.source)}})
 		if (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q and %q gave %v, and not %q", c.rows, c.source, err, c.want)
 		}
