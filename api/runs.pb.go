@@ -297,12 +297,14 @@ type Control_Action int32
 
 const (
 	Control_ACTION_UNSPECIFIED Control_Action = 0
-	// Its waits and further steps fail as canceled, and its compensations run.
+	// Its waits and further steps fail as canceled, and so do its children's. Its compensations run once those have ended.
 	Control_ACTION_CANCEL Control_Action = 1
-	// It ends without running any more code.
+	// It ends without running any more code, and so do its children.
 	Control_ACTION_TERMINATE Control_Action = 2
 	Control_ACTION_PAUSE     Control_Action = 3
 	Control_ACTION_RESUME    Control_Action = 4
+	// Its compensations go ahead, though some of the children that they wait for have not ended.
+	Control_ACTION_STOP_WAITING Control_Action = 5
 )
 
 // Enum value maps for Control_Action.
@@ -313,13 +315,15 @@ var (
 		2: "ACTION_TERMINATE",
 		3: "ACTION_PAUSE",
 		4: "ACTION_RESUME",
+		5: "ACTION_STOP_WAITING",
 	}
 	Control_Action_value = map[string]int32{
-		"ACTION_UNSPECIFIED": 0,
-		"ACTION_CANCEL":      1,
-		"ACTION_TERMINATE":   2,
-		"ACTION_PAUSE":       3,
-		"ACTION_RESUME":      4,
+		"ACTION_UNSPECIFIED":  0,
+		"ACTION_CANCEL":       1,
+		"ACTION_TERMINATE":    2,
+		"ACTION_PAUSE":        3,
+		"ACTION_RESUME":       4,
+		"ACTION_STOP_WAITING": 5,
 	}
 )
 
@@ -597,7 +601,10 @@ type Start struct {
 	IfEnded   IdPolicy `protobuf:"varint,7,opt,name=if_ended,json=ifEnded,proto3,enum=keelson.v1.IdPolicy" json:"if_ended,omitempty"`
 	// For a client that stores equal inputs as different bytes, as encryption does. Two inputs are the same if
 	// their bytes are, or if both have a digest and those are equal.
-	InputDigest   []byte `protobuf:"bytes,8,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
+	InputDigest []byte `protobuf:"bytes,8,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
+	// Only for a child: it outlives its parent, whose cancel, failure or termination does not reach it, and whose
+	// compensations do not wait for it.
+	Detached      bool `protobuf:"varint,9,opt,name=detached,proto3" json:"detached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +693,13 @@ func (x *Start) GetInputDigest() []byte {
 		return x.InputDigest
 	}
 	return nil
+}
+
+func (x *Start) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
 }
 
 type StartResult struct {
@@ -1497,6 +1511,13 @@ type RunInfo struct {
 	UndeliveredSignals uint32 `protobuf:"varint,52,opt,name=undelivered_signals,json=undeliveredSignals,proto3" json:"undelivered_signals,omitempty"`
 	// How many jobs, schedules and sent starts have asked for this same run after it had started.
 	RepeatedStarts uint32 `protobuf:"varint,53,opt,name=repeated_starts,json=repeatedStarts,proto3" json:"repeated_starts,omitempty"`
+	// How many of the children that it has created, and that are not detached, it has yet to see end. A child that has
+	// failed or was stopped counts until its own such children have ended.
+	UnfinishedChildren uint32 `protobuf:"varint,200,opt,name=unfinished_children,json=unfinishedChildren,proto3" json:"unfinished_children,omitempty"`
+	// The ids of the first few of them. Lists leave them out.
+	UnfinishedChildIds []string `protobuf:"bytes,201,rep,name=unfinished_child_ids,json=unfinishedChildIds,proto3" json:"unfinished_child_ids,omitempty"`
+	// Its compensations wait for those children.
+	AwaitsChildren bool `protobuf:"varint,202,opt,name=awaits_children,json=awaitsChildren,proto3" json:"awaits_children,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1718,6 +1739,27 @@ func (x *RunInfo) GetRepeatedStarts() uint32 {
 		return x.RepeatedStarts
 	}
 	return 0
+}
+
+func (x *RunInfo) GetUnfinishedChildren() uint32 {
+	if x != nil {
+		return x.UnfinishedChildren
+	}
+	return 0
+}
+
+func (x *RunInfo) GetUnfinishedChildIds() []string {
+	if x != nil {
+		return x.UnfinishedChildIds
+	}
+	return nil
+}
+
+func (x *RunInfo) GetAwaitsChildren() bool {
+	if x != nil {
+		return x.AwaitsChildren
+	}
+	return false
 }
 
 // DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
@@ -2260,7 +2302,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\vtraceparent\x18\x01 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18\x02 \x01(\tR\n" +
-	"tracestate\"\x97\x02\n" +
+	"tracestate\"\xb3\x02\n" +
 	"\x05Start\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x14\n" +
@@ -2270,7 +2312,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\n" +
 	"if_running\x18\x06 \x01(\x0e2\x14.keelson.v1.IdPolicyR\tifRunning\x12/\n" +
 	"\bif_ended\x18\a \x01(\x0e2\x14.keelson.v1.IdPolicyR\aifEnded\x12!\n" +
-	"\finput_digest\x18\b \x01(\fR\vinputDigest\"9\n" +
+	"\finput_digest\x18\b \x01(\fR\vinputDigest\x12\x1a\n" +
+	"\bdetached\x18\t \x01(\bR\bdetached\"9\n" +
 	"\vStartResult\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xbd\x01\n" +
@@ -2284,18 +2327,19 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05start\x18\a \x01(\v2\x11.keelson.v1.StartR\x05start\"D\n" +
 	"\fSignalResult\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\bR\astarted\"\xee\x01\n" +
+	"\astarted\x18\x02 \x01(\bR\astarted\"\x88\x02\n" +
 	"\aControl\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x122\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1a.keelson.v1.Control.ActionR\x06action\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x10\n" +
-	"\x03uid\x182 \x01(\tR\x03uid\"n\n" +
+	"\x03uid\x182 \x01(\tR\x03uid\"\x87\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x14\n" +
 	"\x10ACTION_TERMINATE\x10\x02\x12\x10\n" +
 	"\fACTION_PAUSE\x10\x03\x12\x11\n" +
-	"\rACTION_RESUME\x10\x04\"`\n" +
+	"\rACTION_RESUME\x10\x04\x12\x17\n" +
+	"\x13ACTION_STOP_WAITING\x10\x05\"`\n" +
 	"\vReleaseRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x125\n" +
 	"\x06covers\x18\x02 \x03(\v2\x1d.keelson.v1.ReleaseRunsResultR\x06covers\"C\n" +
@@ -2337,7 +2381,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
 	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
-	"\tchild_uid\x182 \x01(\tR\bchildUid\"\xaa\a\n" +
+	"\tchild_uid\x182 \x01(\tR\bchildUid\"\xb9\b\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -2371,7 +2415,10 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x03uid\x182 \x01(\tR\x03uid\x12!\n" +
 	"\fprevious_uid\x183 \x01(\tR\vpreviousUid\x12/\n" +
 	"\x13undelivered_signals\x184 \x01(\rR\x12undeliveredSignals\x12'\n" +
-	"\x0frepeated_starts\x185 \x01(\rR\x0erepeatedStarts\"6\n" +
+	"\x0frepeated_starts\x185 \x01(\rR\x0erepeatedStarts\x120\n" +
+	"\x13unfinished_children\x18\xc8\x01 \x01(\rR\x12unfinishedChildren\x121\n" +
+	"\x14unfinished_child_ids\x18\xc9\x01 \x03(\tR\x12unfinishedChildIds\x12(\n" +
+	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\"6\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xa6\x02\n" +

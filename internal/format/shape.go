@@ -9,7 +9,10 @@ import (
 
 // Since gives the format that brought in a field of a command or a value of one of its enums, by its full
 // name, unless that is Oldest. The test of the saved formats fails for a new one that is not listed.
-var Since = map[protoreflect.FullName]uint32{}
+var Since = map[protoreflect.FullName]uint32{
+	"keelson.v1.Start.detached":              6,
+	"keelson.v1.Control.ACTION_STOP_WAITING": 6,
+}
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one
 // replica would apply what another ignores. A leader therefore logs only what its group's format has.

@@ -357,7 +357,9 @@ type Outcome struct {
 	// Otherwise: the number of the request that it answers.
 	Request uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
 	// With skipped: the site's last vouch, if it has had one.
-	Vouch         *viewpb.Vouch `protobuf:"bytes,31,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Vouch *viewpb.Vouch `protobuf:"bytes,31,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// With an event: the effects at the site may have started a run.
+	StartsRun     bool `protobuf:"varint,8,opt,name=starts_run,json=startsRun,proto3" json:"starts_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,13 @@ func (x *Outcome) GetVouch() *viewpb.Vouch {
 		return x.Vouch
 	}
 	return nil
+}
+
+func (x *Outcome) GetStartsRun() bool {
+	if x != nil {
+		return x.StartsRun
+	}
+	return false
 }
 
 // Visit is the row of a step that is open at its site.
@@ -568,7 +577,11 @@ type Notice struct {
 	//	*Notice_Search
 	//	*Notice_Unfollow
 	//	*Notice_RollCall
+	//	*Notice_Order
+	//	*Notice_Left
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
+	// With those two, and with the start of a child that is not detached.
+	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
 	// With a search: the uid of the run that is followed. With a follow: that uid, if a search has told it.
 	Uid string `protobuf:"bytes,10,opt,name=uid,proto3" json:"uid,omitempty"`
 	// With a start: those of the job that becomes the run.
@@ -699,6 +712,31 @@ func (x *Notice) GetRollCall() bool {
 	return false
 }
 
+func (x *Notice) GetOrder() *api.Failure {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *Notice) GetLeft() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Left); ok {
+			return x.Left
+		}
+	}
+	return false
+}
+
+func (x *Notice) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 func (x *Notice) GetUid() string {
 	if x != nil {
 		return x.Uid
@@ -777,6 +815,16 @@ type Notice_RollCall struct {
 	RollCall bool `protobuf:"varint,11,opt,name=roll_call,json=rollCall,proto3,oneof"`
 }
 
+type Notice_Order struct {
+	// This goes from a scope to a member, which obeys the failure's kind if that is a cancel or a termination.
+	Order *api.Failure `protobuf:"bytes,12,opt,name=order,proto3,oneof"`
+}
+
+type Notice_Left struct {
+	// This goes to a scope: the member has ended, or its start has created no run.
+	Left bool `protobuf:"varint,13,opt,name=left,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -790,6 +838,10 @@ func (*Notice_Search) isNotice_Kind() {}
 func (*Notice_Unfollow) isNotice_Kind() {}
 
 func (*Notice_RollCall) isNotice_Kind() {}
+
+func (*Notice_Order) isNotice_Kind() {}
+
+func (*Notice_Left) isNotice_Kind() {}
 
 // CycleSearch goes from a run to its followers, and on to theirs, to find out whether they follow each other in a circle.
 type CycleSearch struct {
@@ -1038,7 +1090,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\rrefused_under\x18\x1e \x01(\x04H\x00R\frefusedUnder\x88\x01\x01\x12\x12\n" +
 	"\x04skip\x18\x1f \x01(\bR\x04skip\x12\x14\n" +
 	"\x05vouch\x18  \x01(\x06R\x05vouchB\x10\n" +
-	"\x0e_refused_under\"\xc1\x02\n" +
+	"\x0e_refused_under\"\xe0\x02\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
@@ -1049,7 +1101,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
 	"\x06origin\x18\a \x01(\fR\x06origin\x12\x18\n" +
 	"\arequest\x18\x1e \x01(\x04R\arequest\x12)\n" +
-	"\x05vouch\x18\x1f \x01(\v2\x13.keelson.view.VouchR\x05vouch\"\xde\x01\n" +
+	"\x05vouch\x18\x1f \x01(\v2\x13.keelson.view.VouchR\x05vouch\x12\x1d\n" +
+	"\n" +
+	"starts_run\x18\b \x01(\bR\tstartsRun\"\xde\x01\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
@@ -1059,7 +1113,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\arequest\x18\x1e \x01(\x04R\arequest\x128\n" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
-	"repetition\"\xfd\x04\n" +
+	"repetition\"\x83\x06\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1069,7 +1123,12 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\v2\x1e.keelson.view.workflow.ArrivalH\x00R\x05ended\x12<\n" +
 	"\x06search\x18\b \x01(\v2\".keelson.view.workflow.CycleSearchH\x00R\x06search\x12\x1c\n" +
 	"\bunfollow\x18\t \x01(\bH\x00R\bunfollow\x12\x1d\n" +
-	"\troll_call\x18\v \x01(\bH\x00R\brollCall\x12\x10\n" +
+	"\troll_call\x18\v \x01(\bH\x00R\brollCall\x12+\n" +
+	"\x05order\x18\f \x01(\v2\x13.keelson.v1.FailureH\x00R\x05order\x12\x14\n" +
+	"\x04left\x18\r \x01(\bH\x00R\x04left\x12A\n" +
+	"\n" +
+	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
+	"membership\x12\x10\n" +
 	"\x03uid\x18\n" +
 	" \x01(\tR\x03uid\x12.\n" +
 	"\apermits\x18\a \x03(\v2\x14.keelson.view.PermitR\apermits\x12\x14\n" +
@@ -1134,7 +1193,8 @@ var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Start)(nil),         // 18: keelson.v1.Start
 	(*api.Failure)(nil),       // 19: keelson.v1.Failure
 	(*Arrival)(nil),           // 20: keelson.view.workflow.Arrival
-	(*viewpb.Permit)(nil),     // 21: keelson.view.Permit
+	(*Membership)(nil),        // 21: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 22: keelson.view.Permit
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1159,20 +1219,22 @@ var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	19, // 19: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
 	20, // 20: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
 	5,  // 21: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	21, // 22: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	9,  // 23: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	11, // 24: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	6,  // 25: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	6,  // 26: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	17, // 27: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	12, // 28: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 29: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	16, // 30: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 22: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
+	21, // 23: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	22, // 24: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	9,  // 25: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	11, // 26: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	6,  // 27: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	6,  // 28: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	17, // 29: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	12, // 30: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 31: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	16, // 32: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
@@ -1199,6 +1261,8 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Search)(nil),
 		(*Notice_Unfollow)(nil),
 		(*Notice_RollCall)(nil),
+		(*Notice_Order)(nil),
+		(*Notice_Left)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

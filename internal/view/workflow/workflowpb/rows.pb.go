@@ -162,8 +162,21 @@ type Run struct {
 	RefusedPlaces []*RefusedPlace `protobuf:"bytes,113,rep,name=refused_places,json=refusedPlaces,proto3" json:"refused_places,omitempty"`
 	// The requests that were out when the success of an earlier one closed their step. Their site will skip them.
 	OvertakenRequests []uint64 `protobuf:"varint,114,rep,packed,name=overtaken_requests,json=overtakenRequests,proto3" json:"overtaken_requests,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The number of the Scope of its children, or 0 if it has had none. See scope.go.
+	Scope uint64 `protobuf:"varint,200,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Its place in its parent's scope.
+	Membership *Membership `protobuf:"bytes,201,opt,name=membership,proto3" json:"membership,omitempty"`
+	// It is a child that was started to outlive its parent.
+	Detached bool `protobuf:"varint,202,opt,name=detached,proto3" json:"detached,omitempty"`
+	// Its first compensation has been put off until its children have ended, or an operator has ended that wait.
+	AwaitsChildren bool `protobuf:"varint,203,opt,name=awaits_children,json=awaitsChildren,proto3" json:"awaits_children,omitempty"`
+	StoppedWaiting bool `protobuf:"varint,204,opt,name=stopped_waiting,json=stoppedWaiting,proto3" json:"stopped_waiting,omitempty"`
+	// Its steps' origins come from their names, and not from their places. See origin.go.
+	NamedOrigins bool `protobuf:"varint,205,opt,name=named_origins,json=namedOrigins,proto3" json:"named_origins,omitempty"`
+	// With that: the label of each step in its history that may have started a run.
+	StartLabels   *Tape `protobuf:"bytes,206,opt,name=start_labels,json=startLabels,proto3" json:"start_labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -735,6 +748,55 @@ func (x *Run) GetOvertakenRequests() []uint64 {
 	return nil
 }
 
+func (x *Run) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *Run) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *Run) GetDetached() bool {
+	if x != nil {
+		return x.Detached
+	}
+	return false
+}
+
+func (x *Run) GetAwaitsChildren() bool {
+	if x != nil {
+		return x.AwaitsChildren
+	}
+	return false
+}
+
+func (x *Run) GetStoppedWaiting() bool {
+	if x != nil {
+		return x.StoppedWaiting
+	}
+	return false
+}
+
+func (x *Run) GetNamedOrigins() bool {
+	if x != nil {
+		return x.NamedOrigins
+	}
+	return false
+}
+
+func (x *Run) GetStartLabels() *Tape {
+	if x != nil {
+		return x.StartLabels
+	}
+	return nil
+}
+
 type RefusedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *api.Place             `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -1158,7 +1220,8 @@ type PendingStart struct {
 	// Of a successor: the fields of its row that others have set while it waits. See successor.go.
 	Meanwhile *Run `protobuf:"bytes,6,opt,name=meanwhile,proto3" json:"meanwhile,omitempty"`
 	// Of a successor that has taken the place of another: that one's uid.
-	PreviousUid   string `protobuf:"bytes,7,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
+	PreviousUid   string      `protobuf:"bytes,7,opt,name=previous_uid,json=previousUid,proto3" json:"previous_uid,omitempty"`
+	Membership    *Membership `protobuf:"bytes,8,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1317,13 @@ func (x *PendingStart) GetPreviousUid() string {
 		return x.PreviousUid
 	}
 	return ""
+}
+
+func (x *PendingStart) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
 // Tape is a sequence of bytes that grows at its end. The newest are here, and the rest in chunk rows.
@@ -1810,6 +1880,219 @@ func (x *Child) GetUid() string {
 	return ""
 }
 
+// Scope stands for the unfinished children that a run's cancel, failure or termination reaches. It goes with the last of them.
+type Scope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run that has created them, or its fork.
+	RunId   string `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Members uint32 `protobuf:"varint,2,opt,name=members,proto3" json:"members,omitempty"`
+	// Those of the members that no compensation has started.
+	Awaited uint32 `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The message of the latest order to stop them.
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// That of a run which has failed or was stopped. It ends when no member is awaited any more.
+	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scope) Reset() {
+	*x = Scope{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scope) ProtoMessage() {}
+
+func (x *Scope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scope.ProtoReflect.Descriptor instead.
+func (*Scope) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Scope) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *Scope) GetMembers() uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
+}
+
+func (x *Scope) GetAwaited() uint32 {
+	if x != nil {
+		return x.Awaited
+	}
+	return 0
+}
+
+func (x *Scope) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Scope) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+// Member is a child in a Scope.
+type Member struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Uid   string                 `protobuf:"bytes,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	// A compensation has started it.
+	Compensating bool `protobuf:"varint,3,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	// KIND_CANCELED or KIND_TERMINATED, once it has been sent such an order.
+	Order         api.Failure_Kind `protobuf:"varint,4,opt,name=order,proto3,enum=keelson.v1.Failure_Kind" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Member) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *Member) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
+func (x *Member) GetCompensating() bool {
+	if x != nil {
+		return x.Compensating
+	}
+	return false
+}
+
+func (x *Member) GetOrder() api.Failure_Kind {
+	if x != nil {
+		return x.Order
+	}
+	return api.Failure_Kind(0)
+}
+
+// Membership names a Member row.
+type Membership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	Scope         uint64                 `protobuf:"varint,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Membership) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Membership) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *Membership) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Follower names a Child row. The ticket tells it from later ones under the same two run ids.
 type Follower struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1831,7 +2114,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2126,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2139,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Follower) GetRunId() string {
@@ -1929,7 +2212,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2224,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2237,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetWorker() string {
@@ -2031,7 +2314,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2326,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2339,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -2087,7 +2370,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2382,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2395,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -2157,7 +2440,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2452,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2465,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -2220,7 +2503,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2515,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2528,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -2273,7 +2556,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xac\x18\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xdf\x1a\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2359,7 +2642,16 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\boverflow\x18\x8e\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\boverflow\x125\n" +
 	"\x16earlier_overflow_bytes\x18\x90\x01 \x01(\x04R\x14earlierOverflowBytes\x12J\n" +
 	"\x0erefused_places\x18q \x03(\v2#.keelson.view.workflow.RefusedPlaceR\rrefusedPlaces\x12-\n" +
-	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequestsB\x10\n" +
+	"\x12overtaken_requests\x18r \x03(\x04R\x11overtakenRequests\x12\x15\n" +
+	"\x05scope\x18\xc8\x01 \x01(\x04R\x05scope\x12B\n" +
+	"\n" +
+	"membership\x18\xc9\x01 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
+	"membership\x12\x1b\n" +
+	"\bdetached\x18\xca\x01 \x01(\bR\bdetached\x12(\n" +
+	"\x0fawaits_children\x18\xcb\x01 \x01(\bR\x0eawaitsChildren\x12(\n" +
+	"\x0fstopped_waiting\x18\xcc\x01 \x01(\bR\x0estoppedWaiting\x12$\n" +
+	"\rnamed_origins\x18\xcd\x01 \x01(\bR\fnamedOrigins\x12?\n" +
+	"\fstart_labels\x18\xce\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\vstartLabelsB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"k\n" +
 	"\fRefusedPlace\x12'\n" +
@@ -2389,7 +2681,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
 	"\rClosedMailbox\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12-\n" +
-	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xfd\x02\n" +
+	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\"\xc0\x03\n" +
 	"\fPendingStart\x12'\n" +
 	"\x05start\x18\x01 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12'\n" +
@@ -2401,7 +2693,10 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"repetition\x12\x1b\n" +
 	"\tloss_seen\x18| \x01(\x04R\blossSeen\x128\n" +
 	"\tmeanwhile\x18\x06 \x01(\v2\x1a.keelson.view.workflow.RunR\tmeanwhile\x12!\n" +
-	"\fprevious_uid\x18\a \x01(\tR\vpreviousUid\"{\n" +
+	"\fprevious_uid\x18\a \x01(\tR\vpreviousUid\x12A\n" +
+	"\n" +
+	"membership\x18\b \x01(\v2!.keelson.view.workflow.MembershipR\n" +
+	"membership\"{\n" +
 	"\x04Tape\x12\x12\n" +
 	"\x04tail\x18\x01 \x01(\fR\x04tail\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
@@ -2449,7 +2744,25 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
-	"\x03uid\x18\x03 \x01(\tR\x03uid\"\xbf\x01\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\"\xad\x01\n" +
+	"\x05Scope\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
+	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
+	"\aawaited\x18\x03 \x01(\rR\aawaited\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12A\n" +
+	"\n" +
+	"membership\x18\x05 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
+	"membership\"\x85\x01\n" +
+	"\x06Member\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\"\n" +
+	"\fcompensating\x18\x03 \x01(\bR\fcompensating\x12.\n" +
+	"\x05order\x18\x04 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\"N\n" +
+	"\n" +
+	"Membership\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
+	"\x05scope\x18\x02 \x01(\x04R\x05scope\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xbf\x01\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
@@ -2500,7 +2813,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),                   // 0: keelson.view.workflow.Run
 	(*RefusedPlace)(nil),          // 1: keelson.view.workflow.RefusedPlace
@@ -2516,26 +2829,30 @@ var file_internal_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Ending)(nil),                // 11: keelson.view.workflow.Ending
 	(*Arrival)(nil),               // 12: keelson.view.workflow.Arrival
 	(*Child)(nil),                 // 13: keelson.view.workflow.Child
-	(*Follower)(nil),              // 14: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 15: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 16: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 17: keelson.view.workflow.Schedule
-	(*Recheck)(nil),               // 18: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 19: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 20: keelson.view.Doubt
-	(*api.Failure)(nil),           // 21: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 22: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 23: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 24: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 25: keelson.view.Loss
-	(*api.Place)(nil),             // 26: keelson.v1.Place
-	(api.RunStatus)(0),            // 27: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 28: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 29: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 30: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 31: keelson.v1.Error
-	(*api.Schedule)(nil),          // 32: keelson.v1.Schedule
-	(*api.ReleaseRunsResult)(nil), // 33: keelson.v1.ReleaseRunsResult
+	(*Scope)(nil),                 // 14: keelson.view.workflow.Scope
+	(*Member)(nil),                // 15: keelson.view.workflow.Member
+	(*Membership)(nil),            // 16: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 17: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 18: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 19: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 20: keelson.view.workflow.Schedule
+	(*Recheck)(nil),               // 21: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 22: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 23: keelson.view.Doubt
+	(*api.Failure)(nil),           // 24: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 25: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 26: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 27: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 28: keelson.view.Loss
+	(*api.Place)(nil),             // 29: keelson.v1.Place
+	(api.RunStatus)(0),            // 30: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 31: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 32: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 33: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 34: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 35: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 36: keelson.v1.Schedule
+	(*api.ReleaseRunsResult)(nil), // 37: keelson.v1.ReleaseRunsResult
 }
 var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -2545,46 +2862,51 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
 	4,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	9,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	14, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	20, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	17, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	23, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	2,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	21, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	21, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	24, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	24, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	11, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	22, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	23, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	24, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	25, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	26, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	27, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	25, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	28, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
 	8,  // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	1,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	26, // 21: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	20, // 22: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	26, // 23: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	8,  // 24: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	27, // 25: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	28, // 26: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	24, // 27: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	14, // 28: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	29, // 29: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 30: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	30, // 31: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	31, // 32: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	20, // 33: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	27, // 34: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	21, // 35: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	21, // 36: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	24, // 37: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	8,  // 38: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 39: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	32, // 40: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	33, // 41: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	16, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	8,  // 22: keelson.view.workflow.Run.start_labels:type_name -> keelson.view.workflow.Tape
+	29, // 23: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	23, // 24: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	29, // 25: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	8,  // 26: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	30, // 27: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	31, // 28: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	27, // 29: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	17, // 30: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	32, // 31: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 32: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	16, // 33: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	33, // 34: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	34, // 35: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	23, // 36: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	30, // 37: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	24, // 38: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	24, // 39: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	27, // 40: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	8,  // 41: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 42: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	35, // 43: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	19, // 44: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	36, // 45: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	37, // 46: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_rows_proto_init() }
@@ -2599,7 +2921,7 @@ func file_internal_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
