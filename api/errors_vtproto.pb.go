@@ -49,6 +49,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsFormat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeedsFormat))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ValueOmitted {
 		i--
 		if m.ValueOmitted {
@@ -144,6 +151,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.ValueOmitted {
 		n += 3
+	}
+	if m.NeedsFormat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeedsFormat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -362,6 +372,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ValueOmitted = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsFormat", wireType)
+			}
+			m.NeedsFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeedsFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -601,6 +630,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ValueOmitted = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsFormat", wireType)
+			}
+			m.NeedsFormat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeedsFormat |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

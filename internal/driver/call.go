@@ -129,7 +129,7 @@ func (d *Driver) settle(ctx context.Context, lane *lane, c *call) (*api.Reply, e
 			return reply, nil
 		}
 		// A query has to be made anew for another partition, which is for its caller to do.
-		if !refusal.Code.Retryable() || refusal.Code == api.Code_CODE_MOVED && c.wire.Query != nil {
+		if !d.isRetryable(refusal) || refusal.Code == api.Code_CODE_MOVED && c.wire.Query != nil {
 			return nil, refusal
 		}
 		last = refusal

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -16,6 +17,10 @@ import (
 const (
 	// Protocol names this framing, and its version, in the Upgrade header.
 	Protocol = "keelson/1"
+	// RevisionHeader is where a client says which revision of docs/protocol.md it follows. Revision is raised whenever
+	// that gains a rule which a client must keep, so that a node can refuse those that it cannot serve rightly.
+	RevisionHeader = "Keelson-Revision"
+	Revision       = 3
 	// dialTimeout bounds Dial. A paused process still accepts connections.
 	dialTimeout = 3 * time.Second
 	// maxResponseBytes bounds the answer to an upgrade, headers and body together.
@@ -81,6 +86,7 @@ func upgrade(socket net.Conn, url string, header http.Header) (early []byte, err
 	maps.Copy(request.Header, header)
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", Protocol)
+	request.Header.Set(RevisionHeader, strconv.Itoa(Revision))
 	if err := request.Write(socket); err != nil {
 		return nil, err
 	}

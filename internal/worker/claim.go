@@ -122,7 +122,11 @@ func (l *lease) release(r *run) {
 // finish sends a run's end. If that is refused, it fails the run with the reason. If the run cannot be ended, it hands it back.
 func (l *lease) finish(r *run, finish *api.Finish) error {
 	err := l.tell(r.exit)
-	if refusal := driver.Refusal(err); err != nil && isFinal(refusal) && !isGone(refusal) {
+	refusal := driver.Refusal(err)
+	if refusal.TooNew() {
+		return l.tell(r.awaitingUpgrade(refusal))
+	}
+	if err != nil && isFinal(refusal) && !isGone(refusal) {
 		finish.Outcome = &api.Finish_Failure{Failure: refusal.AsFailure()}
 		err = l.tell(r.exit)
 	}

@@ -218,6 +218,9 @@ func (s *step) do(cmd *api.Command) *api.StepOutcome {
 	}
 	r.leaveIfStopped()
 	refusal := driver.Refusal(err)
+	if refusal.TooNew() {
+		r.leave(r.awaitingUpgrade(refusal))
+	}
 	if !isFinal(refusal) {
 		r.leave(r.handBack()) // That fences the step, so the next holder's history is the truth.
 	}

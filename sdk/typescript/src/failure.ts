@@ -1,5 +1,6 @@
 import { encode, json, type Stored } from "./codec.js";
 import { storable } from "./driver/limits.js";
+import { isTooNew } from "./driver/too-new.js";
 import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
 import { ErrorSchema, type Code } from "./gen/api/errors_pb.js";
 import { Failure_Kind, FailureSchema, type Failure as Recorded } from "./gen/api/runs_pb.js";
@@ -125,10 +126,13 @@ export function isPermanent(thrown: unknown): boolean {
   return chainOf(thrown).some((error) => error instanceof PermanentError || isFinal(error));
 }
 
-/** @internal Whether only other code can mend this, so that it must block the run and not be recorded. */
+/** @internal Whether only other code, or an upgrade, can mend this, so that it must block the run and not be recorded. */
 export function isMisuse(thrown: unknown): boolean {
   return chainOf(thrown).some(
-    (error) => error instanceof Misuse || error instanceof CodecError || (error instanceof KeelsonError && error.code === "cross_route"),
+    (error) =>
+      error instanceof Misuse ||
+      error instanceof CodecError ||
+      (error instanceof KeelsonError && (error.code === "cross_route" || isTooNew(error.refusal))),
   );
 }
 

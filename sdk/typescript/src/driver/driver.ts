@@ -76,6 +76,14 @@ export class Driver {
     readonly namespace: string,
   ) {}
 
+  /**
+   * Whether the cluster has been raised to this format, or a later one. From then on a command may use what came with it:
+   * the driver waits for a partition that has yet to follow.
+   */
+  hasFormat(format: number): boolean {
+    return this.connection.layout.format >= format;
+  }
+
   /** The partition that owns a slot. */
   owner(slot: number): Partition {
     const all = this.connection.layout.partitions;

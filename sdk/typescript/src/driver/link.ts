@@ -13,6 +13,8 @@ import { frameCalls, FrameReader, SLOW_PING, type Call } from "./frames.js";
 
 const CALLS_PATH = "/keelson.v1/calls";
 const PROTOCOL = "keelson/1";
+/** The revision of docs/protocol.md that this SDK follows. */
+const REVISION = "3";
 /** Bounds the opening of a link, since a paused process still accepts connections. */
 const DIAL_TIMEOUT_MS = 3000;
 const BEAT_MS = 200;
@@ -243,7 +245,13 @@ async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials)
   if (token && !ca && !/^(::1$|(::ffff:)?127\.)/.test(socket.remoteAddress ?? "")) {
     throw refuse(Code.UNAUTHENTICATED, `the token was not sent to ${addr}, since others could read it without TLS: ${GIVE_CA}`);
   }
-  const headers = { host: addr, connection: "Upgrade", upgrade: PROTOCOL, ...(token && { authorization: `Bearer ${token}` }) };
+  const headers = {
+    host: addr,
+    connection: "Upgrade",
+    upgrade: PROTOCOL,
+    "keelson-revision": REVISION,
+    ...(token && { authorization: `Bearer ${token}` }),
+  };
   const refusal = await new Promise<IncomingMessage | undefined>((resolve, reject) => {
     request({ path: CALLS_PATH, headers, createConnection: () => socket })
       .on("upgrade", (_response, _socket, early) => (socket.unshift(early), resolve(undefined)))

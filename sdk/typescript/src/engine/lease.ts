@@ -2,9 +2,11 @@ import { Bell, childOf, ignore, leaseClock, onAbort, sleep, within } from "../as
 import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
 import { collect, renewInLongTurns, type Renewal } from "../driver/relay.js";
+import { isTooNew } from "../driver/too-new.js";
 import { isRetryable, KeelsonError } from "../errors.js";
-import { refused } from "../failure.js";
+import { newFailure, refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
+import { Failure_Kind } from "../gen/api/runs_pb.js";
 import type { RenewResult } from "../gen/api/workers_pb.js";
 import { YoungMap } from "../young.js";
 import {
@@ -32,6 +34,13 @@ export function isGone({ code }: Refusal): boolean {
 /** Whether a request was not applied, for a reason that lies in the request itself. */
 export function isFinal({ code, outcomeUnknown }: Refusal): boolean {
   return !outcomeUnknown && !isRetryable(code) && code !== Code.TOO_OLD && code !== Code.UNAUTHENTICATED;
+}
+
+/** The exit of a run whose code uses something that the cluster does not have yet. */
+export function awaitingUpgrade({ message }: Refusal): Exit {
+  return {
+    yield: { case: "blocked", value: newFailure(Failure_Kind.MISMATCH, `${message}; the run goes on once the cluster is upgraded`) },
+  };
 }
 
 /**
@@ -313,7 +322,8 @@ export class Lease {
         if ("yield" in exit) return refusal && isGone(refusal) ? undefined : this.#end(error);
         // An end that is refused becomes a failure. If that is refused too, or the outcome is unknown, the run is handed back.
         const recordable = refusal && isFinal(refusal) && !isGone(refusal) && first;
-        exit = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
+        if (refusal && isTooNew(refusal)) exit = awaitingUpgrade(refusal);
+        else exit = recordable ? { finish: { case: "failure", value: refused(refusal) } } : HAND_BACK;
       }
     }
   }

@@ -1,12 +1,17 @@
 import { Bell, sleep } from "../async.js";
 import { cut, spanOf } from "../driver/spans.js";
-import { codeOf, giveUp, messageOf } from "../errors.js";
+import { isTooNew } from "../driver/too-new.js";
+import { codeOf, giveUp, KeelsonError, messageOf } from "../errors.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { RENEW_EVERY_MS, type Config } from "./config.js";
 import { Lease } from "./lease.js";
 
-/** No new lease will be given after one of these. */
-const FATAL: (Code | undefined)[] = [Code.INVALID, Code.TOO_LARGE, Code.DENIED];
+/** Whether no new lease will be given after this. */
+function isFatal(reason: unknown): boolean {
+  return (
+    reason instanceof KeelsonError && [Code.INVALID, Code.TOO_LARGE, Code.DENIED].includes(reason.refusal.code) && !isTooNew(reason.refusal)
+  );
+}
 
 /**
  * Keeps a lease on every partition that can have runs of the namespace, until `config.stopping` aborts, and resolves when all are
@@ -34,7 +39,7 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
       const reason = await holdLease(slot).catch((error: unknown) => error);
       if (stopping.aborted || reason === "split") continue;
       const { life } = driver.connection;
-      if (life.aborted || FATAL.includes(codeOf(reason))) return fail(life.aborted ? giveUp(life.reason, false) : reason);
+      if (life.aborted || isFatal(reason)) return fail(life.aborted ? giveUp(life.reason, false) : reason);
       logger.warn(
         `keelson: the lease on partition ${driver.owner(slot).id} has ended, and its runs will be claimed anew: ${messageOf(reason)}`,
       );

@@ -4,6 +4,7 @@ import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../dr
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
 import { conditionRoute, nameSlot, routeOf, routeSlot, siteOf } from "../driver/route.js";
+import { isTooNew } from "../driver/too-new.js";
 import type { Turn } from "../driver/turn.js";
 import { codeOf, type KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
@@ -27,7 +28,7 @@ import {
 } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
-import { isFinal, isGone, type Lease } from "./lease.js";
+import { awaitingUpgrade, isFinal, isGone, type Lease } from "./lease.js";
 
 /** Is more than an effect's record takes beside its name. */
 const RECORD_BYTES = 96;
@@ -475,6 +476,7 @@ export class Step {
         if (!outcome.tooEarly) return outcome;
       } catch (error) {
         const { refusal } = error as KeelsonError;
+        if (refusal && isTooNew(refusal)) return this.#run.leave(awaitingUpgrade(refusal));
         return refusal && isFinal(refusal) ? create(StepOutcomeSchema, { refusal }) : this.#run.leave(HAND_BACK);
       }
     }
