@@ -9,9 +9,10 @@ import (
 
 // files reads one table's rows from Pebble. Nothing changes there between flushes, so its iterators
 // last until the next Finish, and keep their files open and their blocks decoded. There are two
-// because the body of a scan may get.
+// because the body of a scan may get. While the FileCache is crowded, each lasts for one read.
 type files struct {
 	db             *pebble.DB
+	cache          *FileCache
 	timer          *readTimer
 	start, end     []byte
 	points, ranges *pebble.Iterator
@@ -19,6 +20,8 @@ type files struct {
 	// If the last scan was stopped at a row, ranges is still there, and it is the first from emptySince on.
 	stopped    bool
 	emptySince []byte
+	// pastSteps are those of the iterators that scans have closed.
+	pastSteps int
 }
 
 // readTimer adds up the time that a store's loop spends in Pebble. No answer depends on it.
@@ -70,6 +73,7 @@ func (f *files) get(key []byte) ([]byte, bool) {
 	if f.points == nil {
 		f.points = f.open(nil)
 	}
+	defer f.endGet()
 	if !f.points.SeekPrefixGE(key) {
 		must(f.points.Error())
 		return nil, false
@@ -85,6 +89,7 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 	if f.ranges == nil {
 		f.ranges = f.open(f.budget.step)
 	}
+	defer f.endScan()
 	it, b := f.ranges, &f.budget
 	b.limit = append(b.limit[:0], to...)
 	for at := f.seek(from); at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
@@ -105,6 +110,21 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 	return true
 }
 
+func (f *files) endGet() {
+	if f.cache.crowded() {
+		_ = f.points.Close() // only repeats the error of the read
+		f.points = nil
+	}
+}
+
+func (f *files) endScan() {
+	if f.cache.crowded() {
+		f.pastSteps = f.steps()
+		_ = f.ranges.Close() // only repeats the error of the read
+		f.ranges, f.stopped = nil, false
+	}
+}
+
 // seek costs a search in each of up to maxDepth files, unless the scan goes on where the last was
 // stopped. That of an agenda does so in every entry.
 func (f *files) seek(from []byte) pebble.IterValidityState {
@@ -119,9 +139,9 @@ func (f *files) seek(from []byte) pebble.IterValidityState {
 // steps counts the rows that scans have stepped over, including deleted rows and old versions.
 func (f *files) steps() int {
 	if f.ranges == nil {
-		return 0
+		return f.pastSteps
 	}
-	return f.ranges.Stats().ForwardStepCount[pebble.InternalIterCall]
+	return f.pastSteps + f.ranges.Stats().ForwardStepCount[pebble.InternalIterCall]
 }
 
 // takeIterators appends the iterators to open, for the caller to close. The next read opens new ones.

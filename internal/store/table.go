@@ -1,10 +1,6 @@
 package store
 
-import (
-	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
-)
+import "bytes"
 
 // longWalk is how many deleted rows a scan must step over in a row for the gap to be worth keeping.
 const longWalk = 8
@@ -38,8 +34,11 @@ type table struct {
 	emptySince []byte // the scan has found no row of the base from here on
 }
 
-func newTable(db *pebble.DB, timer *readTimer, id int) *table {
-	return &table{active: new(layer), frozen: new(layer), files: files{db: db, timer: timer, start: tableStart(id), end: tableStart(id + 1)}}
+func newTable(d *disk, timer *readTimer, id int) *table {
+	return &table{
+		active: new(layer), frozen: new(layer),
+		files: files{db: d.db, cache: d.fileCache, timer: timer, start: tableStart(id), end: tableStart(id + 1)},
+	}
 }
 
 // restore undoes a write, which may uncover a row of the base.

@@ -58,6 +58,9 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 		MaxManifestFileSize:       4 << 20, // every checkpoint copies it
 	}
 	o.DisableAutomaticCompactions, o.DisableTableStats = opts.Repeatable, opts.Repeatable
+	if opts.FileCache != nil {
+		o.FileCache = opts.FileCache.readers
+	}
 	for i := range o.TargetFileSizes {
 		o.TargetFileSizes[i] = fileBytes
 	}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keelson.dev/keelson/internal/node/resources"
 )
 
 const (
@@ -63,7 +65,7 @@ type Lobby struct {
 // New makes a lobby, which tells onEvict each time that it has made room.
 func New(life context.Context, budget int64, onEvict func(guests int)) *Lobby {
 	// Connections may use only half of the process's file descriptors, since the disk needs some too.
-	fee := max(connectionBytes, 2*budget/openFiles())
+	fee := max(connectionBytes, 2*budget/resources.OpenFiles())
 	return &Lobby{
 		budget: budget, pool: budget / 3, fee: fee, onEvict: onEvict, began: time.Now(), life: life,
 		guests: map[*Guest]struct{}{}, tenants: map[string]*tenant{}, queued: map[*tenant]struct{}{},

@@ -25,6 +25,7 @@ import (
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/scrub"
 	"keelson.dev/keelson/internal/store"
@@ -101,6 +102,7 @@ type Set struct {
 	cfg        Config
 	blockCache *pebble.Cache
 	rowCache   *store.RowCache
+	fileCache  *store.FileCache
 	waiting    hosting.WaitingBudget
 	scrubPace  scrub.Pace
 
@@ -123,6 +125,8 @@ func New(cfg Config) *Set {
 		cfg: cfg, blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
 		recalled: map[uint32]bool{},
+		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
+		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8),
 	}
 }
 
@@ -173,6 +177,7 @@ func (s *Set) Close() {
 		s.stop(id)
 	}
 	s.blockCache.Unref()
+	s.fileCache.Close()
 }
 
 // inTurn runs do, unless ctx ends first. A replica that asks for a turn must give its own context,
@@ -240,7 +245,7 @@ func (s *Set) stop(partition uint32) {
 func (s *Set) configure(partition uint32) replica.Config {
 	cfg := replica.Config{
 		Group: partition, Node: s.cfg.Node, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(partition), Logger: s.cfg.Logger,
-		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, Logger: s.cfg.Logger.With("partition", partition)},
+		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, FileCache: s.fileCache, Logger: s.cfg.Logger.With("partition", partition)},
 
 		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },
 		HoldsNothing:  s.cfg.HoldsNothing,

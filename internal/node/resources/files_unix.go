@@ -1,14 +1,14 @@
 //go:build unix
 
-package lobby
+package resources
 
 import (
 	"math"
 	"syscall"
 )
 
-// openFiles is how many files the process may have open.
-func openFiles() int64 {
+// OpenFiles is how many files the process may have open.
+func OpenFiles() int64 {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxInt32

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxCachedFiles bounds the memory of their readers, where a process may open any number.
+	maxCachedFiles = 1 << 15
+	// filesPerShard keeps a shard large enough for all files of a compaction. Each has a goroutine.
+	filesPerShard = 2048
+)
+
+// FileCache bounds the files that stores keep open for reading, all together.
+//
+// Pebble's own cache cannot do that alone. A file that it evicts stays open for as long as an iterator uses it, and
+// a store keeps its iterators from one flush to the next. So this also counts the files that are really open, and
+// while those are too many, a read closes its iterator.
+type FileCache struct {
+	readers *pebble.FileCache
+	open    atomic.Int64
+	// maxPinned is the count of open files from which no iterator is kept.
+	maxPinned int64
+}
+
+// NewFileCache gives a third of the files to Pebble's cache, and the rest to iterators. The reads and compactions
+// that are under way may open some more.
+func NewFileCache(files int64) *FileCache {
+	cached := min(max(files/3, 1), maxCachedFiles)
+	return &FileCache{readers: pebble.NewFileCache(int(max(cached/filesPerShard, 1)), int(cached)), maxPinned: 2 * cached}
+}
+
+// Close lets the cache end with the last store that uses it. No store may be opened with it afterwards.
+func (c *FileCache) Close() { c.readers.Unref() }
+
+// crowded is never true of a nil cache.
+func (c *FileCache) crowded() bool { return c != nil && c.open.Load() > c.maxPinned }
+
+// counting has the cache count the files that are opened for reading through fs.
+func (c *FileCache) counting(fs vfs.FS) vfs.FS {
+	if c == nil {
+		return fs
+	}
+	return countingFS{fs, &c.open}
+}
+
+type countingFS struct {
+	vfs.FS
+	open *atomic.Int64
+}
+
+func (fs countingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, opts...)
+	if err != nil {
+		return nil, err
+	}
+	fs.open.Add(1)
+	return &countedFile{File: f, open: fs.open}, nil
+}
+
+type countedFile struct {
+	vfs.File
+	open   *atomic.Int64
+	closed atomic.Bool
+}
+
+func (f *countedFile) Close() error {
+	if !f.closed.Swap(true) {
+		f.open.Add(-1)
+	}
+	return f.File.Close()
+}
