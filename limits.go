@@ -10,23 +10,24 @@ import (
 
 // Limit bounds the work of a queue or a workflow across the whole cluster. Work that it holds back
 // waits, and takes turns by its FairnessKey. A job or run must pass both the limit of its key and
-// the one for all keys together.
+// the one for all keys together. A field that is zero is not set.
 type Limit struct {
 	// Key makes it the limit of one fairness key. EachKey makes it that of every key that has none of
 	// its own, each counted for itself. With neither, it is for all work together.
 	Key     string
 	EachKey bool
 	// Concurrency is how many jobs may be leased, or runs may have begun and not ended, at once. A job
-	// that becomes a run counts until that run ends. 0 is any number.
+	// that becomes a run counts until that run ends.
 	Concurrency int
-	// Rate is how many may be leased, or may begin, in a second. 0 is any number.
+	// Rate is how many may be leased, or may begin, in a second.
 	Rate float64
 	// Burst is how many may go at once in spite of Rate. The default is one, plus what Rate allows in 100 ms.
 	Burst int
 }
 
-// SetLimit replaces the queue's limit with the same Key and EachKey, or with neither Concurrency nor Rate
-// removes it. It returns once that holds everywhere, also for the jobs that were already waiting.
+// SetLimit sets the bounds that are not zero in the queue's limit with the same Key and EachKey, and leaves its
+// others as they are. It needs a Concurrency or a Rate: [Queue.RemoveLimit] removes them. It returns once the
+// change holds everywhere, also for the jobs that were already waiting.
 func (q Queue[T]) SetLimit(ctx context.Context, c *Client, limit Limit) error {
 	return c.setLimit(ctx, LimitInfo{Queue: q.name, Limit: limit})
 }
@@ -40,10 +41,48 @@ func (c *Client) setLimit(ctx context.Context, l LimitInfo) error {
 	if err := cmp.Or(checkOutsideTx(ctx), checkCount("Concurrency", l.Concurrency), checkCount("Burst", l.Burst)); err != nil {
 		return err
 	}
-	return publicError(c.driver.SetLimit(ctx, c.namespace, &api.Limit{
+	if l.Concurrency == 0 && l.Rate == 0 {
+		return invalidf("a limit needs a Concurrency or a Rate above 0: to remove one, use RemoveLimit")
+	}
+	return publicError(c.driver.SetLimit(ctx, c.namespace, &api.LimitChange{
 		Scope:       &api.LimitScope{Queue: l.Queue, Workflow: l.Workflow, Key: l.Key, EachKey: l.EachKey},
-		Concurrency: uint32(l.Concurrency), Rate: l.Rate, Burst: uint32(l.Burst),
+		Concurrency: unlessZero(uint32(l.Concurrency)), Rate: unlessZero(l.Rate), Burst: unlessZero(uint32(l.Burst)),
 	}))
+}
+
+func unlessZero[T uint32 | uint64 | int64 | float64](bound T) *T {
+	if bound == 0 {
+		return nil
+	}
+	return &bound
+}
+
+// RemoveLimitOptions choose a limit, and which of its bounds go. The zero value is all of the limit for all work together.
+type RemoveLimitOptions struct {
+	// Key and EachKey are those of the [Limit].
+	Key     string
+	EachKey bool
+	// Concurrency or Rate removes that bound, and leaves the other. A Burst goes with its Rate.
+	Concurrency, Rate bool
+}
+
+// RemoveLimit removes a limit of the queue, or one of its bounds, if that is there. It returns once the change holds everywhere.
+func (q Queue[T]) RemoveLimit(ctx context.Context, c *Client, options ...RemoveLimitOptions) error {
+	return c.removeLimit(ctx, &api.LimitScope{Queue: q.name}, options)
+}
+
+// RemoveLimit is [Queue.RemoveLimit] for a limit of the workflow.
+func (wf Workflow[In, Out]) RemoveLimit(ctx context.Context, c *Client, options ...RemoveLimitOptions) error {
+	return c.removeLimit(ctx, &api.LimitScope{Workflow: wf.name}, options)
+}
+
+func (c *Client) removeLimit(ctx context.Context, scope *api.LimitScope, options []RemoveLimitOptions) error {
+	opts, err := optionsOf(options)
+	if err := cmp.Or(checkOutsideTx(ctx), err); err != nil {
+		return err
+	}
+	scope.Key, scope.EachKey = opts.Key, opts.EachKey
+	return publicError(c.cluster().RemoveLimit(ctx, c.namespace, &api.LimitRemoval{Scope: scope, Concurrency: opts.Concurrency, Rate: opts.Rate}))
 }
 
 // LimitInfo is a limit, and the queue or else the workflow that it is for.

@@ -48,7 +48,7 @@ func TestALimitOfOneHoldsAcrossPartitionsAndForJobsThatWereThereBefore(t *testin
 		f.awaitUsage(keelson.LimitUsage{LimitInfo: one, Active: 1, Held: left - 1, AtConcurrency: true})
 		f.ok(job.Ack(f.ctx, f.client))
 	}
-	f.ok(chores.SetLimit(f.ctx, f.client, keelson.Limit{}))
+	f.ok(chores.RemoveLimit(f.ctx, f.client))
 	f.awaitCounts(keelson.QueueInfo{Leased: jobs - 3})
 	f.fails(chores.SetLimit(f.ctx, f.client, keelson.Limit{Rate: -1}), keelson.ErrInvalid)
 }

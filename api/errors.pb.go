@@ -156,6 +156,8 @@ type Error struct {
 	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Only over gRPC, whose errors travel in headers: the value of current is over 1 KiB, and has been left out. Get the key for it.
 	ValueOmitted bool `protobuf:"varint,41,opt,name=value_omitted,json=valueOmitted,proto3" json:"value_omitted,omitempty"`
+	// UNAVAILABLE: the partition serves, but a key has expired by one node's clock and not by another's. No other link would do better.
+	ClocksDisagree bool `protobuf:"varint,50,opt,name=clocks_disagree,json=clocksDisagree,proto3" json:"clocks_disagree,omitempty"`
 	// INVALID: the command uses something of this format, to which the cluster has not been raised as far as the leader knows.
 	NeedsFormat   uint32 `protobuf:"varint,60,opt,name=needs_format,json=needsFormat,proto3" json:"needs_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -248,6 +250,13 @@ func (x *Error) GetValueOmitted() bool {
 	return false
 }
 
+func (x *Error) GetClocksDisagree() bool {
+	if x != nil {
+		return x.ClocksDisagree
+	}
+	return false
+}
+
 func (x *Error) GetNeedsFormat() uint32 {
 	if x != nil {
 		return x.NeedsFormat
@@ -260,7 +269,7 @@ var File_api_errors_proto protoreflect.FileDescriptor
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xaf\x02\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\xd8\x02\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -269,7 +278,8 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x17\n" +
 	"\atime_ms\x18\x06 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\x12#\n" +
-	"\rvalue_omitted\x18) \x01(\bR\fvalueOmitted\x12!\n" +
+	"\rvalue_omitted\x18) \x01(\bR\fvalueOmitted\x12'\n" +
+	"\x0fclocks_disagree\x182 \x01(\bR\x0eclocksDisagree\x12!\n" +
 	"\fneeds_format\x18< \x01(\rR\vneedsFormat*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +

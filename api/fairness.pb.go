@@ -68,7 +68,7 @@ func (x Usage_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Usage_Cause.Descriptor instead.
 func (Usage_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_fairness_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // LimitScope is the work that a limit is about: that of one queue or one workflow, in all partitions.
@@ -143,8 +143,9 @@ func (x *LimitScope) GetEachKey() bool {
 	return false
 }
 
-// Limit replaces any of the same scope, and with neither concurrency nor rate it removes that.
-// docs/fairness.md says what it guarantees.
+// Limit bounds the work of a scope. docs/fairness.md says what it guarantees.
+//
+// As an effect, it replaces any of the same scope, apart from the bounds that it keeps. A limit that is left with no bound is removed.
 type Limit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Scope *LimitScope            `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
@@ -153,9 +154,13 @@ type Limit struct {
 	// How many may be leased, or may begin, in a second. 0 is any number.
 	Rate float64 `protobuf:"fixed64,3,opt,name=rate,proto3" json:"rate,omitempty"`
 	// How many may go at once in spite of the rate. 0 means one, plus what the rate allows in 100 ms.
-	Burst         uint32 `protobuf:"varint,4,opt,name=burst,proto3" json:"burst,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Burst uint32 `protobuf:"varint,4,opt,name=burst,proto3" json:"burst,omitempty"`
+	// Only in an effect: the bound stays as it is.
+	KeepConcurrency bool `protobuf:"varint,5,opt,name=keep_concurrency,json=keepConcurrency,proto3" json:"keep_concurrency,omitempty"`
+	KeepRate        bool `protobuf:"varint,6,opt,name=keep_rate,json=keepRate,proto3" json:"keep_rate,omitempty"`
+	KeepBurst       bool `protobuf:"varint,7,opt,name=keep_burst,json=keepBurst,proto3" json:"keep_burst,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Limit) Reset() {
@@ -216,6 +221,161 @@ func (x *Limit) GetBurst() uint32 {
 	return 0
 }
 
+func (x *Limit) GetKeepConcurrency() bool {
+	if x != nil {
+		return x.KeepConcurrency
+	}
+	return false
+}
+
+func (x *Limit) GetKeepRate() bool {
+	if x != nil {
+		return x.KeepRate
+	}
+	return false
+}
+
+func (x *Limit) GetKeepBurst() bool {
+	if x != nil {
+		return x.KeepBurst
+	}
+	return false
+}
+
+// LimitChange sets the bounds that it has, and leaves the others as they are. With none at all, it removes the limit.
+type LimitChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scope *LimitScope            `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	// How many jobs may be leased, or runs may have begun and not ended, at once. It must be above 0.
+	Concurrency *uint32 `protobuf:"varint,2,opt,name=concurrency,proto3,oneof" json:"concurrency,omitempty"`
+	// How many may be leased, or may begin, in a second. It must be above 0.
+	Rate *float64 `protobuf:"fixed64,3,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
+	// Only with a rate: how many may go at once in spite of it. 0 means one, plus what the rate allows in 100 ms.
+	Burst         *uint32 `protobuf:"varint,4,opt,name=burst,proto3,oneof" json:"burst,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitChange) Reset() {
+	*x = LimitChange{}
+	mi := &file_api_fairness_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitChange) ProtoMessage() {}
+
+func (x *LimitChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairness_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitChange.ProtoReflect.Descriptor instead.
+func (*LimitChange) Descriptor() ([]byte, []int) {
+	return file_api_fairness_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LimitChange) GetScope() *LimitScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *LimitChange) GetConcurrency() uint32 {
+	if x != nil && x.Concurrency != nil {
+		return *x.Concurrency
+	}
+	return 0
+}
+
+func (x *LimitChange) GetRate() float64 {
+	if x != nil && x.Rate != nil {
+		return *x.Rate
+	}
+	return 0
+}
+
+func (x *LimitChange) GetBurst() uint32 {
+	if x != nil && x.Burst != nil {
+		return *x.Burst
+	}
+	return 0
+}
+
+// LimitRemoval removes the bounds that it names, or with none the whole limit.
+type LimitRemoval struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Scope       *LimitScope            `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Concurrency bool                   `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
+	// The burst goes with it.
+	Rate          bool `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LimitRemoval) Reset() {
+	*x = LimitRemoval{}
+	mi := &file_api_fairness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LimitRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LimitRemoval) ProtoMessage() {}
+
+func (x *LimitRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fairness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LimitRemoval.ProtoReflect.Descriptor instead.
+func (*LimitRemoval) Descriptor() ([]byte, []int) {
+	return file_api_fairness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LimitRemoval) GetScope() *LimitScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+func (x *LimitRemoval) GetConcurrency() bool {
+	if x != nil {
+		return x.Concurrency
+	}
+	return false
+}
+
+func (x *LimitRemoval) GetRate() bool {
+	if x != nil {
+		return x.Rate
+	}
+	return false
+}
+
 type SetLimitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each change to the namespace's limits. See ListLimits.min_version.
@@ -226,7 +386,7 @@ type SetLimitResult struct {
 
 func (x *SetLimitResult) Reset() {
 	*x = SetLimitResult{}
-	mi := &file_api_fairness_proto_msgTypes[2]
+	mi := &file_api_fairness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +398,7 @@ func (x *SetLimitResult) String() string {
 func (*SetLimitResult) ProtoMessage() {}
 
 func (x *SetLimitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairness_proto_msgTypes[2]
+	mi := &file_api_fairness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +411,7 @@ func (x *SetLimitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimitResult.ProtoReflect.Descriptor instead.
 func (*SetLimitResult) Descriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{2}
+	return file_api_fairness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetLimitResult) GetVersion() uint64 {
@@ -278,7 +438,7 @@ type ListLimits struct {
 
 func (x *ListLimits) Reset() {
 	*x = ListLimits{}
-	mi := &file_api_fairness_proto_msgTypes[3]
+	mi := &file_api_fairness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +450,7 @@ func (x *ListLimits) String() string {
 func (*ListLimits) ProtoMessage() {}
 
 func (x *ListLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairness_proto_msgTypes[3]
+	mi := &file_api_fairness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +463,7 @@ func (x *ListLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimits.ProtoReflect.Descriptor instead.
 func (*ListLimits) Descriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{3}
+	return file_api_fairness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListLimits) GetAfter() *LimitScope {
@@ -338,7 +498,7 @@ type ListLimitsResult struct {
 
 func (x *ListLimitsResult) Reset() {
 	*x = ListLimitsResult{}
-	mi := &file_api_fairness_proto_msgTypes[4]
+	mi := &file_api_fairness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +510,7 @@ func (x *ListLimitsResult) String() string {
 func (*ListLimitsResult) ProtoMessage() {}
 
 func (x *ListLimitsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairness_proto_msgTypes[4]
+	mi := &file_api_fairness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +523,7 @@ func (x *ListLimitsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLimitsResult.ProtoReflect.Descriptor instead.
 func (*ListLimitsResult) Descriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{4}
+	return file_api_fairness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListLimitsResult) GetLimits() []*Limit {
@@ -404,7 +564,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_api_fairness_proto_msgTypes[5]
+	mi := &file_api_fairness_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +576,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairness_proto_msgTypes[5]
+	mi := &file_api_fairness_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +589,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{5}
+	return file_api_fairness_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListUsage) GetQueue() string {
@@ -479,7 +639,7 @@ type ListUsageResult struct {
 
 func (x *ListUsageResult) Reset() {
 	*x = ListUsageResult{}
-	mi := &file_api_fairness_proto_msgTypes[6]
+	mi := &file_api_fairness_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +651,7 @@ func (x *ListUsageResult) String() string {
 func (*ListUsageResult) ProtoMessage() {}
 
 func (x *ListUsageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairness_proto_msgTypes[6]
+	mi := &file_api_fairness_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +664,7 @@ func (x *ListUsageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsageResult.ProtoReflect.Descriptor instead.
 func (*ListUsageResult) Descriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{6}
+	return file_api_fairness_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListUsageResult) GetUsages() []*Usage {
@@ -544,7 +704,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_fairness_proto_msgTypes[7]
+	mi := &file_api_fairness_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +716,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fairness_proto_msgTypes[7]
+	mi := &file_api_fairness_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +729,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_fairness_proto_rawDescGZIP(), []int{7}
+	return file_api_fairness_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Usage) GetLimit() *Limit {
@@ -611,12 +771,28 @@ const file_api_fairness_proto_rawDesc = "" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
-	"\beach_key\x18\x04 \x01(\bR\aeachKey\"\x81\x01\n" +
+	"\beach_key\x18\x04 \x01(\bR\aeachKey\"\xe8\x01\n" +
 	"\x05Limit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x01R\x04rate\x12\x14\n" +
-	"\x05burst\x18\x04 \x01(\rR\x05burst\"*\n" +
+	"\x05burst\x18\x04 \x01(\rR\x05burst\x12)\n" +
+	"\x10keep_concurrency\x18\x05 \x01(\bR\x0fkeepConcurrency\x12\x1b\n" +
+	"\tkeep_rate\x18\x06 \x01(\bR\bkeepRate\x12\x1d\n" +
+	"\n" +
+	"keep_burst\x18\a \x01(\bR\tkeepBurst\"\xb9\x01\n" +
+	"\vLimitChange\x12,\n" +
+	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12%\n" +
+	"\vconcurrency\x18\x02 \x01(\rH\x00R\vconcurrency\x88\x01\x01\x12\x17\n" +
+	"\x04rate\x18\x03 \x01(\x01H\x01R\x04rate\x88\x01\x01\x12\x19\n" +
+	"\x05burst\x18\x04 \x01(\rH\x02R\x05burst\x88\x01\x01B\x0e\n" +
+	"\f_concurrencyB\a\n" +
+	"\x05_rateB\b\n" +
+	"\x06_burst\"r\n" +
+	"\fLimitRemoval\x12,\n" +
+	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12 \n" +
+	"\vconcurrency\x18\x02 \x01(\bR\vconcurrency\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\bR\x04rate\"*\n" +
 	"\x0eSetLimitResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"q\n" +
 	"\n" +
@@ -663,32 +839,36 @@ func file_api_fairness_proto_rawDescGZIP() []byte {
 }
 
 var file_api_fairness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_fairness_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_fairness_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_fairness_proto_goTypes = []any{
 	(Usage_Cause)(0),         // 0: keelson.v1.Usage.Cause
 	(*LimitScope)(nil),       // 1: keelson.v1.LimitScope
 	(*Limit)(nil),            // 2: keelson.v1.Limit
-	(*SetLimitResult)(nil),   // 3: keelson.v1.SetLimitResult
-	(*ListLimits)(nil),       // 4: keelson.v1.ListLimits
-	(*ListLimitsResult)(nil), // 5: keelson.v1.ListLimitsResult
-	(*ListUsage)(nil),        // 6: keelson.v1.ListUsage
-	(*ListUsageResult)(nil),  // 7: keelson.v1.ListUsageResult
-	(*Usage)(nil),            // 8: keelson.v1.Usage
+	(*LimitChange)(nil),      // 3: keelson.v1.LimitChange
+	(*LimitRemoval)(nil),     // 4: keelson.v1.LimitRemoval
+	(*SetLimitResult)(nil),   // 5: keelson.v1.SetLimitResult
+	(*ListLimits)(nil),       // 6: keelson.v1.ListLimits
+	(*ListLimitsResult)(nil), // 7: keelson.v1.ListLimitsResult
+	(*ListUsage)(nil),        // 8: keelson.v1.ListUsage
+	(*ListUsageResult)(nil),  // 9: keelson.v1.ListUsageResult
+	(*Usage)(nil),            // 10: keelson.v1.Usage
 }
 var file_api_fairness_proto_depIdxs = []int32{
-	1, // 0: keelson.v1.Limit.scope:type_name -> keelson.v1.LimitScope
-	1, // 1: keelson.v1.ListLimits.after:type_name -> keelson.v1.LimitScope
-	2, // 2: keelson.v1.ListLimitsResult.limits:type_name -> keelson.v1.Limit
-	1, // 3: keelson.v1.ListUsage.after:type_name -> keelson.v1.LimitScope
-	8, // 4: keelson.v1.ListUsageResult.usages:type_name -> keelson.v1.Usage
-	1, // 5: keelson.v1.ListUsageResult.after:type_name -> keelson.v1.LimitScope
-	2, // 6: keelson.v1.Usage.limit:type_name -> keelson.v1.Limit
-	0, // 7: keelson.v1.Usage.cause:type_name -> keelson.v1.Usage.Cause
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: keelson.v1.Limit.scope:type_name -> keelson.v1.LimitScope
+	1,  // 1: keelson.v1.LimitChange.scope:type_name -> keelson.v1.LimitScope
+	1,  // 2: keelson.v1.LimitRemoval.scope:type_name -> keelson.v1.LimitScope
+	1,  // 3: keelson.v1.ListLimits.after:type_name -> keelson.v1.LimitScope
+	2,  // 4: keelson.v1.ListLimitsResult.limits:type_name -> keelson.v1.Limit
+	1,  // 5: keelson.v1.ListUsage.after:type_name -> keelson.v1.LimitScope
+	10, // 6: keelson.v1.ListUsageResult.usages:type_name -> keelson.v1.Usage
+	1,  // 7: keelson.v1.ListUsageResult.after:type_name -> keelson.v1.LimitScope
+	2,  // 8: keelson.v1.Usage.limit:type_name -> keelson.v1.Limit
+	0,  // 9: keelson.v1.Usage.cause:type_name -> keelson.v1.Usage.Cause
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_fairness_proto_init() }
@@ -696,13 +876,14 @@ func file_api_fairness_proto_init() {
 	if File_api_fairness_proto != nil {
 		return
 	}
+	file_api_fairness_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fairness_proto_rawDesc), len(file_api_fairness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

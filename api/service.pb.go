@@ -625,7 +625,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\x03Add\x12\x0f.keelson.v1.Add\x1a\x15.keelson.v1.AddResult\x120\n" +
 	"\x04Scan\x12\x10.keelson.v1.Scan\x1a\x16.keelson.v1.ScanResult\x12;\n" +
 	"\x04Poll\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse\x12>\n" +
-	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x012\xb0\x04\n" +
+	"\x05Watch\x12\x18.keelson.v1.WatchRequest\x1a\x19.keelson.v1.WatchResponse0\x012\xb9\x04\n" +
 	"\aStreams\x126\n" +
 	"\x06Append\x12\x12.keelson.v1.Append\x1a\x18.keelson.v1.AppendResult\x127\n" +
 	"\x04Read\x12\x17.keelson.v1.ReadRequest\x1a\x16.keelson.v1.ReadResult\x12;\n" +
@@ -633,8 +633,8 @@ const file_api_service_proto_rawDesc = "" +
 	"\bDescribe\x12\x1a.keelson.v1.DescribeStream\x1a\x16.keelson.v1.StreamInfo\x12>\n" +
 	"\x04List\x12\x17.keelson.v1.ListStreams\x1a\x1d.keelson.v1.ListStreamsResult\x12B\n" +
 	"\n" +
-	"ListGroups\x12\x16.keelson.v1.ListGroups\x1a\x1c.keelson.v1.ListGroupsResult\x12/\n" +
-	"\x06Retain\x12\x12.keelson.v1.Retain\x1a\x11.keelson.v1.Empty\x12?\n" +
+	"ListGroups\x12\x16.keelson.v1.ListGroups\x1a\x1c.keelson.v1.ListGroupsResult\x128\n" +
+	"\x06Retain\x12\x1b.keelson.v1.RetentionChange\x1a\x11.keelson.v1.Empty\x12?\n" +
 	"\tSyncGroup\x12\x15.keelson.v1.SyncGroup\x1a\x1b.keelson.v1.SyncGroupResult\x12A\n" +
 	"\rDescribeGroup\x12\x19.keelson.v1.DescribeGroup\x1a\x15.keelson.v1.GroupInfo2\xed\x04\n" +
 	"\x06Queues\x120\n" +
@@ -671,9 +671,10 @@ const file_api_service_proto_rawDesc = "" +
 	"\x06WhoAmI\x12\x11.keelson.v1.Empty\x1a\x12.keelson.v1.Rights\x127\n" +
 	"\x06Create\x12\x17.keelson.v1.CreateToken\x1a\x14.keelson.v1.NewToken\x120\n" +
 	"\x04List\x12\x11.keelson.v1.Empty\x1a\x15.keelson.v1.TokenList\x129\n" +
-	"\x06Revoke\x12\x17.keelson.v1.RevokeToken\x1a\x16.keelson.v1.Revocation2\xb0\x01\n" +
-	"\x06Limits\x12+\n" +
-	"\x03Set\x12\x11.keelson.v1.Limit\x1a\x11.keelson.v1.Empty\x12<\n" +
+	"\x06Revoke\x12\x17.keelson.v1.RevokeToken\x1a\x16.keelson.v1.Revocation2\xed\x01\n" +
+	"\x06Limits\x121\n" +
+	"\x03Set\x12\x17.keelson.v1.LimitChange\x1a\x11.keelson.v1.Empty\x125\n" +
+	"\x06Remove\x12\x18.keelson.v1.LimitRemoval\x1a\x11.keelson.v1.Empty\x12<\n" +
 	"\x04List\x12\x16.keelson.v1.ListLimits\x1a\x1c.keelson.v1.ListLimitsResult\x12;\n" +
 	"\x05Usage\x12\x15.keelson.v1.ListUsage\x1a\x1b.keelson.v1.ListUsageResultB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
@@ -712,7 +713,7 @@ var file_api_service_proto_goTypes = []any{
 	(*DescribeStream)(nil),      // 18: keelson.v1.DescribeStream
 	(*ListStreams)(nil),         // 19: keelson.v1.ListStreams
 	(*ListGroups)(nil),          // 20: keelson.v1.ListGroups
-	(*Retain)(nil),              // 21: keelson.v1.Retain
+	(*RetentionChange)(nil),     // 21: keelson.v1.RetentionChange
 	(*SyncGroup)(nil),           // 22: keelson.v1.SyncGroup
 	(*DescribeGroup)(nil),       // 23: keelson.v1.DescribeGroup
 	(*Push)(nil),                // 24: keelson.v1.Push
@@ -737,41 +738,42 @@ var file_api_service_proto_goTypes = []any{
 	(*Empty)(nil),               // 43: keelson.v1.Empty
 	(*CreateToken)(nil),         // 44: keelson.v1.CreateToken
 	(*RevokeToken)(nil),         // 45: keelson.v1.RevokeToken
-	(*Limit)(nil),               // 46: keelson.v1.Limit
-	(*ListLimits)(nil),          // 47: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 48: keelson.v1.ListUsage
-	(*KeyValue)(nil),            // 49: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 50: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 51: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 52: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 53: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 54: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 55: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 56: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 57: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 58: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 59: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 60: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 61: keelson.v1.PushResult
-	(*PopResult)(nil),           // 62: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 63: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 64: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 65: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 66: keelson.v1.ListLeasedResult
-	(*RedriveResult)(nil),       // 67: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 68: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 69: keelson.v1.SignalResult
-	(*RunInfo)(nil),             // 70: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 71: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 72: keelson.v1.ListRunsResult
-	(*CountRunsResult)(nil),     // 73: keelson.v1.CountRunsResult
-	(*ListSchedulesResult)(nil), // 74: keelson.v1.ListSchedulesResult
-	(*Rights)(nil),              // 75: keelson.v1.Rights
-	(*NewToken)(nil),            // 76: keelson.v1.NewToken
-	(*TokenList)(nil),           // 77: keelson.v1.TokenList
-	(*Revocation)(nil),          // 78: keelson.v1.Revocation
-	(*ListLimitsResult)(nil),    // 79: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 80: keelson.v1.ListUsageResult
+	(*LimitChange)(nil),         // 46: keelson.v1.LimitChange
+	(*LimitRemoval)(nil),        // 47: keelson.v1.LimitRemoval
+	(*ListLimits)(nil),          // 48: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 49: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 50: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 51: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 52: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 53: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 54: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 55: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 56: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 57: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 58: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 59: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 60: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 61: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 62: keelson.v1.PushResult
+	(*PopResult)(nil),           // 63: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 64: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 65: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 66: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 67: keelson.v1.ListLeasedResult
+	(*RedriveResult)(nil),       // 68: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 69: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 70: keelson.v1.SignalResult
+	(*RunInfo)(nil),             // 71: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 72: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 73: keelson.v1.ListRunsResult
+	(*CountRunsResult)(nil),     // 74: keelson.v1.CountRunsResult
+	(*ListSchedulesResult)(nil), // 75: keelson.v1.ListSchedulesResult
+	(*Rights)(nil),              // 76: keelson.v1.Rights
+	(*NewToken)(nil),            // 77: keelson.v1.NewToken
+	(*TokenList)(nil),           // 78: keelson.v1.TokenList
+	(*Revocation)(nil),          // 79: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 80: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 81: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
 	8,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
@@ -791,7 +793,7 @@ var file_api_service_proto_depIdxs = []int32{
 	18, // 14: keelson.v1.Streams.Describe:input_type -> keelson.v1.DescribeStream
 	19, // 15: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
 	20, // 16: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
-	21, // 17: keelson.v1.Streams.Retain:input_type -> keelson.v1.Retain
+	21, // 17: keelson.v1.Streams.Retain:input_type -> keelson.v1.RetentionChange
 	22, // 18: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
 	23, // 19: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
 	24, // 20: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
@@ -824,60 +826,62 @@ var file_api_service_proto_depIdxs = []int32{
 	44, // 47: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
 	43, // 48: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
 	45, // 49: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	46, // 50: keelson.v1.Limits.Set:input_type -> keelson.v1.Limit
-	47, // 51: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	48, // 52: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	49, // 53: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	50, // 54: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	51, // 55: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	52, // 56: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	53, // 57: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 58: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 59: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	54, // 60: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	55, // 61: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	55, // 62: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	56, // 63: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	57, // 64: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	58, // 65: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	43, // 66: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	59, // 67: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	60, // 68: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	61, // 69: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	62, // 70: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	43, // 71: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	43, // 72: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	43, // 73: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	63, // 74: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	64, // 75: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	65, // 76: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	66, // 77: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
-	67, // 78: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	43, // 79: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 80: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	68, // 81: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	69, // 82: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	70, // 83: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	70, // 84: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	71, // 85: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	72, // 86: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	73, // 87: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	43, // 88: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	43, // 89: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	43, // 90: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	43, // 91: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	43, // 92: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	43, // 93: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	74, // 94: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	75, // 95: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	76, // 96: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	77, // 97: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	78, // 98: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	43, // 99: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	79, // 100: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	80, // 101: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	53, // [53:102] is the sub-list for method output_type
-	4,  // [4:53] is the sub-list for method input_type
+	46, // 50: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
+	47, // 51: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
+	48, // 52: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	49, // 53: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	50, // 54: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	51, // 55: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	52, // 56: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	53, // 57: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	54, // 58: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 59: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 60: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	55, // 61: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	56, // 62: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	56, // 63: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	57, // 64: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	58, // 65: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	59, // 66: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	43, // 67: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	60, // 68: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	61, // 69: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	62, // 70: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	63, // 71: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	43, // 72: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	43, // 73: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	43, // 74: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	64, // 75: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	65, // 76: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	66, // 77: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	67, // 78: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	68, // 79: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	43, // 80: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 81: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	69, // 82: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	70, // 83: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	71, // 84: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	71, // 85: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	72, // 86: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	73, // 87: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	74, // 88: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	43, // 89: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	43, // 90: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	43, // 91: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	43, // 92: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	43, // 93: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	43, // 94: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	75, // 95: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	76, // 96: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	77, // 97: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	78, // 98: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	79, // 99: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	43, // 100: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	43, // 101: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
+	80, // 102: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	81, // 103: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	54, // [54:104] is the sub-list for method output_type
+	4,  // [4:54] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

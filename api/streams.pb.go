@@ -249,10 +249,13 @@ func (x *AppendResult) GetEnd() uint64 {
 
 // Retain sets how much of a stream is kept, in place of the cluster's default. 0 means no limit.
 type Retain struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	MaxAgeMs      int64                  `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	MaxBytes      uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Stream   string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	MaxAgeMs int64                  `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	MaxBytes uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The bound stays as an earlier Retain has set it.
+	KeepMaxAge    bool `protobuf:"varint,4,opt,name=keep_max_age,json=keepMaxAge,proto3" json:"keep_max_age,omitempty"`
+	KeepMaxBytes  bool `protobuf:"varint,5,opt,name=keep_max_bytes,json=keepMaxBytes,proto3" json:"keep_max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +311,82 @@ func (x *Retain) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *Retain) GetKeepMaxAge() bool {
+	if x != nil {
+		return x.KeepMaxAge
+	}
+	return false
+}
+
+func (x *Retain) GetKeepMaxBytes() bool {
+	if x != nil {
+		return x.KeepMaxBytes
+	}
+	return false
+}
+
+// RetentionChange sets how much of a stream is kept, in place of the cluster's default. A bound of 0 deletes nothing,
+// and one that is left out stays as it was set. With neither bound, the stream is kept whole.
+type RetentionChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	MaxAgeMs      *int64                 `protobuf:"varint,2,opt,name=max_age_ms,json=maxAgeMs,proto3,oneof" json:"max_age_ms,omitempty"`
+	MaxBytes      *uint64                `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionChange) Reset() {
+	*x = RetentionChange{}
+	mi := &file_api_streams_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionChange) ProtoMessage() {}
+
+func (x *RetentionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_streams_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionChange.ProtoReflect.Descriptor instead.
+func (*RetentionChange) Descriptor() ([]byte, []int) {
+	return file_api_streams_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RetentionChange) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *RetentionChange) GetMaxAgeMs() int64 {
+	if x != nil && x.MaxAgeMs != nil {
+		return *x.MaxAgeMs
+	}
+	return 0
+}
+
+func (x *RetentionChange) GetMaxBytes() uint64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
 // Read returns records in order. It can wait for the first. A page may end before its limit, and before the stream does.
 type Read struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +412,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_streams_proto_msgTypes[5]
+	mi := &file_api_streams_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +424,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[5]
+	mi := &file_api_streams_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +437,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{5}
+	return file_api_streams_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Read) GetStream() string {
@@ -447,7 +526,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_api_streams_proto_msgTypes[6]
+	mi := &file_api_streams_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +538,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[6]
+	mi := &file_api_streams_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +551,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{6}
+	return file_api_streams_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadResult) GetRecords() []*Record {
@@ -519,7 +598,7 @@ type DescribeStream struct {
 
 func (x *DescribeStream) Reset() {
 	*x = DescribeStream{}
-	mi := &file_api_streams_proto_msgTypes[7]
+	mi := &file_api_streams_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +610,7 @@ func (x *DescribeStream) String() string {
 func (*DescribeStream) ProtoMessage() {}
 
 func (x *DescribeStream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[7]
+	mi := &file_api_streams_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +623,7 @@ func (x *DescribeStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeStream.ProtoReflect.Descriptor instead.
 func (*DescribeStream) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{7}
+	return file_api_streams_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeStream) GetStream() string {
@@ -571,7 +650,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_api_streams_proto_msgTypes[8]
+	mi := &file_api_streams_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +662,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[8]
+	mi := &file_api_streams_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +675,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{8}
+	return file_api_streams_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamInfo) GetStream() string {
@@ -668,7 +747,7 @@ type ListStreams struct {
 
 func (x *ListStreams) Reset() {
 	*x = ListStreams{}
-	mi := &file_api_streams_proto_msgTypes[9]
+	mi := &file_api_streams_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +759,7 @@ func (x *ListStreams) String() string {
 func (*ListStreams) ProtoMessage() {}
 
 func (x *ListStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[9]
+	mi := &file_api_streams_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +772,7 @@ func (x *ListStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreams.ProtoReflect.Descriptor instead.
 func (*ListStreams) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{9}
+	return file_api_streams_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListStreams) GetPrefix() string {
@@ -729,7 +808,7 @@ type ListStreamsResult struct {
 
 func (x *ListStreamsResult) Reset() {
 	*x = ListStreamsResult{}
-	mi := &file_api_streams_proto_msgTypes[10]
+	mi := &file_api_streams_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +820,7 @@ func (x *ListStreamsResult) String() string {
 func (*ListStreamsResult) ProtoMessage() {}
 
 func (x *ListStreamsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[10]
+	mi := &file_api_streams_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +833,7 @@ func (x *ListStreamsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStreamsResult.ProtoReflect.Descriptor instead.
 func (*ListStreamsResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{10}
+	return file_api_streams_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListStreamsResult) GetStreams() []*StreamInfo {
@@ -796,7 +875,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_api_streams_proto_msgTypes[11]
+	mi := &file_api_streams_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +887,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[11]
+	mi := &file_api_streams_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +900,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{11}
+	return file_api_streams_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Position) GetStream() string {
@@ -885,7 +964,7 @@ type SyncGroup struct {
 
 func (x *SyncGroup) Reset() {
 	*x = SyncGroup{}
-	mi := &file_api_streams_proto_msgTypes[12]
+	mi := &file_api_streams_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +976,7 @@ func (x *SyncGroup) String() string {
 func (*SyncGroup) ProtoMessage() {}
 
 func (x *SyncGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[12]
+	mi := &file_api_streams_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +989,7 @@ func (x *SyncGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncGroup.ProtoReflect.Descriptor instead.
 func (*SyncGroup) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{12}
+	return file_api_streams_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SyncGroup) GetGroup() string {
@@ -979,7 +1058,7 @@ type SyncGroupResult struct {
 
 func (x *SyncGroupResult) Reset() {
 	*x = SyncGroupResult{}
-	mi := &file_api_streams_proto_msgTypes[13]
+	mi := &file_api_streams_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1070,7 @@ func (x *SyncGroupResult) String() string {
 func (*SyncGroupResult) ProtoMessage() {}
 
 func (x *SyncGroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[13]
+	mi := &file_api_streams_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1083,7 @@ func (x *SyncGroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncGroupResult.ProtoReflect.Descriptor instead.
 func (*SyncGroupResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{13}
+	return file_api_streams_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SyncGroupResult) GetAssigned() []*Position {
@@ -1023,7 +1102,7 @@ type DescribeGroup struct {
 
 func (x *DescribeGroup) Reset() {
 	*x = DescribeGroup{}
-	mi := &file_api_streams_proto_msgTypes[14]
+	mi := &file_api_streams_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1114,7 @@ func (x *DescribeGroup) String() string {
 func (*DescribeGroup) ProtoMessage() {}
 
 func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[14]
+	mi := &file_api_streams_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1127,7 @@ func (x *DescribeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeGroup.ProtoReflect.Descriptor instead.
 func (*DescribeGroup) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{14}
+	return file_api_streams_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DescribeGroup) GetGroup() string {
@@ -1069,7 +1148,7 @@ type GroupInfo struct {
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_api_streams_proto_msgTypes[15]
+	mi := &file_api_streams_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1160,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[15]
+	mi := &file_api_streams_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1173,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{15}
+	return file_api_streams_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupInfo) GetMembers() []string {
@@ -1133,7 +1212,7 @@ type ListGroups struct {
 
 func (x *ListGroups) Reset() {
 	*x = ListGroups{}
-	mi := &file_api_streams_proto_msgTypes[16]
+	mi := &file_api_streams_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1224,7 @@ func (x *ListGroups) String() string {
 func (*ListGroups) ProtoMessage() {}
 
 func (x *ListGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[16]
+	mi := &file_api_streams_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1237,7 @@ func (x *ListGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroups.ProtoReflect.Descriptor instead.
 func (*ListGroups) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{16}
+	return file_api_streams_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListGroups) GetPrefix() string {
@@ -1201,7 +1280,7 @@ type ListGroupsResult struct {
 
 func (x *ListGroupsResult) Reset() {
 	*x = ListGroupsResult{}
-	mi := &file_api_streams_proto_msgTypes[17]
+	mi := &file_api_streams_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1292,7 @@ func (x *ListGroupsResult) String() string {
 func (*ListGroupsResult) ProtoMessage() {}
 
 func (x *ListGroupsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[17]
+	mi := &file_api_streams_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1305,7 @@ func (x *ListGroupsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGroupsResult.ProtoReflect.Descriptor instead.
 func (*ListGroupsResult) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{17}
+	return file_api_streams_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListGroupsResult) GetGroups() []*GroupInfo {
@@ -1262,7 +1341,7 @@ type GroupInfo_Stream struct {
 
 func (x *GroupInfo_Stream) Reset() {
 	*x = GroupInfo_Stream{}
-	mi := &file_api_streams_proto_msgTypes[18]
+	mi := &file_api_streams_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1353,7 @@ func (x *GroupInfo_Stream) String() string {
 func (*GroupInfo_Stream) ProtoMessage() {}
 
 func (x *GroupInfo_Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_api_streams_proto_msgTypes[18]
+	mi := &file_api_streams_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1366,7 @@ func (x *GroupInfo_Stream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo_Stream.ProtoReflect.Descriptor instead.
 func (*GroupInfo_Stream) Descriptor() ([]byte, []int) {
-	return file_api_streams_proto_rawDescGZIP(), []int{15, 0}
+	return file_api_streams_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *GroupInfo_Stream) GetStream() string {
@@ -1338,12 +1417,23 @@ const file_api_streams_proto_rawDesc = "" +
 	"\a_if_end\"C\n" +
 	"\fAppendResult\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x04R\x03end\"[\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\xa3\x01\n" +
 	"\x06Retain\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x02 \x01(\x03R\bmaxAgeMs\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\"\xb6\x01\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12 \n" +
+	"\fkeep_max_age\x18\x04 \x01(\bR\n" +
+	"keepMaxAge\x12$\n" +
+	"\x0ekeep_max_bytes\x18\x05 \x01(\bR\fkeepMaxBytes\"\x8b\x01\n" +
+	"\x0fRetentionChange\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12!\n" +
+	"\n" +
+	"max_age_ms\x18\x02 \x01(\x03H\x00R\bmaxAgeMs\x88\x01\x01\x12 \n" +
+	"\tmax_bytes\x18\x03 \x01(\x04H\x01R\bmaxBytes\x88\x01\x01B\r\n" +
+	"\v_max_age_msB\f\n" +
+	"\n" +
+	"_max_bytes\"\xb6\x01\n" +
 	"\x04Read\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
 	"\x06offset\x18\x02 \x01(\x04H\x00R\x06offset\x12\x19\n" +
@@ -1448,36 +1538,37 @@ func file_api_streams_proto_rawDescGZIP() []byte {
 	return file_api_streams_proto_rawDescData
 }
 
-var file_api_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_streams_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_streams_proto_goTypes = []any{
 	(*Record)(nil),            // 0: keelson.v1.Record
 	(*StreamCondition)(nil),   // 1: keelson.v1.StreamCondition
 	(*Append)(nil),            // 2: keelson.v1.Append
 	(*AppendResult)(nil),      // 3: keelson.v1.AppendResult
 	(*Retain)(nil),            // 4: keelson.v1.Retain
-	(*Read)(nil),              // 5: keelson.v1.Read
-	(*ReadResult)(nil),        // 6: keelson.v1.ReadResult
-	(*DescribeStream)(nil),    // 7: keelson.v1.DescribeStream
-	(*StreamInfo)(nil),        // 8: keelson.v1.StreamInfo
-	(*ListStreams)(nil),       // 9: keelson.v1.ListStreams
-	(*ListStreamsResult)(nil), // 10: keelson.v1.ListStreamsResult
-	(*Position)(nil),          // 11: keelson.v1.Position
-	(*SyncGroup)(nil),         // 12: keelson.v1.SyncGroup
-	(*SyncGroupResult)(nil),   // 13: keelson.v1.SyncGroupResult
-	(*DescribeGroup)(nil),     // 14: keelson.v1.DescribeGroup
-	(*GroupInfo)(nil),         // 15: keelson.v1.GroupInfo
-	(*ListGroups)(nil),        // 16: keelson.v1.ListGroups
-	(*ListGroupsResult)(nil),  // 17: keelson.v1.ListGroupsResult
-	(*GroupInfo_Stream)(nil),  // 18: keelson.v1.GroupInfo.Stream
+	(*RetentionChange)(nil),   // 5: keelson.v1.RetentionChange
+	(*Read)(nil),              // 6: keelson.v1.Read
+	(*ReadResult)(nil),        // 7: keelson.v1.ReadResult
+	(*DescribeStream)(nil),    // 8: keelson.v1.DescribeStream
+	(*StreamInfo)(nil),        // 9: keelson.v1.StreamInfo
+	(*ListStreams)(nil),       // 10: keelson.v1.ListStreams
+	(*ListStreamsResult)(nil), // 11: keelson.v1.ListStreamsResult
+	(*Position)(nil),          // 12: keelson.v1.Position
+	(*SyncGroup)(nil),         // 13: keelson.v1.SyncGroup
+	(*SyncGroupResult)(nil),   // 14: keelson.v1.SyncGroupResult
+	(*DescribeGroup)(nil),     // 15: keelson.v1.DescribeGroup
+	(*GroupInfo)(nil),         // 16: keelson.v1.GroupInfo
+	(*ListGroups)(nil),        // 17: keelson.v1.ListGroups
+	(*ListGroupsResult)(nil),  // 18: keelson.v1.ListGroupsResult
+	(*GroupInfo_Stream)(nil),  // 19: keelson.v1.GroupInfo.Stream
 }
 var file_api_streams_proto_depIdxs = []int32{
 	0,  // 0: keelson.v1.ReadResult.records:type_name -> keelson.v1.Record
-	8,  // 1: keelson.v1.ListStreamsResult.streams:type_name -> keelson.v1.StreamInfo
-	11, // 2: keelson.v1.SyncGroup.holding:type_name -> keelson.v1.Position
-	11, // 3: keelson.v1.SyncGroup.releasing:type_name -> keelson.v1.Position
-	11, // 4: keelson.v1.SyncGroupResult.assigned:type_name -> keelson.v1.Position
-	18, // 5: keelson.v1.GroupInfo.streams:type_name -> keelson.v1.GroupInfo.Stream
-	15, // 6: keelson.v1.ListGroupsResult.groups:type_name -> keelson.v1.GroupInfo
+	9,  // 1: keelson.v1.ListStreamsResult.streams:type_name -> keelson.v1.StreamInfo
+	12, // 2: keelson.v1.SyncGroup.holding:type_name -> keelson.v1.Position
+	12, // 3: keelson.v1.SyncGroup.releasing:type_name -> keelson.v1.Position
+	12, // 4: keelson.v1.SyncGroupResult.assigned:type_name -> keelson.v1.Position
+	19, // 5: keelson.v1.GroupInfo.streams:type_name -> keelson.v1.GroupInfo.Stream
+	16, // 6: keelson.v1.ListGroupsResult.groups:type_name -> keelson.v1.GroupInfo
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1491,18 +1582,19 @@ func file_api_streams_proto_init() {
 		return
 	}
 	file_api_streams_proto_msgTypes[2].OneofWrappers = []any{}
-	file_api_streams_proto_msgTypes[5].OneofWrappers = []any{
+	file_api_streams_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_streams_proto_msgTypes[6].OneofWrappers = []any{
 		(*Read_Offset)(nil),
 		(*Read_TimeMs)(nil),
 	}
-	file_api_streams_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_streams_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_streams_proto_rawDesc), len(file_api_streams_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

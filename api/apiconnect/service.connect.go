@@ -139,6 +139,8 @@ const (
 	TokensRevokeProcedure = "/keelson.v1.Tokens/Revoke"
 	// LimitsSetProcedure is the fully-qualified name of the Limits's Set RPC.
 	LimitsSetProcedure = "/keelson.v1.Limits/Set"
+	// LimitsRemoveProcedure is the fully-qualified name of the Limits's Remove RPC.
+	LimitsRemoveProcedure = "/keelson.v1.Limits/Remove"
 	// LimitsListProcedure is the fully-qualified name of the Limits's List RPC.
 	LimitsListProcedure = "/keelson.v1.Limits/List"
 	// LimitsUsageProcedure is the fully-qualified name of the Limits's Usage RPC.
@@ -412,7 +414,7 @@ type StreamsClient interface {
 	// List and ListGroups merge all partitions in name order.
 	List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error)
 	ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error)
-	Retain(context.Context, *api.Retain) (*api.Empty, error)
+	Retain(context.Context, *api.RetentionChange) (*api.Empty, error)
 	SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error)
 	DescribeGroup(context.Context, *api.DescribeGroup) (*api.GroupInfo, error)
 }
@@ -464,7 +466,7 @@ func NewStreamsClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(streamsMethods.ByName("ListGroups")),
 			connect.WithClientOptions(opts...),
 		),
-		retain: connect.NewClient[api.Retain, api.Empty](
+		retain: connect.NewClient[api.RetentionChange, api.Empty](
 			httpClient,
 			baseURL+StreamsRetainProcedure,
 			connect.WithSchema(streamsMethods.ByName("Retain")),
@@ -493,7 +495,7 @@ type streamsClient struct {
 	describe      *connect.Client[api.DescribeStream, api.StreamInfo]
 	list          *connect.Client[api.ListStreams, api.ListStreamsResult]
 	listGroups    *connect.Client[api.ListGroups, api.ListGroupsResult]
-	retain        *connect.Client[api.Retain, api.Empty]
+	retain        *connect.Client[api.RetentionChange, api.Empty]
 	syncGroup     *connect.Client[api.SyncGroup, api.SyncGroupResult]
 	describeGroup *connect.Client[api.DescribeGroup, api.GroupInfo]
 }
@@ -549,7 +551,7 @@ func (c *streamsClient) ListGroups(ctx context.Context, req *api.ListGroups) (*a
 }
 
 // Retain calls keelson.v1.Streams.Retain.
-func (c *streamsClient) Retain(ctx context.Context, req *api.Retain) (*api.Empty, error) {
+func (c *streamsClient) Retain(ctx context.Context, req *api.RetentionChange) (*api.Empty, error) {
 	response, err := c.retain.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -584,7 +586,7 @@ type StreamsHandler interface {
 	// List and ListGroups merge all partitions in name order.
 	List(context.Context, *api.ListStreams) (*api.ListStreamsResult, error)
 	ListGroups(context.Context, *api.ListGroups) (*api.ListGroupsResult, error)
-	Retain(context.Context, *api.Retain) (*api.Empty, error)
+	Retain(context.Context, *api.RetentionChange) (*api.Empty, error)
 	SyncGroup(context.Context, *api.SyncGroup) (*api.SyncGroupResult, error)
 	DescribeGroup(context.Context, *api.DescribeGroup) (*api.GroupInfo, error)
 }
@@ -703,7 +705,7 @@ func (UnimplementedStreamsHandler) ListGroups(context.Context, *api.ListGroups) 
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.ListGroups is not implemented"))
 }
 
-func (UnimplementedStreamsHandler) Retain(context.Context, *api.Retain) (*api.Empty, error) {
+func (UnimplementedStreamsHandler) Retain(context.Context, *api.RetentionChange) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Streams.Retain is not implemented"))
 }
 
@@ -1814,7 +1816,9 @@ func (UnimplementedTokensHandler) Revoke(context.Context, *api.RevokeToken) (*ap
 // LimitsClient is a client for the keelson.v1.Limits service.
 type LimitsClient interface {
 	// Set answers once the change is in force in every partition.
-	Set(context.Context, *api.Limit) (*api.Empty, error)
+	Set(context.Context, *api.LimitChange) (*api.Empty, error)
+	// Remove answers as Set does, also if there was nothing to remove.
+	Remove(context.Context, *api.LimitRemoval) (*api.Empty, error)
 	List(context.Context, *api.ListLimits) (*api.ListLimitsResult, error)
 	// Usage merges all partitions.
 	Usage(context.Context, *api.ListUsage) (*api.ListUsageResult, error)
@@ -1831,10 +1835,16 @@ func NewLimitsClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 	baseURL = strings.TrimRight(baseURL, "/")
 	limitsMethods := api.File_api_service_proto.Services().ByName("Limits").Methods()
 	return &limitsClient{
-		set: connect.NewClient[api.Limit, api.Empty](
+		set: connect.NewClient[api.LimitChange, api.Empty](
 			httpClient,
 			baseURL+LimitsSetProcedure,
 			connect.WithSchema(limitsMethods.ByName("Set")),
+			connect.WithClientOptions(opts...),
+		),
+		remove: connect.NewClient[api.LimitRemoval, api.Empty](
+			httpClient,
+			baseURL+LimitsRemoveProcedure,
+			connect.WithSchema(limitsMethods.ByName("Remove")),
 			connect.WithClientOptions(opts...),
 		),
 		list: connect.NewClient[api.ListLimits, api.ListLimitsResult](
@@ -1854,14 +1864,24 @@ func NewLimitsClient(httpClient connect.HTTPClient, baseURL string, opts ...conn
 
 // limitsClient implements LimitsClient.
 type limitsClient struct {
-	set   *connect.Client[api.Limit, api.Empty]
-	list  *connect.Client[api.ListLimits, api.ListLimitsResult]
-	usage *connect.Client[api.ListUsage, api.ListUsageResult]
+	set    *connect.Client[api.LimitChange, api.Empty]
+	remove *connect.Client[api.LimitRemoval, api.Empty]
+	list   *connect.Client[api.ListLimits, api.ListLimitsResult]
+	usage  *connect.Client[api.ListUsage, api.ListUsageResult]
 }
 
 // Set calls keelson.v1.Limits.Set.
-func (c *limitsClient) Set(ctx context.Context, req *api.Limit) (*api.Empty, error) {
+func (c *limitsClient) Set(ctx context.Context, req *api.LimitChange) (*api.Empty, error) {
 	response, err := c.set.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Remove calls keelson.v1.Limits.Remove.
+func (c *limitsClient) Remove(ctx context.Context, req *api.LimitRemoval) (*api.Empty, error) {
+	response, err := c.remove.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1889,7 +1909,9 @@ func (c *limitsClient) Usage(ctx context.Context, req *api.ListUsage) (*api.List
 // LimitsHandler is an implementation of the keelson.v1.Limits service.
 type LimitsHandler interface {
 	// Set answers once the change is in force in every partition.
-	Set(context.Context, *api.Limit) (*api.Empty, error)
+	Set(context.Context, *api.LimitChange) (*api.Empty, error)
+	// Remove answers as Set does, also if there was nothing to remove.
+	Remove(context.Context, *api.LimitRemoval) (*api.Empty, error)
 	List(context.Context, *api.ListLimits) (*api.ListLimitsResult, error)
 	// Usage merges all partitions.
 	Usage(context.Context, *api.ListUsage) (*api.ListUsageResult, error)
@@ -1908,6 +1930,12 @@ func NewLimitsHandler(svc LimitsHandler, opts ...connect.HandlerOption) (string,
 		connect.WithSchema(limitsMethods.ByName("Set")),
 		connect.WithHandlerOptions(opts...),
 	)
+	limitsRemoveHandler := connect.NewUnaryHandlerSimple(
+		LimitsRemoveProcedure,
+		svc.Remove,
+		connect.WithSchema(limitsMethods.ByName("Remove")),
+		connect.WithHandlerOptions(opts...),
+	)
 	limitsListHandler := connect.NewUnaryHandlerSimple(
 		LimitsListProcedure,
 		svc.List,
@@ -1924,6 +1952,8 @@ func NewLimitsHandler(svc LimitsHandler, opts ...connect.HandlerOption) (string,
 		switch r.URL.Path {
 		case LimitsSetProcedure:
 			limitsSetHandler.ServeHTTP(w, r)
+		case LimitsRemoveProcedure:
+			limitsRemoveHandler.ServeHTTP(w, r)
 		case LimitsListProcedure:
 			limitsListHandler.ServeHTTP(w, r)
 		case LimitsUsageProcedure:
@@ -1937,8 +1967,12 @@ func NewLimitsHandler(svc LimitsHandler, opts ...connect.HandlerOption) (string,
 // UnimplementedLimitsHandler returns CodeUnimplemented from all methods.
 type UnimplementedLimitsHandler struct{}
 
-func (UnimplementedLimitsHandler) Set(context.Context, *api.Limit) (*api.Empty, error) {
+func (UnimplementedLimitsHandler) Set(context.Context, *api.LimitChange) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Limits.Set is not implemented"))
+}
+
+func (UnimplementedLimitsHandler) Remove(context.Context, *api.LimitRemoval) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Limits.Remove is not implemented"))
 }
 
 func (UnimplementedLimitsHandler) List(context.Context, *api.ListLimits) (*api.ListLimitsResult, error) {

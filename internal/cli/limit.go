@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -17,15 +18,20 @@ func (g *globals) limitCommand() *cobra.Command {
 
 func (g *globals) limitSet() *cobra.Command {
 	limit := &api.Limit{Scope: new(api.LimitScope)}
-	cmd := g.verb("set", cobra.NoArgs, "Set or replace the limit of a queue or workflow, or of its fairness keys",
+	var cmd *cobra.Command
+	cmd = g.verb("set", cobra.NoArgs, "Set bounds for a queue or workflow, or for its fairness keys; those that are left out stay",
 		`  keelson limit set --workflow booking --concurrency 5000
   keelson limit set --queue bookings --each-key --concurrency 20 --rate 50
   keelson limit set --queue bookings --key acme --concurrency 200`,
 		func(s *session, _ []string) error {
-			if limit.Lifted() {
+			change := &api.LimitChange{
+				Scope: limit.Scope, Concurrency: ifGiven(cmd, "concurrency", limit.Concurrency),
+				Rate: ifGiven(cmd, "rate", limit.Rate), Burst: ifGiven(cmd, "burst", limit.Burst),
+			}
+			if change.Concurrency == nil && change.Rate == nil {
 				return errors.New("say --concurrency, --rate or both: to remove a limit, use `keelson limit rm`")
 			}
-			return s.setLimit(limit)
+			return changeLimit(s, s.SetLimit, change)
 		})
 	scopeFlags(cmd, limit.Scope)
 	cmd.Flags().Uint32Var(&limit.Concurrency, "concurrency", 0, "jobs that may be leased, or runs that may have begun and not ended, at once")
@@ -35,11 +41,19 @@ func (g *globals) limitSet() *cobra.Command {
 }
 
 func (g *globals) limitRemove() *cobra.Command {
-	limit := &api.Limit{Scope: new(api.LimitScope)}
-	cmd := g.verb("rm", cobra.NoArgs, "Remove a limit, if it is there", "  keelson limit rm --queue bookings --key acme",
-		func(s *session, _ []string) error { return s.setLimit(limit) })
-	scopeFlags(cmd, limit.Scope)
+	removal := &api.LimitRemoval{Scope: new(api.LimitScope)}
+	cmd := g.verb("rm", cobra.NoArgs, "Remove a limit, or one of its bounds, if it is there", `  keelson limit rm --queue bookings --key acme
+  keelson limit rm --queue bookings --each-key --rate`,
+		func(s *session, _ []string) error { return changeLimit(s, s.RemoveLimit, removal) })
+	scopeFlags(cmd, removal.Scope)
+	cmd.Flags().BoolVar(&removal.Concurrency, "concurrency", false, "remove only the concurrency")
+	cmd.Flags().BoolVar(&removal.Rate, "rate", false, "remove only the rate, and its burst")
 	return cmd
+}
+
+// ifGiven tells a flag that is 0 from one that is left out.
+func ifGiven[T any](cmd *cobra.Command, flag string, value T) *T {
+	return choose(cmd.Flags().Changed(flag), &value, nil)
 }
 
 func scopeFlags(cmd *cobra.Command, scope *api.LimitScope) {
@@ -50,10 +64,10 @@ func scopeFlags(cmd *cobra.Command, scope *api.LimitScope) {
 	flags.BoolVar(&scope.EachKey, "each-key", false, "for each fairness key that has no limit of its own")
 }
 
-func (s *session) setLimit(limit *api.Limit) error {
+func changeLimit[T any](s *session, send func(ctx context.Context, namespace string, change T) error, change T) error {
 	ctx, cancel := s.bounded(0)
 	defer cancel()
-	if err := s.SetLimit(ctx, s.namespace, limit); err != nil {
+	if err := send(ctx, s.namespace, change); err != nil {
 		return err
 	}
 	s.wrote = true

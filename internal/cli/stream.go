@@ -195,13 +195,16 @@ func (g *globals) streamInfo() *cobra.Command {
 func (g *globals) streamRetain() *cobra.Command {
 	var age time.Duration
 	var bytes uint64
-	cmd := g.verb("retain STREAM", cobra.ExactArgs(1), "Set how much of a stream is kept; older records are deleted for good",
+	var cmd *cobra.Command
+	cmd = g.verb("retain STREAM", cobra.ExactArgs(1), "Set how much of a stream is kept; older records are deleted for good",
 		"  keelson stream retain events --max-age 168h --max-bytes 1000000000",
 		func(s *session, args []string) error {
-			return s.perform(&api.Effect{Kind: &api.Effect_Retain{Retain: &api.Retain{Stream: args[0], MaxAgeMs: api.Millis(age), MaxBytes: bytes}}})
+			return s.perform(s.RetainEffect(&api.RetentionChange{
+				Stream: args[0], MaxAgeMs: ifGiven(cmd, "max-age", api.Millis(age)), MaxBytes: ifGiven(cmd, "max-bytes", bytes),
+			}))
 		})
-	cmd.Flags().DurationVar(&age, "max-age", 0, "0 for no limit")
-	cmd.Flags().Uint64Var(&bytes, "max-bytes", 0, "0 for no limit")
+	cmd.Flags().DurationVar(&age, "max-age", 0, "0 for any age (default: as it was set for this stream)")
+	cmd.Flags().Uint64Var(&bytes, "max-bytes", 0, "0 for any size (default: as it was set for this stream)")
 	cmd.MarkFlagsOneRequired("max-age", "max-bytes")
 	return cmd
 }

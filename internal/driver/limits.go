@@ -13,8 +13,29 @@ import (
 // knows what is in force everywhere.
 var lastSlot = span{api.Slots - 1, api.Slots}
 
+// keepsBoundsSince is the first format in which a change of a limit or a retention can leave a bound as it is.
+const keepsBoundsSince uint32 = 6
+
 // SetLimit returns once the change is in force in every partition.
-func (d *Driver) SetLimit(ctx context.Context, namespace string, limit *api.Limit) error {
+func (d *Driver) SetLimit(ctx context.Context, namespace string, change *api.LimitChange) error {
+	limit, refusal := change.Limit(d.HasFormat(keepsBoundsSince))
+	if refusal != nil {
+		return refusal
+	}
+	return d.changeLimit(ctx, namespace, limit)
+}
+
+// RemoveLimit returns as SetLimit does.
+func (d *Driver) RemoveLimit(ctx context.Context, namespace string, removal *api.LimitRemoval) error {
+	return d.changeLimit(ctx, namespace, removal.Limit())
+}
+
+// RetainEffect is the effect that makes a change in this cluster.
+func (d *Driver) RetainEffect(change *api.RetentionChange) *api.Effect {
+	return &api.Effect{Kind: &api.Effect_Retain{Retain: change.Retain(d.HasFormat(keepsBoundsSince))}}
+}
+
+func (d *Driver) changeLimit(ctx context.Context, namespace string, limit *api.Limit) error {
 	reply, err := d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{{Kind: &api.Effect_SetLimit{SetLimit: limit}}}})
 	if err != nil {
 		return err

@@ -10,6 +10,12 @@ import (
 // Since gives the format that brought in a field of a command or a value of one of its enums, by its full
 // name, unless that is Oldest. The test of the saved formats fails for a new one that is not listed.
 var Since = map[protoreflect.FullName]uint32{
+	"keelson.v1.Limit.keep_concurrency": 6,
+	"keelson.v1.Limit.keep_rate":        6,
+	"keelson.v1.Limit.keep_burst":       6,
+	"keelson.v1.Retain.keep_max_age":    6,
+	"keelson.v1.Retain.keep_max_bytes":  6,
+
 	"keelson.v1.Start.detached":              6,
 	"keelson.v1.Control.ACTION_STOP_WAITING": 6,
 }

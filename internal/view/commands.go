@@ -163,8 +163,9 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 	case *api.Effect_Schedule:
 		return workflow.Schedule(tx, kind.Schedule)
 	case *api.Effect_SetLimit:
-		result.Kind = &api.Result_SetLimit{SetLimit: limit.Set(tx, kind.SetLimit)}
-		return nil
+		set, err := limit.Set(tx, kind.SetLimit)
+		result.Kind = &api.Result_SetLimit{SetLimit: set}
+		return err
 	}
 	return errUnknown
 }

@@ -8,12 +8,22 @@ import (
 
 type limits struct{}
 
-func (limits) Set(ctx context.Context, limit *api.Limit) (*api.Empty, error) {
+var errKeyedLimit = api.Errorf(api.Code_CODE_INVALID, "changing a limit takes no idempotency key: it is safe to repeat")
+
+func (limits) Set(ctx context.Context, change *api.LimitChange) (*api.Empty, error) {
 	c := callerOf(ctx)
 	if c.idempotencyKey != "" {
-		return nil, api.Errorf(api.Code_CODE_INVALID, "setting a limit takes no idempotency key: it is safe to repeat")
+		return nil, errKeyedLimit
 	}
-	return &api.Empty{}, c.SetLimit(ctx, c.namespace, limit)
+	return &api.Empty{}, c.SetLimit(ctx, c.namespace, change)
+}
+
+func (limits) Remove(ctx context.Context, removal *api.LimitRemoval) (*api.Empty, error) {
+	c := callerOf(ctx)
+	if c.idempotencyKey != "" {
+		return nil, errKeyedLimit
+	}
+	return &api.Empty{}, c.RemoveLimit(ctx, c.namespace, removal)
 }
 
 func (limits) List(ctx context.Context, list *api.ListLimits) (*api.ListLimitsResult, error) {

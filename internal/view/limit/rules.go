@@ -12,11 +12,17 @@ import (
 )
 
 // Set begins a change, in the partition that has slot 0.
-func Set(tx *state.Tx, l *api.Limit) *api.SetLimitResult {
+func Set(tx *state.Tx, change *api.Limit) (*api.SetLimitResult, *api.Error) {
+	old := new(viewpb.Rule)
+	tx.Load(ruleKey(tx, change.Scope), old)
+	l, err := change.Over(old.Limit)
+	if err != nil {
+		return nil, err
+	}
 	// By the time, it rises even if this partition has been recovered without its last entries.
 	version := max(versionOf(tx)+1, uint64(tx.Now))
 	applyChange(tx, &viewpb.Rule{Limit: l, Version: version})
-	return &api.SetLimitResult{Version: version}
+	return &api.SetLimitResult{Version: version}, nil
 }
 
 // applyChange stores a rule, and passes it on to the partition with the next slots. So all apply the same changes

@@ -25,7 +25,13 @@ func Retain(tx *state.Tx, retain *api.Retain) {
 		tx.Reschedule(state.Chores, s.key(tx), s.ScheduledMs, 0)
 		s.ScheduledMs = 0
 	}
-	s.OwnRetention, s.MaxAgeMs, s.MaxBytes = true, retain.MaxAgeMs, retain.MaxBytes
+	s.OwnRetention = true
+	if !retain.KeepMaxAge {
+		s.MaxAgeMs = retain.MaxAgeMs
+	}
+	if !retain.KeepMaxBytes {
+		s.MaxBytes = retain.MaxBytes
+	}
 	s.save(tx)
 }
 

@@ -98,9 +98,11 @@ type Entry struct {
 	// The leader may have missed changes of the settings after this log time, so their retentions count no further. 0 stands for never.
 	SettingsKnownUntilMs int64 `protobuf:"varint,10,opt,name=settings_known_until_ms,json=settingsKnownUntilMs,proto3" json:"settings_known_until_ms,omitempty"`
 	// The log time of the last entry that the leader had applied. All entries with an earlier time are committed.
-	ConfirmedMs   int64 `protobuf:"varint,11,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ConfirmedMs int64 `protobuf:"varint,11,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	// In a term's first entries: the leader's monotonic clock has counted all of the time since this earlier term, if any.
+	CountedSinceTerm uint64 `protobuf:"varint,14,opt,name=counted_since_term,json=countedSinceTerm,proto3" json:"counted_since_term,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -206,6 +208,13 @@ func (x *Entry) GetSettingsKnownUntilMs() int64 {
 func (x *Entry) GetConfirmedMs() int64 {
 	if x != nil {
 		return x.ConfirmedMs
+	}
+	return 0
+}
+
+func (x *Entry) GetCountedSinceTerm() uint64 {
+	if x != nil {
+		return x.CountedSinceTerm
 	}
 	return 0
 }
@@ -520,9 +529,11 @@ type Head struct {
 	// The highest Entry.confirmed_ms.
 	ConfirmedMs int64 `protobuf:"varint,150,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// One for each recovery and vouch.
-	Tails         []*Tail `protobuf:"bytes,151,rep,name=tails,proto3" json:"tails,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tails []*Tail `protobuf:"bytes,151,rep,name=tails,proto3" json:"tails,omitempty"`
+	// The counter before an outage that no monotonic clock has seen, until the clocks agree on how long that was. Otherwise 0.
+	UnmeasuredAfter uint64 `protobuf:"varint,170,opt,name=unmeasured_after,json=unmeasuredAfter,proto3" json:"unmeasured_after,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -791,6 +802,13 @@ func (x *Head) GetTails() []*Tail {
 		return x.Tails
 	}
 	return nil
+}
+
+func (x *Head) GetUnmeasuredAfter() uint64 {
+	if x != nil {
+		return x.UnmeasuredAfter
+	}
+	return 0
 }
 
 // Tail is the last entries before a recovery or a vouch. A later leader, whose entries were lost, may have replaced them.
@@ -1438,7 +1456,7 @@ var File_internal_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xff\x02\n" +
+	" internal/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xad\x03\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1451,7 +1469,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\arefused\x18( \x01(\rR\arefused\x125\n" +
 	"\x17settings_known_until_ms\x18\n" +
 	" \x01(\x03R\x14settingsKnownUntilMs\x12!\n" +
-	"\fconfirmed_ms\x18\v \x01(\x03R\vconfirmedMs\"T\n" +
+	"\fconfirmed_ms\x18\v \x01(\x03R\vconfirmedMs\x12,\n" +
+	"\x12counted_since_term\x18\x0e \x01(\x04R\x10countedSinceTerm\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -1474,7 +1493,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xf1\t\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x9d\n" +
+	"\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1520,7 +1540,8 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05vouch\x18\x84\x01 \x01(\x06R\x05vouch\x129\n" +
 	"\rheard_vouches\x18\x85\x01 \x03(\v2\x13.keelson.view.VouchR\fheardVouches\x12\"\n" +
 	"\fconfirmed_ms\x18\x96\x01 \x01(\x03R\vconfirmedMs\x12)\n" +
-	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tailsB\x17\n" +
+	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tails\x12*\n" +
+	"\x10unmeasured_after\x18\xaa\x01 \x01(\x04R\x0funmeasuredAfterB\x17\n" +
 	"\x15_retention_held_at_ms\"I\n" +
 	"\x04Tail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +

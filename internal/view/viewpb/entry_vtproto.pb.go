@@ -59,6 +59,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.CountedSinceTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedSinceTerm))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ConfirmedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedMs))
 		i--
@@ -405,6 +410,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnmeasuredAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmeasuredAfter))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Tails) > 0 {
 		for iNdEx := len(m.Tails) - 1; iNdEx >= 0; iNdEx-- {
@@ -1268,6 +1280,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.ConfirmedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedMs))
 	}
+	if m.CountedSinceTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedSinceTerm))
+	}
 	if m.Refused != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refused))
 	}
@@ -1497,6 +1512,9 @@ func (m *Head) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnmeasuredAfter != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmeasuredAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2114,6 +2132,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfirmedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedSinceTerm", wireType)
+			}
+			m.CountedSinceTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedSinceTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3602,6 +3639,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmeasuredAfter", wireType)
+			}
+			m.UnmeasuredAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmeasuredAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5235,6 +5291,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedSinceTerm", wireType)
+			}
+			m.CountedSinceTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedSinceTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
@@ -6720,6 +6795,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmeasuredAfter", wireType)
+			}
+			m.UnmeasuredAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmeasuredAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,7 +33,9 @@ type KeyWrite struct {
 	// About expires_at_ms.
 	Doubt *Doubt `protobuf:"bytes,6,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// It stands for an idempotency key, and does not expire before the retention of those is over.
-	Once          bool `protobuf:"varint,20,opt,name=once,proto3" json:"once,omitempty"`
+	Once bool `protobuf:"varint,20,opt,name=once,proto3" json:"once,omitempty"`
+	// If it has kept the expiry of an earlier write: that one's version.
+	TtlVersion    uint64 `protobuf:"varint,7,opt,name=ttl_version,json=ttlVersion,proto3" json:"ttl_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *KeyWrite) GetOnce() bool {
 	return false
 }
 
+func (x *KeyWrite) GetTtlVersion() uint64 {
+	if x != nil {
+		return x.TtlVersion
+	}
+	return 0
+}
+
 // ChangeLog is the head of one namespace's change log.
 type ChangeLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -176,7 +185,7 @@ var File_internal_view_viewpb_keys_proto protoreflect.FileDescriptor
 
 const file_internal_view_viewpb_keys_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/view/viewpb/keys.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\xd2\x01\n" +
+	"\x1finternal/view/viewpb/keys.proto\x12\fkeelson.view\x1a internal/view/viewpb/entry.proto\"\xf3\x01\n" +
 	"\bKeyWrite\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\baging_ms\x18\x02 \x01(\x03R\aagingMs\x12\"\n" +
@@ -184,7 +193,9 @@ const file_internal_view_viewpb_keys_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12)\n" +
 	"\x05doubt\x18\x06 \x01(\v2\x13.keelson.view.DoubtR\x05doubt\x12\x12\n" +
-	"\x04once\x18\x14 \x01(\bR\x04once\"H\n" +
+	"\x04once\x18\x14 \x01(\bR\x04once\x12\x1f\n" +
+	"\vttl_version\x18\a \x01(\x04R\n" +
+	"ttlVersion\"H\n" +
 	"\tChangeLog\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMsB*Z(keelson.dev/keelson/internal/view/viewpbb\x06proto3"

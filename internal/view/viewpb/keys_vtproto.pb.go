@@ -60,6 +60,11 @@ func (m *KeyWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.TtlVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TtlVersion))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Doubt != nil {
 		size, err := m.Doubt.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -173,6 +178,9 @@ func (m *KeyWrite) SizeVT() (n int) {
 	if m.Doubt != nil {
 		l = m.Doubt.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TtlVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TtlVersion))
 	}
 	if m.Once {
 		n += 3
@@ -373,6 +381,25 @@ func (m *KeyWrite) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlVersion", wireType)
+			}
+			m.TtlVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TtlVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Once", wireType)
@@ -677,6 +704,25 @@ func (m *KeyWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TtlVersion", wireType)
+			}
+			m.TtlVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TtlVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Once", wireType)

@@ -97,8 +97,10 @@ type Gate struct {
 	Idle int64 `protobuf:"varint,9,opt,name=idle,proto3" json:"idle,omitempty"`
 	// The steady time of its first recall since its line was empty, or since work was last done in the usual way.
 	RecallingSinceMs int64 `protobuf:"varint,10,opt,name=recalling_since_ms,json=recallingSinceMs,proto3" json:"recalling_since_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A permit has come back that was selective.
+	Selective     bool `protobuf:"varint,11,opt,name=selective,proto3" json:"selective,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gate) Reset() {
@@ -201,6 +203,13 @@ func (x *Gate) GetRecallingSinceMs() int64 {
 	return 0
 }
 
+func (x *Gate) GetSelective() bool {
+	if x != nil {
+		return x.Selective
+	}
+	return false
+}
+
 // Permit lies in the row of the job or run that has it, or has asked for it.
 type Permit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -217,8 +226,10 @@ type Permit struct {
 	Idle *Asker `protobuf:"bytes,6,opt,name=idle,proto3" json:"idle,omitempty"`
 	// For how long the gate had been recalling permits when it granted this one.
 	RecallingForMs int64 `protobuf:"varint,7,opt,name=recalling_for_ms,json=recallingForMs,proto3" json:"recalling_for_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The gate has a consumer that does not take whichever job is ready, such as one that pops by route.
+	Selective     bool `protobuf:"varint,8,opt,name=selective,proto3" json:"selective,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Permit) Reset() {
@@ -298,6 +309,13 @@ func (x *Permit) GetRecallingForMs() int64 {
 		return x.RecallingForMs
 	}
 	return 0
+}
+
+func (x *Permit) GetSelective() bool {
+	if x != nil {
+		return x.Selective
+	}
+	return false
 }
 
 // Asker is where a grant has to go.
@@ -792,7 +810,7 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"!internal/view/viewpb/limits.proto\x12\fkeelson.view\x1a\x12api/fairness.proto\"I\n" +
 	"\x04Rule\x12'\n" +
 	"\x05limit\x18\x01 \x01(\v2\x11.keelson.v1.LimitR\x05limit\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa2\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc0\x02\n" +
 	"\x04Gate\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03out\x18\x02 \x01(\x03R\x03out\x12\x16\n" +
@@ -804,7 +822,8 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\trecovered\x18\b \x01(\x04R\trecovered\x12\x12\n" +
 	"\x04idle\x18\t \x01(\x03R\x04idle\x12,\n" +
 	"\x12recalling_since_ms\x18\n" +
-	" \x01(\x03R\x10recallingSinceMs\"\xeb\x01\n" +
+	" \x01(\x03R\x10recallingSinceMs\x12\x1c\n" +
+	"\tselective\x18\v \x01(\bR\tselective\"\x89\x02\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
@@ -812,7 +831,8 @@ const file_internal_view_viewpb_limits_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1c\n" +
 	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12'\n" +
 	"\x04idle\x18\x06 \x01(\v2\x13.keelson.view.AskerR\x04idle\x12(\n" +
-	"\x10recalling_for_ms\x18\a \x01(\x03R\x0erecallingForMs\"V\n" +
+	"\x10recalling_for_ms\x18\a \x01(\x03R\x0erecallingForMs\x12\x1c\n" +
+	"\tselective\x18\b \x01(\bR\tselective\"V\n" +
 	"\x05Asker\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +

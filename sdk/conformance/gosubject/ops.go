@@ -79,6 +79,8 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return jobs.RedriveAll(ctx, c)
 	case "limit":
 		return nil, jobs.SetLimit(ctx, c, keelson.Limit{Key: r.FairnessKey, Concurrency: r.Count})
+	case "unlimit":
+		return nil, jobs.RemoveLimit(ctx, c, keelson.RemoveLimitOptions{Key: r.FairnessKey})
 	case "limits":
 		return collect(c.Limits(ctx), 0, func(l keelson.LimitInfo) any { return []any{l.Queue, l.Key, l.Concurrency} })
 	case "usage":

@@ -28,7 +28,7 @@ export {
   type Watch,
   type WatchOptions,
 } from "./keys.js";
-export type { Limit, Limits, Usage, UsageFilter } from "./limits.js";
+export type { Limit, LimitRemoval, Limits, Usage, UsageFilter } from "./limits.js";
 export type { Logger } from "./logger.js";
 export { CodecError, type PayloadCodec } from "./payload.js";
 export {

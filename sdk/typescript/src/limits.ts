@@ -1,9 +1,16 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { partOf } from "./driver/driver.js";
-import { MAX_WAIT_MS, SLOTS } from "./driver/limits.js";
+import { KEEPS_BOUNDS_SINCE, MAX_WAIT_MS, SLOTS } from "./driver/limits.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
-import { giveUp } from "./errors.js";
-import { Usage_Cause, type Limit as LimitMessage, type LimitScope, type Usage as UsageMessage } from "./gen/api/fairness_pb.js";
+import { giveUp, invalid } from "./errors.js";
+import {
+  Usage_Cause,
+  type Limit as LimitMessage,
+  type LimitSchema,
+  type LimitScope,
+  type Usage as UsageMessage,
+} from "./gen/api/fairness_pb.js";
 import type { RequestOptions } from "./scope.js";
 import { Tx } from "./tx.js";
 
@@ -29,6 +36,14 @@ export interface Limit {
   rate?: number;
   /** How many may go at once in spite of the rate. The default is one, plus what the rate allows in 100 ms. */
   burst?: number;
+}
+
+/** Chooses a limit, and which of its bounds go. With neither, all of it does. */
+export interface LimitRemoval extends Pick<Limit, "queue" | "workflow" | "key" | "eachKey"> {
+  /** Removes the concurrency. */
+  concurrency?: boolean;
+  /** Removes the rate, and its burst. */
+  rate?: boolean;
 }
 
 /** Counts the work under one limit, or for a limit on each key that of one key. */
@@ -58,10 +73,30 @@ export class Limits {
     this.#client = client;
   }
 
-  /** Replaces the limit for the same work, or with neither concurrency nor rate removes it. It resolves once that holds everywhere. */
-  async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, { signal }: RequestOptions = {}): Promise<void> {
+  /**
+   * Sets the bounds that are given, which must be above 0, and leaves the others of that limit as they are. With none at all, it removes
+   * the limit. It resolves once the change holds everywhere.
+   */
+  async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, options?: RequestOptions): Promise<void> {
+    for (const [name, bound] of Object.entries({ concurrency, rate })) {
+      if (bound !== undefined && !(bound > 0))
+        throw invalid(`the ${name} is ${bound}, and must be above 0: a limit cannot halt work, and limits.remove removes a bound`);
+    }
+    if (burst !== undefined && rate === undefined) throw invalid("a burst needs a rate");
+    const keeps = (bound?: number): boolean =>
+      bound === undefined && (concurrency ?? rate) !== undefined && this.#client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
+    const kept = { keepConcurrency: keeps(concurrency), keepRate: keeps(rate), keepBurst: keeps(burst) };
+    await this.#change({ scope: { queue, workflow, key, eachKey }, concurrency, rate, burst, ...kept }, options);
+  }
+
+  /** Removes a limit, or one of its bounds, if that is there. It resolves once the change holds everywhere. */
+  async remove({ queue, workflow, key, eachKey, concurrency, rate }: LimitRemoval, options?: RequestOptions): Promise<void> {
+    const [keepConcurrency, keepRate] = [Boolean(rate && !concurrency), Boolean(concurrency && !rate)];
+    await this.#change({ scope: { queue, workflow, key, eachKey }, keepConcurrency, keepRate, keepBurst: keepRate }, options);
+  }
+
+  async #change(limit: MessageInitShape<typeof LimitSchema>, { signal }: RequestOptions = {}): Promise<void> {
     const { driver } = this.#client;
-    const limit = { scope: { queue, workflow, key, eachKey }, concurrency, rate, burst };
     Tx.checkOutside();
     const result = await driver.applyOne({ case: "setLimit", value: limit }, {}, signal);
     const minVersion = result.case === "setLimit" ? result.value.version : 0n;

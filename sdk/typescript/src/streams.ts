@@ -2,7 +2,7 @@ import { turnDue } from "./async.js";
 import type { Client } from "./client.js";
 import { decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
-import { MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
+import { KEEPS_BOUNDS_SINCE, MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
 import { invalid, KeelsonError } from "./errors.js";
 import { consumeInGroup, type GroupOptions } from "./group.js";
@@ -52,9 +52,9 @@ export interface StreamReadOptions extends ReadOptions {
 
 /** How much of a stream is kept. */
 export interface Retention {
-  /** For how long. Left out or 0, there is no limit. */
+  /** For how long. 0 is any age. */
   maxAgeMs?: number;
-  /** Up to what size. Left out or 0, there is no limit. */
+  /** Up to what size. 0 is any size. */
   maxBytes?: number;
 }
 
@@ -166,9 +166,20 @@ export class Streams<T> {
     }));
   }
 
-  /** Sets a stream's retention, in place of the cluster's default. */
+  /**
+   * Sets a stream's retention, in place of the cluster's default. A bound that is left out stays as an earlier call has set it.
+   * With neither bound, the whole stream is kept.
+   */
   async retain(client: Client, stream: string, options: Retention & RequestOptions): Promise<void> {
-    const keep = { maxAgeMs: millis("maxAgeMs", options.maxAgeMs), maxBytes: whole("maxBytes", options.maxBytes) };
+    const { maxAgeMs, maxBytes } = options;
+    const keeps = (bound?: number): boolean =>
+      bound === undefined && (maxAgeMs ?? maxBytes) !== undefined && client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
+    const keep = {
+      maxAgeMs: millis("maxAgeMs", maxAgeMs),
+      maxBytes: whole("maxBytes", maxBytes),
+      keepMaxAge: keeps(maxAgeMs),
+      keepMaxBytes: keeps(maxBytes),
+    };
     await client.write(() => ({ case: "retain", value: { stream: fullName(this.#prefix, stream), ...keep } }), options);
   }
 

@@ -110,6 +110,8 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       return jobs.redrive(client, { all: true });
     case "limit":
       return client.limits.set({ queue: jobs.name, key: r.fairnessKey, concurrency: r.count });
+    case "unlimit":
+      return client.limits.remove({ queue: jobs.name, key: r.fairnessKey });
     case "limits":
       return collect(client.limits.list(), ({ queue, key = "", concurrency }) => [queue, key, concurrency]);
     case "usage":

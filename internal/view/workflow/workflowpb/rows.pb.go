@@ -2364,8 +2364,12 @@ type Schedule struct {
 	// Until that is settled, next_at_ms only says when to look again.
 	UncertainUpToMs int64 `protobuf:"varint,10,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
 	SetAgingMs      int64 `protobuf:"varint,11,opt,name=set_aging_ms,json=setAgingMs,proto3" json:"set_aging_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its expression is in cron.Crontab, and not in cron.Format5.
+	Crontab bool `protobuf:"varint,12,opt,name=crontab,proto3" json:"crontab,omitempty"`
+	// How many starts in a row have found the next one due already.
+	MadeUp        uint32 `protobuf:"varint,13,opt,name=made_up,json=madeUp,proto3" json:"made_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Schedule) Reset() {
@@ -2422,6 +2426,20 @@ func (x *Schedule) GetUncertainUpToMs() int64 {
 func (x *Schedule) GetSetAgingMs() int64 {
 	if x != nil {
 		return x.SetAgingMs
+	}
+	return 0
+}
+
+func (x *Schedule) GetCrontab() bool {
+	if x != nil {
+		return x.Crontab
+	}
+	return false
+}
+
+func (x *Schedule) GetMadeUp() uint32 {
+	if x != nil {
+		return x.MadeUp
 	}
 	return 0
 }
@@ -2783,7 +2801,7 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\acursors\x18G \x03(\v2\x1d.keelson.view.workflow.CursorR\acursors\"8\n" +
 	"\x06Cursor\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
-	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xa9\x01\n" +
+	"\x04turn\x18\x02 \x01(\x04R\x04turn\"\xdc\x01\n" +
 	"\bSchedule\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
@@ -2791,7 +2809,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x12uncertain_up_to_ms\x18\n" +
 	" \x01(\x03R\x0funcertainUpToMs\x12 \n" +
 	"\fset_aging_ms\x18\v \x01(\x03R\n" +
-	"setAgingMs\"c\n" +
+	"setAgingMs\x12\x18\n" +
+	"\acrontab\x18\f \x01(\bR\acrontab\x12\x17\n" +
+	"\amade_up\x18\r \x01(\rR\x06madeUp\"c\n" +
 	"\aRecheck\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +

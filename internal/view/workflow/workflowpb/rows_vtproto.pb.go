@@ -2499,6 +2499,21 @@ func (m *Schedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MadeUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeUp))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.Crontab {
+		i--
+		if m.Crontab {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.SetAgingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetAgingMs))
 		i--
@@ -3658,6 +3673,12 @@ func (m *Schedule) SizeVT() (n int) {
 	}
 	if m.SetAgingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetAgingMs))
+	}
+	if m.Crontab {
+		n += 2
+	}
+	if m.MadeUp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MadeUp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9814,6 +9835,45 @@ func (m *Schedule) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SetAgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crontab", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crontab = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeUp", wireType)
+			}
+			m.MadeUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeUp |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16251,6 +16311,45 @@ func (m *Schedule) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SetAgingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crontab", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crontab = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeUp", wireType)
+			}
+			m.MadeUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeUp |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

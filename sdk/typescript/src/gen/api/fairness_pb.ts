@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/fairness.proto.
  */
 export const file_api_fairness: GenFile = /*@__PURE__*/
-  fileDesc("ChJhcGkvZmFpcm5lc3MucHJvdG8SCmtlZWxzb24udjEiTAoKTGltaXRTY29wZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRILCgNrZXkYAyABKAkSEAoIZWFjaF9rZXkYBCABKAgiYAoFTGltaXQSJQoFc2NvcGUYASABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUSEwoLY29uY3VycmVuY3kYAiABKA0SDAoEcmF0ZRgDIAEoARINCgVidXJzdBgEIAEoDSIhCg5TZXRMaW1pdFJlc3VsdBIPCgd2ZXJzaW9uGAEgASgEIlcKCkxpc3RMaW1pdHMSJQoFYWZ0ZXIYASABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUSDQoFbGltaXQYAiABKA0SEwoLbWluX3ZlcnNpb24YAyABKAQiVAoQTGlzdExpbWl0c1Jlc3VsdBIhCgZsaW1pdHMYASADKAsyES5rZWVsc29uLnYxLkxpbWl0EgwKBG1vcmUYAiABKAgSDwoHdmVyc2lvbhgDIAEoBCJwCglMaXN0VXNhZ2USDQoFcXVldWUYASABKAkSEAoId29ya2Zsb3cYAiABKAkSDAoEaGVsZBgDIAEoCBIlCgVhZnRlchgEIAEoCzIWLmtlZWxzb24udjEuTGltaXRTY29wZRINCgVsaW1pdBgFIAEoDSJpCg9MaXN0VXNhZ2VSZXN1bHQSIQoGdXNhZ2VzGAEgAygLMhEua2VlbHNvbi52MS5Vc2FnZRIMCgRtb3JlGAIgASgIEiUKBWFmdGVyGAMgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlIrYBCgVVc2FnZRIgCgVsaW1pdBgBIAEoCzIRLmtlZWxzb24udjEuTGltaXQSDgoGYWN0aXZlGAIgASgEEgwKBGhlbGQYAyABKAQSJgoFY2F1c2UYBCABKA4yFy5rZWVsc29uLnYxLlVzYWdlLkNhdXNlIkUKBUNhdXNlEhUKEUNBVVNFX1VOU1BFQ0lGSUVEEAASFQoRQ0FVU0VfQ09OQ1VSUkVOQ1kQARIOCgpDQVVTRV9SQVRFEAJCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw");
+  fileDesc("ChJhcGkvZmFpcm5lc3MucHJvdG8SCmtlZWxzb24udjEiTAoKTGltaXRTY29wZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRILCgNrZXkYAyABKAkSEAoIZWFjaF9rZXkYBCABKAgioQEKBUxpbWl0EiUKBXNjb3BlGAEgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlEhMKC2NvbmN1cnJlbmN5GAIgASgNEgwKBHJhdGUYAyABKAESDQoFYnVyc3QYBCABKA0SGAoQa2VlcF9jb25jdXJyZW5jeRgFIAEoCBIRCglrZWVwX3JhdGUYBiABKAgSEgoKa2VlcF9idXJzdBgHIAEoCCKYAQoLTGltaXRDaGFuZ2USJQoFc2NvcGUYASABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUSGAoLY29uY3VycmVuY3kYAiABKA1IAIgBARIRCgRyYXRlGAMgASgBSAGIAQESEgoFYnVyc3QYBCABKA1IAogBAUIOCgxfY29uY3VycmVuY3lCBwoFX3JhdGVCCAoGX2J1cnN0IlgKDExpbWl0UmVtb3ZhbBIlCgVzY29wZRgBIAEoCzIWLmtlZWxzb24udjEuTGltaXRTY29wZRITCgtjb25jdXJyZW5jeRgCIAEoCBIMCgRyYXRlGAMgASgIIiEKDlNldExpbWl0UmVzdWx0Eg8KB3ZlcnNpb24YASABKAQiVwoKTGlzdExpbWl0cxIlCgVhZnRlchgBIAEoCzIWLmtlZWxzb24udjEuTGltaXRTY29wZRINCgVsaW1pdBgCIAEoDRITCgttaW5fdmVyc2lvbhgDIAEoBCJUChBMaXN0TGltaXRzUmVzdWx0EiEKBmxpbWl0cxgBIAMoCzIRLmtlZWxzb24udjEuTGltaXQSDAoEbW9yZRgCIAEoCBIPCgd2ZXJzaW9uGAMgASgEInAKCUxpc3RVc2FnZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIMCgRoZWxkGAMgASgIEiUKBWFmdGVyGAQgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlEg0KBWxpbWl0GAUgASgNImkKD0xpc3RVc2FnZVJlc3VsdBIhCgZ1c2FnZXMYASADKAsyES5rZWVsc29uLnYxLlVzYWdlEgwKBG1vcmUYAiABKAgSJQoFYWZ0ZXIYAyABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUitgEKBVVzYWdlEiAKBWxpbWl0GAEgASgLMhEua2VlbHNvbi52MS5MaW1pdBIOCgZhY3RpdmUYAiABKAQSDAoEaGVsZBgDIAEoBBImCgVjYXVzZRgEIAEoDjIXLmtlZWxzb24udjEuVXNhZ2UuQ2F1c2UiRQoFQ2F1c2USFQoRQ0FVU0VfVU5TUEVDSUZJRUQQABIVChFDQVVTRV9DT05DVVJSRU5DWRABEg4KCkNBVVNFX1JBVEUQAkIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
 
 /**
  * LimitScope is the work that a limit is about: that of one queue or one workflow, in all partitions.
@@ -53,8 +53,9 @@ export const LimitScopeSchema: GenMessage<LimitScope> = /*@__PURE__*/
   messageDesc(file_api_fairness, 0);
 
 /**
- * Limit replaces any of the same scope, and with neither concurrency nor rate it removes that.
- * docs/fairness.md says what it guarantees.
+ * Limit bounds the work of a scope. docs/fairness.md says what it guarantees.
+ *
+ * As an effect, it replaces any of the same scope, apart from the bounds that it keeps. A limit that is left with no bound is removed.
  *
  * @generated from message keelson.v1.Limit
  */
@@ -84,6 +85,23 @@ export type Limit = Message<"keelson.v1.Limit"> & {
    * @generated from field: uint32 burst = 4;
    */
   burst: number;
+
+  /**
+   * Only in an effect: the bound stays as it is.
+   *
+   * @generated from field: bool keep_concurrency = 5;
+   */
+  keepConcurrency: boolean;
+
+  /**
+   * @generated from field: bool keep_rate = 6;
+   */
+  keepRate: boolean;
+
+  /**
+   * @generated from field: bool keep_burst = 7;
+   */
+  keepBurst: boolean;
 };
 
 /**
@@ -92,6 +110,77 @@ export type Limit = Message<"keelson.v1.Limit"> & {
  */
 export const LimitSchema: GenMessage<Limit> = /*@__PURE__*/
   messageDesc(file_api_fairness, 1);
+
+/**
+ * LimitChange sets the bounds that it has, and leaves the others as they are. With none at all, it removes the limit.
+ *
+ * @generated from message keelson.v1.LimitChange
+ */
+export type LimitChange = Message<"keelson.v1.LimitChange"> & {
+  /**
+   * @generated from field: keelson.v1.LimitScope scope = 1;
+   */
+  scope?: LimitScope | undefined;
+
+  /**
+   * How many jobs may be leased, or runs may have begun and not ended, at once. It must be above 0.
+   *
+   * @generated from field: optional uint32 concurrency = 2;
+   */
+  concurrency?: number | undefined;
+
+  /**
+   * How many may be leased, or may begin, in a second. It must be above 0.
+   *
+   * @generated from field: optional double rate = 3;
+   */
+  rate?: number | undefined;
+
+  /**
+   * Only with a rate: how many may go at once in spite of it. 0 means one, plus what the rate allows in 100 ms.
+   *
+   * @generated from field: optional uint32 burst = 4;
+   */
+  burst?: number | undefined;
+};
+
+/**
+ * Describes the message keelson.v1.LimitChange.
+ * Use `create(LimitChangeSchema)` to create a new message.
+ */
+export const LimitChangeSchema: GenMessage<LimitChange> = /*@__PURE__*/
+  messageDesc(file_api_fairness, 2);
+
+/**
+ * LimitRemoval removes the bounds that it names, or with none the whole limit.
+ *
+ * @generated from message keelson.v1.LimitRemoval
+ */
+export type LimitRemoval = Message<"keelson.v1.LimitRemoval"> & {
+  /**
+   * @generated from field: keelson.v1.LimitScope scope = 1;
+   */
+  scope?: LimitScope | undefined;
+
+  /**
+   * @generated from field: bool concurrency = 2;
+   */
+  concurrency: boolean;
+
+  /**
+   * The burst goes with it.
+   *
+   * @generated from field: bool rate = 3;
+   */
+  rate: boolean;
+};
+
+/**
+ * Describes the message keelson.v1.LimitRemoval.
+ * Use `create(LimitRemovalSchema)` to create a new message.
+ */
+export const LimitRemovalSchema: GenMessage<LimitRemoval> = /*@__PURE__*/
+  messageDesc(file_api_fairness, 3);
 
 /**
  * @generated from message keelson.v1.SetLimitResult
@@ -110,7 +199,7 @@ export type SetLimitResult = Message<"keelson.v1.SetLimitResult"> & {
  * Use `create(SetLimitResultSchema)` to create a new message.
  */
 export const SetLimitResultSchema: GenMessage<SetLimitResult> = /*@__PURE__*/
-  messageDesc(file_api_fairness, 2);
+  messageDesc(file_api_fairness, 4);
 
 /**
  * ListLimits lists a namespace's limits: those of queues first, then by name and key.
@@ -146,7 +235,7 @@ export type ListLimits = Message<"keelson.v1.ListLimits"> & {
  * Use `create(ListLimitsSchema)` to create a new message.
  */
 export const ListLimitsSchema: GenMessage<ListLimits> = /*@__PURE__*/
-  messageDesc(file_api_fairness, 3);
+  messageDesc(file_api_fairness, 5);
 
 /**
  * @generated from message keelson.v1.ListLimitsResult
@@ -173,7 +262,7 @@ export type ListLimitsResult = Message<"keelson.v1.ListLimitsResult"> & {
  * Use `create(ListLimitsResultSchema)` to create a new message.
  */
 export const ListLimitsResultSchema: GenMessage<ListLimitsResult> = /*@__PURE__*/
-  messageDesc(file_api_fairness, 4);
+  messageDesc(file_api_fairness, 6);
 
 /**
  * ListUsage lists one slot range's scopes that have work under a limit, in the order of ListLimits.
@@ -218,7 +307,7 @@ export type ListUsage = Message<"keelson.v1.ListUsage"> & {
  * Use `create(ListUsageSchema)` to create a new message.
  */
 export const ListUsageSchema: GenMessage<ListUsage> = /*@__PURE__*/
-  messageDesc(file_api_fairness, 5);
+  messageDesc(file_api_fairness, 7);
 
 /**
  * @generated from message keelson.v1.ListUsageResult
@@ -247,7 +336,7 @@ export type ListUsageResult = Message<"keelson.v1.ListUsageResult"> & {
  * Use `create(ListUsageResultSchema)` to create a new message.
  */
 export const ListUsageResultSchema: GenMessage<ListUsageResult> = /*@__PURE__*/
-  messageDesc(file_api_fairness, 6);
+  messageDesc(file_api_fairness, 8);
 
 /**
  * Usage counts the work of one scope, in all partitions.
@@ -287,7 +376,7 @@ export type Usage = Message<"keelson.v1.Usage"> & {
  * Use `create(UsageSchema)` to create a new message.
  */
 export const UsageSchema: GenMessage<Usage> = /*@__PURE__*/
-  messageDesc(file_api_fairness, 7);
+  messageDesc(file_api_fairness, 9);
 
 /**
  * @generated from enum keelson.v1.Usage.Cause
@@ -315,5 +404,5 @@ export enum Usage_Cause {
  * Describes the enum keelson.v1.Usage.Cause.
  */
 export const Usage_CauseSchema: GenEnum<Usage_Cause> = /*@__PURE__*/
-  enumDesc(file_api_fairness, 7, 0);
+  enumDesc(file_api_fairness, 9, 0);
 

@@ -1,0 +1,54 @@
+package api
+
+// Users name only the bounds that they change. These turn such a request into its effect, which says of each bound
+// what becomes of it. canKeep is false for a cluster whose format can only replace all bounds at once.
+
+// Limit is the change's effect.
+func (c *LimitChange) Limit(canKeep bool) (*Limit, *Error) {
+	const zero = "the %s is 0, and must be above that: a limit cannot halt work, and a bound that you no longer want must be removed"
+	switch {
+	case c.Concurrency != nil && *c.Concurrency == 0:
+		return nil, Errorf(Code_CODE_INVALID, zero, "concurrency")
+	case c.Rate != nil && *c.Rate == 0:
+		return nil, Errorf(Code_CODE_INVALID, zero, "rate")
+	case c.Burst != nil && c.Rate == nil:
+		return nil, Errorf(Code_CODE_INVALID, "a burst needs a rate")
+	}
+	l := &Limit{Scope: c.Scope, Concurrency: c.GetConcurrency(), Rate: c.GetRate(), Burst: c.GetBurst()}
+	if canKeep && !l.Lifted() {
+		l.KeepConcurrency, l.KeepRate, l.KeepBurst = c.Concurrency == nil, c.Rate == nil, c.Burst == nil
+	}
+	return l, nil
+}
+
+// Limit is the removal's effect.
+func (r *LimitRemoval) Limit() *Limit {
+	keepRate := r.Concurrency && !r.Rate
+	return &Limit{Scope: r.Scope, KeepConcurrency: r.Rate && !r.Concurrency, KeepRate: keepRate, KeepBurst: keepRate}
+}
+
+// Over is the limit that the effect leaves in the place of an old one, which may be nil.
+func (l *Limit) Over(old *Limit) (*Limit, *Error) {
+	next := &Limit{Scope: l.Scope, Concurrency: l.Concurrency, Rate: l.Rate, Burst: l.Burst}
+	if l.KeepConcurrency {
+		next.Concurrency = old.GetConcurrency()
+	}
+	if l.KeepRate {
+		next.Rate = old.GetRate()
+	}
+	if l.KeepBurst && next.Rate != 0 {
+		next.Burst = old.GetBurst()
+	}
+	var k checker
+	k.limit(next)
+	return next, k.err
+}
+
+// Retain is the change's effect.
+func (c *RetentionChange) Retain(canKeep bool) *Retain {
+	r := &Retain{Stream: c.Stream, MaxAgeMs: c.GetMaxAgeMs(), MaxBytes: c.GetMaxBytes()}
+	if canKeep && (c.MaxAgeMs != nil || c.MaxBytes != nil) {
+		r.KeepMaxAge, r.KeepMaxBytes = c.MaxAgeMs == nil, c.MaxBytes == nil
+	}
+	return r
+}
