@@ -579,8 +579,9 @@ type Notice struct {
 	//	*Notice_RollCall
 	//	*Notice_Order
 	//	*Notice_Left
+	//	*Notice_MoreOrders
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
-	// With those two, and with the start of a child that is not detached.
+	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
 	// With a search: the uid of the run that is followed. With a follow: that uid, if a search has told it.
 	Uid string `protobuf:"bytes,10,opt,name=uid,proto3" json:"uid,omitempty"`
@@ -730,6 +731,15 @@ func (x *Notice) GetLeft() bool {
 	return false
 }
 
+func (x *Notice) GetMoreOrders() *MoreOrders {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_MoreOrders); ok {
+			return x.MoreOrders
+		}
+	}
+	return nil
+}
+
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -825,6 +835,11 @@ type Notice_Left struct {
 	Left bool `protobuf:"varint,13,opt,name=left,proto3,oneof"`
 }
 
+type Notice_MoreOrders struct {
+	// This goes from a scope to itself.
+	MoreOrders *MoreOrders `protobuf:"bytes,15,opt,name=more_orders,json=moreOrders,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -843,6 +858,71 @@ func (*Notice_Order) isNotice_Kind() {}
 
 func (*Notice_Left) isNotice_Kind() {}
 
+func (*Notice_MoreOrders) isNotice_Kind() {}
+
+// MoreOrders has a scope go on with the members that its last batch of orders has not reached.
+type MoreOrders struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order api.Failure_Kind       `protobuf:"varint,1,opt,name=order,proto3,enum=keelson.v1.Failure_Kind" json:"order,omitempty"`
+	// The key to go on from.
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Members from this number on have joined since.
+	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoreOrders) Reset() {
+	*x = MoreOrders{}
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoreOrders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoreOrders) ProtoMessage() {}
+
+func (x *MoreOrders) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoreOrders.ProtoReflect.Descriptor instead.
+func (*MoreOrders) Descriptor() ([]byte, []int) {
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MoreOrders) GetOrder() api.Failure_Kind {
+	if x != nil {
+		return x.Order
+	}
+	return api.Failure_Kind(0)
+}
+
+func (x *MoreOrders) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *MoreOrders) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // CycleSearch goes from a run to its followers, and on to theirs, to find out whether they follow each other in a circle.
 type CycleSearch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -859,7 +939,7 @@ type CycleSearch struct {
 
 func (x *CycleSearch) Reset() {
 	*x = CycleSearch{}
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +951,7 @@ func (x *CycleSearch) String() string {
 func (*CycleSearch) ProtoMessage() {}
 
 func (x *CycleSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[5]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +964,7 @@ func (x *CycleSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CycleSearch.ProtoReflect.Descriptor instead.
 func (*CycleSearch) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{5}
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CycleSearch) GetHeight() uint64 {
@@ -926,7 +1006,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1018,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[6]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1031,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{6}
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Link) GetRunId() string {
@@ -987,7 +1067,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1079,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[7]
+	mi := &file_internal_view_workflow_workflowpb_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1092,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{7}
+	return file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetStep() *api.Step {
@@ -1113,7 +1193,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\arequest\x18\x1e \x01(\x04R\arequest\x128\n" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
-	"repetition\"\x83\x06\n" +
+	"repetition\"\xc9\x06\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1125,7 +1205,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\bunfollow\x18\t \x01(\bH\x00R\bunfollow\x12\x1d\n" +
 	"\troll_call\x18\v \x01(\bH\x00R\brollCall\x12+\n" +
 	"\x05order\x18\f \x01(\v2\x13.keelson.v1.FailureH\x00R\x05order\x12\x14\n" +
-	"\x04left\x18\r \x01(\bH\x00R\x04left\x12A\n" +
+	"\x04left\x18\r \x01(\bH\x00R\x04left\x12D\n" +
+	"\vmore_orders\x18\x0f \x01(\v2!.keelson.view.workflow.MoreOrdersH\x00R\n" +
+	"moreOrders\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1139,7 +1221,12 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"\xa9\x01\n" +
+	"\x04kind\"b\n" +
+	"\n" +
+	"MoreOrders\x12.\n" +
+	"\x05order\x18\x01 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\"\xa9\x01\n" +
 	"\vCycleSearch\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\x04R\x04hops\x121\n" +
@@ -1170,71 +1257,75 @@ func file_internal_view_workflow_workflowpb_messages_proto_rawDescGZIP() []byte 
 	return file_internal_view_workflow_workflowpb_messages_proto_rawDescData
 }
 
-var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_view_workflow_workflowpb_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Message)(nil),           // 0: keelson.view.workflow.Message
 	(*Request)(nil),           // 1: keelson.view.workflow.Request
 	(*Outcome)(nil),           // 2: keelson.view.workflow.Outcome
 	(*Visit)(nil),             // 3: keelson.view.workflow.Visit
 	(*Notice)(nil),            // 4: keelson.view.workflow.Notice
-	(*CycleSearch)(nil),       // 5: keelson.view.workflow.CycleSearch
-	(*Link)(nil),              // 6: keelson.view.workflow.Link
-	(*Probe)(nil),             // 7: keelson.view.workflow.Probe
-	(*api.Effect)(nil),        // 8: keelson.v1.Effect
-	(*viewpb.OrderPlace)(nil), // 9: keelson.view.OrderPlace
-	(*api.Trace)(nil),         // 10: keelson.v1.Trace
-	(*viewpb.Repetition)(nil), // 11: keelson.view.Repetition
-	(*api.Step)(nil),          // 12: keelson.v1.Step
-	(*api.Condition)(nil),     // 13: keelson.v1.Condition
-	(*api.Event)(nil),         // 14: keelson.v1.Event
-	(*api.Error)(nil),         // 15: keelson.v1.Error
-	(*viewpb.Vouch)(nil),      // 16: keelson.view.Vouch
-	(*Follower)(nil),          // 17: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 18: keelson.v1.Start
-	(*api.Failure)(nil),       // 19: keelson.v1.Failure
-	(*Arrival)(nil),           // 20: keelson.view.workflow.Arrival
-	(*Membership)(nil),        // 21: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 22: keelson.view.Permit
+	(*MoreOrders)(nil),        // 5: keelson.view.workflow.MoreOrders
+	(*CycleSearch)(nil),       // 6: keelson.view.workflow.CycleSearch
+	(*Link)(nil),              // 7: keelson.view.workflow.Link
+	(*Probe)(nil),             // 8: keelson.view.workflow.Probe
+	(*api.Effect)(nil),        // 9: keelson.v1.Effect
+	(*viewpb.OrderPlace)(nil), // 10: keelson.view.OrderPlace
+	(*api.Trace)(nil),         // 11: keelson.v1.Trace
+	(*viewpb.Repetition)(nil), // 12: keelson.view.Repetition
+	(*api.Step)(nil),          // 13: keelson.v1.Step
+	(*api.Condition)(nil),     // 14: keelson.v1.Condition
+	(*api.Event)(nil),         // 15: keelson.v1.Event
+	(*api.Error)(nil),         // 16: keelson.v1.Error
+	(*viewpb.Vouch)(nil),      // 17: keelson.view.Vouch
+	(*Follower)(nil),          // 18: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 19: keelson.v1.Start
+	(*api.Failure)(nil),       // 20: keelson.v1.Failure
+	(*Arrival)(nil),           // 21: keelson.view.workflow.Arrival
+	(*Membership)(nil),        // 22: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 23: keelson.view.Permit
+	(api.Failure_Kind)(0),     // 24: keelson.v1.Failure.Kind
 }
 var file_internal_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
 	2,  // 1: keelson.view.workflow.Message.outcome:type_name -> keelson.view.workflow.Outcome
-	8,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
+	9,  // 2: keelson.view.workflow.Message.sent:type_name -> keelson.v1.Effect
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
-	7,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
-	9,  // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
-	10, // 6: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	11, // 7: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
-	12, // 8: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	13, // 9: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	8,  // 10: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	12, // 11: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	14, // 12: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	15, // 13: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	16, // 14: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
-	12, // 15: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	11, // 16: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
-	17, // 17: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	18, // 18: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	19, // 19: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	20, // 20: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	5,  // 21: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	19, // 22: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
-	21, // 23: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	22, // 24: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	9,  // 25: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	11, // 26: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	6,  // 27: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	6,  // 28: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	17, // 29: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	12, // 30: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 31: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	16, // 32: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	8,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
+	10, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
+	11, // 6: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	12, // 7: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
+	13, // 8: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	14, // 9: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	9,  // 10: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	13, // 11: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	15, // 12: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	16, // 13: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	17, // 14: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
+	13, // 15: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	12, // 16: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	18, // 17: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	19, // 18: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	20, // 19: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	21, // 20: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	6,  // 21: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	20, // 22: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
+	5,  // 23: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
+	22, // 24: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	23, // 25: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	10, // 26: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	12, // 27: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	24, // 28: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	7,  // 29: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	7,  // 30: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	18, // 31: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	13, // 32: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 33: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	17, // 34: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_view_workflow_workflowpb_messages_proto_init() }
@@ -1263,6 +1354,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_RollCall)(nil),
 		(*Notice_Order)(nil),
 		(*Notice_Left)(nil),
+		(*Notice_MoreOrders)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1270,7 +1362,7 @@ func file_internal_view_workflow_workflowpb_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_view_workflow_workflowpb_messages_proto_rawDesc), len(file_internal_view_workflow_workflowpb_messages_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
