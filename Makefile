@@ -1,7 +1,12 @@
-.PHONY: build chaos verify verify-clock demo sim sim-replay mutants save-format test race open-bugs stress test-programs lint vuln generate typescript help
+.PHONY: build chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants save-format test test-short race open-bugs stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
+
+# With -trimpath, all checkouts share one build cache.
+export GOFLAGS += -trimpath
+# Tests make the costly checks of internal/invariant too.
+test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=invariants
 
 # Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
 C_COMPILER = gcc:gcc gencat:libc6-dev
@@ -13,8 +18,15 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 	go build -o bin/ ./cmd/keelson ./cmd/tidewell
 	bin/tidewell demo
 
+SUITE = go run ./internal/lab/cmd/suite
 test: test-programs ## Run every test, after installing the programs that they drive
-	go test -timeout 30m ./...
+	$(SUITE) ./...
+
+# These are the slowest tests of the packages that test-short runs.
+SLOW_TESTS = TestCommandsPrintWhatThePagesSay|TestRandomRuns
+test-short: ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
+	$(SUITE) -skip '^($(SLOW_TESTS))$$' . ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/partition ./internal/replica ./internal/view/... ./internal/store ./internal/raftlog
+	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
 
 race: ## Run the tests of the Go SDK and what is under it with the race detector
 	tools/need $(C_COMPILER)
@@ -56,8 +68,13 @@ SIM_SEEDS ?= 1000
 # SIM_TIGHT=1 reaches the code for full entries and queues, which has found one bug. It is off because a seed then takes about 20 s
 # of CPU in place of 7. Turn it on after a change to a limit or a queue; CI runs both. See journal/simulator.md.
 SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/cmd/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
-sim: ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
+sim: sim-seeds sim-heavy ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
+
+sim-seeds:
 	$(SIMULATE) -test.run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
+
+# These seeds fill the budgets of entries, so they always have the real limits.
+sim-heavy:
 	go test ./internal/lab/simulation -count=1 -timeout=0 -run=LargeValuesAndTrees -first=$(SIM_SEED) -heavy-seeds=$$(($(SIM_SEEDS) / 100 + 1))
 
 sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each request

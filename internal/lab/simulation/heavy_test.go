@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"flag"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -18,19 +17,25 @@ var heavySeeds = flag.Int("heavy-seeds", 2, "how many seeds TestSeedsWithLargeVa
 // The usual load never uses up an entry's budget. This one does, with the real limits, under the same faults and checks.
 // The views check the work of each entry themselves, and panic here if it is over the budget.
 func TestSeedsWithLargeValuesAndTrees(t *testing.T) {
-	for seed := *first; seed < *first+uint64(*heavySeeds); seed++ {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed)
-			w := newWorld(seed)
-			shape := drawShape(w)
-			shape.flushBytes = 32 << 20 // A repeatable store never compacts, so large rows must not each cause a flush.
-			c := newCluster(w, shape, io.Discard)
-			if err := c.play(c.playHeavy); err != nil {
-				t.Fatal(err)
-			}
-			t.Log(c.counts["costly commands"], "costly commands,", c.counts["runs"], "runs,", c.counts["faults"], "faults")
-		})
+	eachSeed(*heavySeeds, func(seed uint64) bool {
+		if out, err := runApart(t, "TestHeavySeed", seed, 30*time.Minute); err != nil {
+			t.Errorf("seed %d: %v\n%s", seed, err, out)
+		}
+		return true
+	})
+}
+
+// TestHeavySeed plays one such seed in this process.
+func TestHeavySeed(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, *seed)
+	w := newWorld(*seed)
+	shape := drawShape(w)
+	shape.flushBytes = 32 << 20 // A repeatable store never compacts, so large rows must not each cause a flush.
+	c := newCluster(w, shape, io.Discard)
+	if err := c.play(c.playHeavy); err != nil {
+		t.Fatal(err)
 	}
+	t.Log(c.counts["costly commands"], "costly commands,", c.counts["runs"], "runs,", c.counts["faults"], "faults")
 }
 
 func (c *cluster) playHeavy() {

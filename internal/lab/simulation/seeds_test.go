@@ -17,6 +17,7 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"keelson.dev/keelson/internal/lab/kit/jobserver"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
@@ -47,12 +48,20 @@ func TestSeed(t *testing.T) {
 
 const failurePrefix = "broken:"
 
-// playApart gives a seed a process of its own, since the source of Raft's jitter is global.
-func playApart(t *testing.T, seed uint64) (result Result, err error) {
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSeed$", "-test.v", "-test.timeout=5m", fmt.Sprint("-seed=", seed))
+// runApart gives a test of one seed a process of its own, since the source of Raft's jitter is global.
+func runApart(t *testing.T, test string, seed uint64, timeout time.Duration) (out []byte, err error) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+test+"$", "-test.v", fmt.Sprint("-test.timeout=", timeout), fmt.Sprint("-seed=", seed))
 	// Collecting seldom saves time. But without a limit, the garbage of a seed on each core can fill the machine.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=2GiB")
-	out, err := cmd.CombinedOutput()
+	err = jobserver.Do(func() (err error) {
+		out, err = cmd.CombinedOutput()
+		return err
+	})
+	return out, err
+}
+
+func playApart(t *testing.T, seed uint64) (result Result, err error) {
+	out, err := runApart(t, "TestSeed", seed, 5*time.Minute)
 	if _, failure, ok := bytes.Cut(out, []byte(failurePrefix+" ")); ok {
 		failure, _, _ = bytes.Cut(failure, []byte("\n--- FAIL"))
 		return result, fmt.Errorf("%s", failure)

@@ -6,25 +6,25 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"sync/atomic"
 
+	"keelson.dev/keelson/internal/lab/kit/jobserver"
 	"keelson.dev/keelson/internal/lab/kit/overlay"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 
 const (
 	simulator = "./internal/lab/simulation"
-	// A bug has survived if this many seeds pass.
-	seeds = 500
-	// coresPerBug is how many seeds of one bug are played at once.
-	coresPerBug = 4
+	// lastSeedsFile has the seed that last caught each bug. It only saves time, and every hunt brings it up to date.
+	lastSeedsFile = "internal/lab/cmd/mutants/seeds.json"
 )
 
 func main() {
@@ -51,64 +51,41 @@ func huntAll(dir string, names []string) error {
 	if len(chosen) < len(names) {
 		return fmt.Errorf("not all of %q are in bugs.go", names)
 	}
-	sound, err := build(dir, simulator, bug{name: "none"})
+	var lastSeeds map[string]string
+	text, err := os.ReadFile(lastSeedsFile)
+	if err := errors.Join(err, json.Unmarshal(text, &lastSeeds)); err != nil {
+		return err
+	}
+	h, err := newHunter(dir)
 	if err != nil {
 		return err
 	}
+	catches := make([]catch, len(chosen))
 	var missed atomic.Int32
-	_ = parallel.Count(len(chosen), max(runtime.GOMAXPROCS(0)/coresPerBug, 1), func(i int) error {
-		b := chosen[i]
-		verdict, err := hunt(dir, b, sound)
+	_ = parallel.Count(len(chosen), runtime.GOMAXPROCS(0), func(i int) error { // Misses are counted, so that every bug is hunted.
+		b, c := chosen[i], &catches[i]
+		err := jobserver.Do(func() (err error) {
+			*c, err = h.hunt(b, lastSeeds[b.name])
+			return err
+		})
 		if err != nil {
-			verdict = "NOT CAUGHT: " + err.Error()
+			c.what = "NOT CAUGHT: " + err.Error()
 			missed.Add(1)
 		}
-		fmt.Printf("%-28s %s\n", b.name, verdict)
+		fmt.Printf("%-34s %3s  %s\n", b.name, c.seed, c.what)
 		return nil
 	})
+	for i, c := range catches {
+		if c.seed != "" {
+			lastSeeds[chosen[i].name] = c.seed
+		}
+	}
+	text, _ = json.MarshalIndent(lastSeeds, "", "\t") // It has only strings.
+	err = os.WriteFile(lastSeedsFile, append(text, '\n'), 0o644)
 	if missed.Load() > 0 {
 		return fmt.Errorf("%d of %d bugs were not caught", missed.Load(), len(chosen))
 	}
-	return nil
-}
-
-var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
-
-// hunt looks for a seed that fails with the bug, and passes with the sound program.
-func hunt(dir string, b bug, sound string) (verdict string, err error) {
-	if test, ok := pointedTests[b.name]; ok {
-		return huntWithTest(dir, b, test)
-	}
-	mutant, err := build(dir, simulator, b)
-	if err != nil {
-		return "", err
-	}
-	cmd := exec.Command(mutant, "-test.run=^TestSeeds$", "-first-failure", fmt.Sprint("-seeds=", seeds), "-first=1")
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(coresPerBug, runtime.GOMAXPROCS(0))))
-	out, err := cmd.CombinedOutput()
-	if err == nil {
-		return "", fmt.Errorf("it survived %d seeds", seeds)
-	}
-	found := failure.FindStringSubmatch(string(out))
-	if found == nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
-	}
-	if exec.Command(sound, "-test.run=^TestSeed$", "-seed="+found[1]).Run() != nil {
-		return "", fmt.Errorf("seed %s fails without it too", found[1])
-	}
-	return fmt.Sprintf("seed %3s  %s", found[1], found[2]), nil
-}
-
-// huntWithTest is for a bug that only one chosen sequence of events shows.
-func huntWithTest(dir string, b bug, test pointedTest) (verdict string, err error) {
-	mutant, err := build(dir, test.pkg, b)
-	if err != nil {
-		return "", err
-	}
-	if exec.Command(mutant, "-test.run=^"+test.name+"$").Run() == nil {
-		return "", fmt.Errorf("it survived %s", test.name)
-	}
-	return test.name, nil
+	return err
 }
 
 // build makes a package's test program with a bug in it.

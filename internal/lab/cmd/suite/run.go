@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"regexp"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/internal/lab/kit/parallel"
+)
+
+type suite struct {
+	skip   string
+	report report
+}
+
+// outcome is how one process ended.
+type outcome struct {
+	output []byte
+	err    error
+	cpu    time.Duration
+}
+
+func execute(dir string, command ...string) (o outcome) {
+	cmd := exec.Command(command[0], command[1:]...)
+	// A process that a test has left behind must not keep the suite waiting for its output.
+	cmd.Dir, cmd.WaitDelay = dir, 10*time.Second
+	if o.output, o.err = cmd.CombinedOutput(); cmd.ProcessState != nil {
+		o.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	return o
+}
+
+// test builds a package's tests as the given program, runs them, and reports.
+func (s *suite) test(p testPackage, program string, cores int) {
+	began := time.Now()
+	outcomes := []outcome{execute(p.dir, "go", "test", "-c", "-ldflags=-w", "-o", program)}
+	if outcomes[0].err == nil {
+		outcomes = s.runProgram(p, program, cores)
+	}
+	s.report.add(p.importPath, time.Since(began), outcomes)
+}
+
+var listedTest = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\S*`)
+
+func (s *suite) runProgram(p testPackage, program string, cores int) []outcome {
+	command := func(pattern string) []string {
+		return []string{program, "-test.v", "-test.paniconexit0", "-test.timeout=30m", "-test.skip=" + s.skip, "-test.run=" + pattern}
+	}
+	if !slices.Contains(spread, p.name()) {
+		return []outcome{execute(p.dir, command("")...)}
+	}
+	list := execute(p.dir, program, "-test.list=.")
+	if list.err != nil {
+		return []outcome{list}
+	}
+	width, prefix := max(cores/4, 1), []string(nil)
+	if p.name() == simulator {
+		width, prefix = cores, []string{"nice", "-n", "19"}
+	}
+	tests := listedTest.FindAll(list.output, -1)
+	outcomes := make([]outcome, len(tests))
+	_ = parallel.Count(len(tests), width, func(i int) error { // The outcomes have the failures.
+		outcomes[i] = execute(p.dir, slices.Concat(prefix, command(fmt.Sprintf("^%s$", tests[i])))...)
+		return nil
+	})
+	return outcomes
+}
