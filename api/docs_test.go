@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"go/ast"
+	"go/build"
 	"go/constant"
 	"go/importer"
 	"go/parser"
 	"go/token"
 	"go/types"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -42,6 +44,11 @@ func TestEveryLimitIsDocumentedWithItsValue(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	build.Default.GOROOT = strings.TrimSpace(string(goroot)) // A program that was built with -trimpath does not know it.
 	// The rest of the package is left out, which costs the constants nothing.
 	config := types.Config{Importer: importer.ForCompiler(files, "source", nil), Error: func(error) {}}
 	pkg, _ := config.Check("api", files, []*ast.File{file}, nil)
