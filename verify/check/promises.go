@@ -85,7 +85,7 @@ var promises = []promise{
 	promised("4w", "A schedule that is made, replaced or removed under faults starts runs only while it stands.", schedulesStandOnlyAsAsked),
 	exercised("4x", "A run that kills its workers is paused after four or five deaths.", record.CrashingRun),
 	exercised("4y", "Code that outlasts its time-out is abandoned, its result is dropped, and the run goes on.", record.HungCode),
-	exercised("4z", "A schedule makes up for an outage with one run.", record.MissedTimes),
+	exercised("4z", "A schedule makes up for each start that an outage has made it miss.", record.MissedTimes),
 	promised("5a", "A job has at most one live lease, and its fencing tokens rise.", aJobHasOneHolder),
 	promised("5b", "An acknowledged job never returns, and an ended lease cannot ack.", anAckIsFinal),
 	promised("5c", "A job stays until it is acknowledged.", noJobIsLost),

@@ -246,7 +246,9 @@ func TestSchedules(t *testing.T) {
 	want(t, "input", string(h.Input), "daily")
 
 	c.pass(31 * minute)
-	want(t, "the one start after an outage", w.take().id(), name+"@2027-01-04T00:10:00Z")
+	for _, missed := range []string{"10", "15", "20", "25", "30", "35"} {
+		want(t, "a start after an outage", w.claim(1)[0].id(), name+"@2027-01-04T00:"+missed+":00Z")
+	}
 	want(t, "next", c.ask(&api.ListSchedules{}).GetListSchedules().Schedules[0].NextAtMs, dawn+40*minute)
 	want(t, "schedules after it", len(c.ask(&api.ListSchedules{After: name}).GetListSchedules().Schedules), 0)
 	c.ok(set(""))

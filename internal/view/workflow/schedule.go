@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"strings"
+	"fmt"
 	"time"
 
-	"github.com/robfig/cron/v3"
-
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/cron"
+	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/state"
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
@@ -27,17 +27,19 @@ func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
 		tx.Delete(key)
 		return nil
 	}
-	next, err := nextTime(tx, s.Cron, tx.Now)
-	if err != nil {
+	// A program that sets its schedules each time it starts must not put off, skip or move their runs.
+	if s.Cron == old.Schedule.GetCron() {
+		old.Schedule = s
+		tx.Save(key, old)
+		return nil
+	}
+	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging()}
+	var err error
+	if row.NextAtMs, err = nextTime(tx, row, tx.Now); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
 	}
 	if twin := twinOf(s.Name); old.Schedule == nil && twin != "" && tx.Load(scheduleKey(tx, twin), new(pb.Schedule)) {
 		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the schedules %q and %q would give their runs the same ids: choose another name", s.Name, twin)
-	}
-	// A program that sets its schedules each time it starts must not put off, or skip, their next run.
-	row := &pb.Schedule{Schedule: s, NextAtMs: next, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging()}
-	if s.Cron == old.Schedule.GetCron() {
-		row.NextAtMs, row.UncertainUpToMs, row.SetAgingMs = old.NextAtMs, old.UncertainUpToMs, old.SetAgingMs
 	}
 	tx.Reschedule(state.Deadlines, key, old.NextAtMs, row.NextAtMs)
 	tx.Save(key, row)
@@ -55,37 +57,30 @@ func twinOf(name string) string {
 	return ""
 }
 
-// cronWork is about what it costs to parse the longest expression, and to search five years for its next time.
+// cronWork is about what it costs to parse the longest expression, and to search for a time that never comes.
 const cronWork = 64 << 10
 
-func nextTime(tx *state.Tx, expression string, afterMs int64) (int64, error) {
+func nextTime(tx *state.Tx, row *pb.Schedule, afterMs int64) (int64, error) {
 	tx.Spend(cronWork)
-	// The parser would read a zone's rules from the node's files, which may differ between replicas.
-	if strings.Contains(expression, "TZ=") {
-		return 0, errors.New("schedules are in UTC, and take no time zone")
+	dialect := cron.Format5
+	if row.Crontab {
+		dialect = cron.Crontab
 	}
-	schedule, err := cron.ParseStandard(expression)
+	expression, err := dialect.Parse(row.Schedule.Cron)
 	if err != nil {
 		return 0, err
 	}
-	// The parser would take an interval that is not positive for one second.
-	if interval, ok := strings.CutPrefix(expression, "@every "); ok {
-		if d, _ := time.ParseDuration(interval); d <= 0 {
-			return 0, errors.New("its interval must be above 0")
-		}
-	}
-	// The parser accepts a field such as "," that allows no value. The search would then try every minute of five years.
-	if spec, ok := schedule.(*cron.SpecSchedule); ok && min(spec.Minute, spec.Hour, spec.Dom, spec.Month, spec.Dow) == 0 {
-		return 0, errors.New("one of its fields has no value")
-	}
-	next := schedule.Next(time.UnixMilli(afterMs).UTC())
-	if next.IsZero() {
-		return 0, errors.New("it names no time in the next five years")
+	next, ok := expression.Next(time.UnixMilli(afterMs))
+	if !ok {
+		return 0, errors.New("none of its months has any of its days")
 	}
 	return next.UnixMilli(), nil
 }
 
-// scheduleDue counts the next time from now, so an outage is made up for with one start at most.
+// maxMadeUp bounds the starts that one outage leads to. That is over four days of an hourly schedule.
+const maxMadeUp uint32 = 100
+
+// scheduleDue counts the next time from this one, so the times in an outage come due in turn.
 func scheduleDue(tx *state.Tx, name string, at int64) {
 	key, row := scheduleKey(tx, name), new(pb.Schedule)
 	if !tx.Load(key, row) || row.NextAtMs != at {
@@ -96,20 +91,42 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 		return
 	}
 	s := row.Schedule
-	if next, err := nextTime(tx, s.Cron, tx.Now); err == nil {
+	next, err := nextTime(tx, row, at)
+	if row.MadeUp++; err == nil && next <= tx.Now && row.MadeUp >= maxMadeUp {
+		reportSkipped(tx, s, next)
+		next, err = nextTime(tx, row, tx.Now)
+	}
+	if next > tx.Now {
+		row.MadeUp = 0
+	}
+	if err == nil {
 		row.NextAtMs = next
 		tx.Reschedule(state.Deadlines, key, 0, next)
 		tx.Save(key, row)
 	} else {
 		tx.Delete(key)
 	}
+	start := &api.Start{RunId: scheduledID(name, at), Workflow: s.Workflow, Input: s.Input}
+	sendStart(tx, start, nil, &pb.Notice{Repetition: tx.RepetitionAt(at)})
+}
+
+// reportSkipped leaves one undelivered message for all of a schedule's times from one on, up to now.
+func reportSkipped(tx *state.Tx, s *api.Schedule, from int64) {
+	what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED, Kind: "start", Target: scheduledID(s.Name, from), Workflow: s.Workflow}
+	queue.PushUndelivered(tx, api.Route(s.Name), what, s.Input, fmt.Sprintf(
+		"the schedule %q has made up for %d missed starts, which is the limit, and has skipped those from %s to %s: start any that you need yourself",
+		s.Name, maxMadeUp, scheduleTime(from), scheduleTime(tx.Now)))
+}
+
+func scheduledID(name string, at int64) string {
 	carrier := name
 	if api.Route(name) == name {
 		carrier = "{" + name + "}"
 	}
-	id := usableID(carrier+"@"+time.UnixMilli(at).UTC().Format(time.RFC3339), api.Route(name))
-	sendStart(tx, &api.Start{RunId: id, Workflow: s.Workflow, Input: s.Input}, nil, &pb.Notice{Repetition: tx.RepetitionAt(at)})
+	return usableID(carrier+"@"+scheduleTime(at), api.Route(name))
 }
+
+func scheduleTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 
 // uncertainPauseMs is how often a schedule or a wait looks whether the clocks agree again.
 const uncertainPauseMs = 5000
@@ -117,7 +134,7 @@ const uncertainPauseMs = 5000
 // settleFirstTime is for a schedule that was set while log time may have been far behind. What was then its next time may lie
 // before the moment at which it was really set. So it counts again from the latest that this can have been.
 func settleFirstTime(tx *state.Tx, key state.Key, row *pb.Schedule) {
-	first, err := nextTime(tx, row.Schedule.Cron, tx.NoLaterThan(row.UncertainUpToMs, row.SetAgingMs))
+	first, err := nextTime(tx, row, tx.NoLaterThan(row.UncertainUpToMs, row.SetAgingMs))
 	switch {
 	case tx.Uncertain() && (err != nil || first > tx.Now):
 		row.NextAtMs = tx.Now + uncertainPauseMs
