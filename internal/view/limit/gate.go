@@ -108,6 +108,7 @@ func (g *gate) used(p *viewpb.Permit) *gate {
 
 func (g *gate) returned(p *viewpb.Permit) *gate {
 	g.forgetIdler(p.Idle)
+	g.Selective = g.Selective || p.Selective
 	if p.Idle == nil {
 		g.RecallingSinceMs = 0
 	}
@@ -179,7 +180,7 @@ func (g *gate) grant(n int) int {
 		return 0
 	}
 	items := g.line().TakeWhile(g.tx, n, func(ready.Item) bool { return true })
-	permit := &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0, Version: g.version, Recovered: g.Recovered}
+	permit := &viewpb.Permit{Scope: g.Scope, Unused: g.interval != 0, Version: g.version, Recovered: g.Recovered, Selective: g.Selective}
 	if g.RecallingSinceMs != 0 {
 		permit.RecallingForMs = g.tx.Steady - g.RecallingSinceMs
 	}

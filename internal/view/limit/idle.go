@@ -3,6 +3,7 @@ package limit
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"keelson.dev/keelson/internal/view/ready"
 	"keelson.dev/keelson/internal/view/state"
@@ -13,24 +14,39 @@ import (
 // while tells its gates, once, that its permits are idle. A gate that must keep others waiting recalls such permits.
 // The job then stays ready without them, and asks again at a pop. The first time, it goes ahead of the others with its key and priority.
 // So a queue that nobody pops costs nothing once each of its jobs has had one turn.
+//
+// Idle permits hold up only a selective consumer, since any other takes the jobs that have them. And a recall lets later jobs
+// overtake. So first turns are long, until the gate hears of such a consumer. From then on only a pop earns a job a whole turn.
 
 const (
+	// unaskedIdleMs is enough for a pop that is waiting.
+	unaskedIdleMs    = 50
 	firstIdleMs      = 5000
 	maxIdleDoublings = 7
-	// A gate, a route or a fairness key that has had recalls for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
+	// A gate that has had recalls for so many turns has a backlog that nobody pops. To give each job its whole turn would hold up those behind.
 	patientTurns = 6
 )
 
 // IdleAt is when the permits of a job that becomes ready now are idle. That doubles with each recall, or a consumer that
-// seldom pops might never find the job with its permits. unpoppedMs is for how long recalled jobs of its route or its fairness key have waited for a pop.
-func IdleAt(tx *state.Tx, permits []*viewpb.Permit, recalls uint32, unpoppedMs int64) int64 {
+// seldom pops might never find the job with its permits.
+func IdleAt(tx *state.Tx, permits []*viewpb.Permit, recalls uint32) int64 {
 	turn := int64(firstIdleMs) << min(recalls, maxIdleDoublings)
 	for _, p := range permits {
-		if max(p.RecallingForMs, unpoppedMs) >= patientTurns*turn {
+		if p.RecallingForMs >= patientTurns*turn {
 			return tx.Now
 		}
 	}
+	if recalls == 0 && slices.ContainsFunc(permits, (*viewpb.Permit).GetSelective) {
+		return tx.After(unaskedIdleMs)
+	}
 	return tx.After(turn)
+}
+
+// NoteSelective is for a job that a selective consumer has taken. Its gates hear of that when the permits come back.
+func NoteSelective(permits []*viewpb.Permit) {
+	for _, p := range permits {
+		p.Selective = true
+	}
 }
 
 // ReportIdle tells the gates of a job's permits that they may recall them.

@@ -3,7 +3,6 @@ package queue
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
@@ -83,7 +82,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
 		if len(j.Permits) > 0 {
-			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls, j.unpoppedMs(tx))
+			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.IdleAtMs)
 		}
 		wake(tx, j.Queue)
@@ -109,9 +108,6 @@ func (j *job) leave(tx *state.Tx) {
 		if j.IdleAtMs != 0 {
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)
 		}
-		if j.Recalled {
-			j.forgetUnpopped(tx)
-		}
 		j.State, j.Ticket, j.RouteTicket, j.IdleAtMs, j.Recalled = stateNone, nil, nil, 0, false
 		return
 	case stateDelayed, stateLeased:
@@ -129,50 +125,6 @@ func (j *job) line(route string) ready.Line {
 		return recalledLine(j.Queue, route)
 	}
 	return line(j.Queue, route)
-}
-
-// A route has a row in unpoppedRoutes from the recall of one of its jobs until any of its recalled jobs leaves that state, as
-// they do at a pop. So the row cannot outlast them. It has the steady time of that recall.
-func (j *job) unpoppedRoute(tx *state.Tx) state.Key {
-	return tx.Key(unpoppedRoutes).Name(j.Queue).Name(j.Route).In(j.slot)
-}
-
-// A fairness key has such a row too, for a backlog that has a route for each job. It also has the time of the latest recall,
-// and only the time between the two counts, since one forgotten job says nothing about the key's other routes.
-func (j *job) unpoppedKey(tx *state.Tx) state.Key {
-	return tx.Key(unpoppedKeys).Name(j.Queue).Name(j.FairnessKey).In(state.WholePartition)
-}
-
-func (j *job) noteUnpopped(tx *state.Tx) {
-	route, key, now := j.unpoppedRoute(tx), j.unpoppedKey(tx), binary.BigEndian.AppendUint64(nil, uint64(tx.Steady))
-	if _, ok := tx.Get(route); !ok {
-		tx.Insert(route, now)
-	}
-	if times, ok := tx.Get(key); ok {
-		tx.Put(key, slices.Concat(times[:len(now)], now))
-	} else {
-		tx.Insert(key, slices.Concat(now, now))
-	}
-}
-
-func (j *job) forgetUnpopped(tx *state.Tx) {
-	for _, key := range [...]state.Key{j.unpoppedRoute(tx), j.unpoppedKey(tx)} {
-		if _, ok := tx.Get(key); ok {
-			tx.Delete(key)
-		}
-	}
-}
-
-func (j *job) unpoppedMs(tx *state.Tx) (ms int64) {
-	if value, ok := tx.Get(j.unpoppedKey(tx)); ok {
-		times := state.Parts(value)
-		first := times.Uint()
-		ms = int64(times.Uint() - first)
-	}
-	if since, ok := tx.Get(j.unpoppedRoute(tx)); ok {
-		ms = max(ms, tx.Steady-int64(binary.BigEndian.Uint64(since)))
-	}
-	return ms
 }
 
 // flow keeps the delays and leases of one queue from waiting behind those of another.

@@ -31,12 +31,6 @@ const (
 // recalledLines have the ready jobs that have given their permits back, so that no pop has to pass them.
 const recalledLines = lines + ready.Tables
 
-// These have the routes and the fairness keys whose recalled jobs wait for a pop.
-const (
-	unpoppedRoutes = recalledLines + ready.Tables + iota
-	unpoppedKeys
-)
-
 // line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
 func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
 
@@ -104,6 +98,9 @@ func lease(tx *state.Tx, pop *api.Pop, met *obstacles) *api.PopResult {
 	for j := range takeReady(tx, pop.Queue, pop.Route, int(min(max(pop.Limit, 1), api.MaxPage)), met) {
 		j.Attempts++
 		j.Extended = false
+		if pop.Route != "" || !tx.Lone { // A transaction or a step pops in only one partition.
+			limit.NoteSelective(j.Permits)
+		}
 		j.Token = tx.Next()
 		j.LeaseEndMs = leaseEnd(tx, pop.LeaseMs)
 		j.Secret = secret(tx.Origin, j.Token)
@@ -175,7 +172,7 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 		return !met.noRoom
 	}
 	return func(yield func(*job) bool) {
-		askAgain(tx, queue, route)
+		askAgain(tx, queue, route, n)
 		// Each round after the first makes up for the jobs that the last one has held back.
 		for wanted, heldBack := n, 0; wanted > 0 && heldBack < state.StepRows; heldBack += wanted {
 			items := line(queue, route).TakeWhile(tx, wanted, fits)
@@ -225,15 +222,18 @@ func Recall(tx *state.Tx, job *viewpb.Asker) {
 		j.Permits = limit.Return(tx, j.Permits)
 		j.Recalls++
 		j.Recalled = true
-		j.noteUnpopped(tx)
 		j.enter(tx, stateReady)
 		j.save(tx)
 	}
 }
 
-// askAgain has the next few recalled jobs ask for permits, now that somebody wants them.
-func askAgain(tx *state.Tx, queue, route string) {
+// askAgain has the next few recalled jobs ask for permits, now that somebody wants them. Each then gets a whole
+// turn, so a pop by route, whose consumer may not come back, asks for no more than it wants.
+func askAgain(tx *state.Tx, queue, route string, wanted int) {
 	n := state.StepRows
+	if route != "" {
+		n = min(n, wanted)
+	}
 	if tx.ShouldYield() {
 		n = 1
 	}
@@ -277,8 +277,5 @@ func Uncount(tx *state.Tx, row state.Key) {
 	tx.Count(Jobs, j.Queue, existsColumn, 0)
 	if j.State != stateReady {
 		j.count(tx, -1)
-	}
-	if j.Recalled { // It may be the last of its fairness key in this half.
-		j.forgetUnpopped(tx)
 	}
 }
