@@ -213,6 +213,7 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
 	// So neither proves anything.
 	switch code := reply.Error.GetCode(); {
+	case reply.Error.GetClocksDisagree():
 	case code == api.Code_CODE_UNAVAILABLE && c.wire.Direct:
 		c.link.noteRefusal()
 	case code == api.Code_CODE_UNAVAILABLE:

@@ -51,7 +51,7 @@ func (d *Driver) choosePath(lane *lane, c *call) *link {
 
 // notePath learns from how an attempt has ended. The reply is nil if it was lost.
 func (d *Driver) notePath(lane *lane, c *call, a answer, reply *api.Reply) {
-	switch failed := reply == nil || reply.Error.GetCode() == api.Code_CODE_UNAVAILABLE; {
+	switch failed := reply == nil || reply.Error.GetCode() == api.Code_CODE_UNAVAILABLE && !reply.Error.ClocksDisagree; {
 	case failed && c.link.forLeases: // Its node may be unable to reach just this partition.
 		c.link.warned.Store(true)
 		nudge(d.linkFailed)

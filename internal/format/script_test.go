@@ -79,6 +79,7 @@ func (s *script) keysAndStreams() {
 	s.send(`conditions {stream {stream: "{there}/log" end: 0}} effects {append {stream: "{there}/log" records: ["one", "two"]}}`)
 	s.do(`append {stream: "{here}/trimmed" records: ["old", "new"] if_end: 0}`)
 	s.do(`retain {stream: "{here}/trimmed" max_bytes: 3}`)
+	s.do(`retain {stream: "{here}/trimmed" keep_max_age: true keep_max_bytes: true}`)
 	s.do(`sync_group {group: "readers" member: "m" add_streams: "{there}/log"}`)
 	s.do(`sync_group {group: "readers" member: "m" holding {stream: "{there}/log" offset: 1}}`)
 }
@@ -91,6 +92,7 @@ func (s *script) pop(queue string) *api.Job {
 func (s *script) queues() {
 	s.do(`release_runs {workflow: "other"}`)
 	s.do(`set_limit {scope {queue: "limited"} concurrency: 1 rate: 1000 burst: 5}`)
+	s.do(`set_limit {scope {queue: "limited"} keep_concurrency: true keep_rate: true keep_burst: true}`)
 	s.do(`set_limit {scope {workflow: "other" each_key: true} concurrency: 2}`)
 	for range 2 {
 		s.do(`push {queue: "limited" route: "a" fairness_key: "shipper"}`)

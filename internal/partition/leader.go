@@ -22,7 +22,9 @@ import (
 // what Apply gave, so none is sent before a majority has the entry on disk.
 type leader struct {
 	*Partition
-	sample slotSample
+	// countedSinceTerm is the replica's, as of the moment at which it took over.
+	countedSinceTerm uint64
+	sample           slotSample
 
 	queue    queue
 	inFlight []*batch
@@ -164,6 +166,9 @@ func (l *leader) propose() time.Duration {
 
 func (l *leader) proposeBatch(b *batch) (index uint64, err error) {
 	b.entry.Refused, b.entry.ConfirmedMs = l.views.Refused(), l.views.Now()
+	if !l.termBegun {
+		b.entry.CountedSinceTerm = l.countedSinceTerm
+	}
 	if b.child != 0 {
 		return l.ProposeFork(b.child, api.Encode(b.entry))
 	}

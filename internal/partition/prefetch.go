@@ -47,7 +47,7 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 			case pattern.Swaps && !hasTurn: // A command can end only one turn.
 				found, hasTurn = l.turns.lend(claim, name, keys, now), true
 			case l.turns.busy[name] == nil: // The stored value of a busy key would only lead to a conflict.
-				if kv := keys.Get(name.key); len(kv.Value) <= api.MaxPrefetchedBytes {
+				if kv := keys.Get(name.key); kv != nil && len(kv.Value) <= api.MaxPrefetchedBytes {
 					found = &api.Prefetched{Key: kv}
 				}
 			}

@@ -118,6 +118,9 @@ func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time
 		return &api.Prefetched{Key: &api.KeyValue{Key: name.key}, Turn: t.give(k, claim, now), Follows: follows}
 	}
 	kv := keys.Get(name.key)
+	if kv == nil {
+		return nil
+	}
 	if k != nil {
 		kv = t.guess(k, kv)
 	}

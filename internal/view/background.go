@@ -22,11 +22,20 @@ func (m *Machine) receive(data []byte) []byte {
 	if err := batch.UnmarshalVTUnsafe(data); err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the relay batch cannot be decoded: %v", err).Encoded()
 	}
-	err := relay.Receive(tx, batch, func(message *viewpb.RelayMessage) {
+	err := relay.Receive(tx, batch, m.mustWait, func(message *viewpb.RelayMessage) {
 		tx.Enter(message.Namespace)
 		m.deliver(tx, message)
 	})
 	return api.Encode(&api.Reply{Error: err})
+}
+
+// mustWait holds a message back, and with it all that its sender has sent since.
+func (m *Machine) mustWait(message *viewpb.RelayMessage) *api.Error {
+	if !m.tx.HasUnmeasuredOutage() || message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
+		return nil
+	}
+	m.tx.Enter(message.Namespace)
+	return workflow.MustWait(m.tx, message.Body)
 }
 
 // deliver gives up on a message that meets a bug, or its channel would be stuck for good. What a user has sent is kept as a dead letter.
@@ -71,6 +80,9 @@ func (m *Machine) executeGuarded(tx *state.Tx, kind api.EntryItem_Kind, conditio
 		results, err = execute(tx, conditions, effects)
 		return err
 	})
+	if err.GetClocksDisagree() { // Any refusal but a conflict would be the step's outcome.
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "%s", err.Message)
+	}
 	return results, err
 }
 
@@ -117,6 +129,8 @@ func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 		return stream.GroupDue(tx, row, at)
 	case queue.Jobs:
 		return queue.Due(tx, row, at)
+	case queue.Retired:
+		return queue.ClearRetired(tx, row)
 	case limit.Gates, limit.Reviews, limit.Reminders, limit.Retries:
 		return limit.Due(tx, row, at)
 	case workflow.Runs, workflow.Listed, workflow.Children, workflow.Leases, workflow.HeldRuns, workflow.Schedules, workflow.Visits, workflow.Rechecks,

@@ -60,6 +60,9 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 	}
 	// The error says how things are, and the failed effect may have seen writes that are now undone.
 	if err.Current != nil && len(effects) > 1 {
+		if unsure := kv.Unsure(tx, err.Current.Key); unsure != nil {
+			return nil, unsure
+		}
 		err.Current = kv.Get(tx, err.Current.Key)
 	} else if appended := failed.GetAppend(); appended != nil {
 		err.Offset = stream.End(tx, appended.Stream)
@@ -80,6 +83,9 @@ func judge(tx *state.Tx, condition *api.Condition) *api.Error {
 }
 
 func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
+	if err := kv.UnsureOf(tx, effect); err != nil {
+		return err
+	}
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Put:
 		put, err := kv.Put(tx, kind.Put)

@@ -56,6 +56,6 @@ type Draft interface {
 
 // KeyReader reads the keys of a claim's namespace, while its reply is being completed.
 type KeyReader interface {
-	// Get reads a key, which must lie in this partition.
+	// Get reads a key, which must lie in this partition. It gives nil for one that may have expired.
 	Get(key string) *api.KeyValue
 }

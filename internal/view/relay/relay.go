@@ -59,7 +59,8 @@ var errNoBudget = api.Errorf(api.Code_CODE_OVERLOADED, "the entry had no budget 
 
 // Receive hands deliver each message of the batch that has not been applied yet. If the entry's budget runs out,
 // it refuses the batch, and keeps the messages that it has applied. The sender then repeats the batch, and all behind it.
-func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayMessage)) *api.Error {
+// It does the same at a message that mustWait refuses.
+func Receive(tx *state.Tx, batch *viewpb.RelayBatch, mustWait func(*viewpb.RelayMessage) *api.Error, deliver func(*viewpb.RelayMessage)) *api.Error {
 	// A batch for only some of the slots would raise the mark past the messages for the others.
 	if config := tx.Config(); batch.Slot != config.Slot || batch.SlotEnd != config.SlotEnd {
 		return api.Errorf(api.Code_CODE_MOVED, "partition %d owns the slots %d to %d, not %d to %d",
@@ -85,6 +86,10 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, deliver func(*viewpb.RelayM
 				return errNoBudget
 			}
 			if message := rest[0]; message.Number > applied {
+				if err := mustWait(message); err != nil {
+					setMark(tx, from, term, applied)
+					return err
+				}
 				applied = message.Number
 				shortenBacklog(tx, message)
 				deliver(message)

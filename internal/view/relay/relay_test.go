@@ -29,7 +29,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 			return b
 		}
 		receive := func(b *viewpb.RelayBatch, answered bool) {
-			err := relay.Receive(receiver, b, func(m *viewpb.RelayMessage) { arrived = append(arrived, m.Body...) })
+			err := relay.Receive(receiver, b, neverWait, func(m *viewpb.RelayMessage) { arrived = append(arrived, m.Body...) })
 			for _, m := range b.Messages {
 				if err == nil && answered {
 					relay.Delivered(sender, m.Number)
@@ -61,7 +61,7 @@ func TestEachSenderHasItsOwnNumbers(t *testing.T) {
 	tx, arrived := statetest.New(t), 0
 	for from, number := range []uint64{9, 1} {
 		batch := &viewpb.RelayBatch{SlotEnd: api.Slots, Messages: []*viewpb.RelayMessage{{From: uint32(from), Number: number}}}
-		if err := relay.Receive(tx, batch, func(*viewpb.RelayMessage) { arrived++ }); err != nil || arrived != from+1 {
+		if err := relay.Receive(tx, batch, neverWait, func(*viewpb.RelayMessage) { arrived++ }); err != nil || arrived != from+1 {
 			t.Errorf("the message of partition %d did not arrive: %v", from, err)
 		}
 	}
@@ -72,8 +72,10 @@ func TestABatchForOtherSlotsIsRefused(t *testing.T) {
 	tx := statetest.New(t)
 	for _, end := range []uint32{api.Slots / 2, api.Slots + 1} {
 		batch := &viewpb.RelayBatch{SlotEnd: end, Messages: []*viewpb.RelayMessage{{Number: 9}}}
-		if err := relay.Receive(tx, batch, func(*viewpb.RelayMessage) { t.Error("it arrived") }); err.GetCode() != api.Code_CODE_MOVED {
+		if err := relay.Receive(tx, batch, neverWait, func(*viewpb.RelayMessage) { t.Error("it arrived") }); err.GetCode() != api.Code_CODE_MOVED {
 			t.Errorf("the slots below %d gave %v", end, err)
 		}
 	}
 }
+
+func neverWait(*viewpb.RelayMessage) *api.Error { return nil }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/kv"
 	"keelson.dev/keelson/internal/view/limit"
 	"keelson.dev/keelson/internal/view/queue"
 	"keelson.dev/keelson/internal/view/relay"
@@ -228,7 +229,7 @@ func (r *run) remoteStepOf(step *api.Step) *pb.Open {
 
 // sendEffect takes an effect from a step's outbox to its route.
 func sendEffect(tx *state.Tx, effect *api.Effect, origin []byte, execute Executor) {
-	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !relay.Direct(tx, slot) {
+	if slot := api.RouteSlot(tx.Namespace, effect.Route()); !relay.Direct(tx, slot) || kv.UnsureOf(tx, effect) != nil {
 		post(tx, slot, &pb.Message{Origin: origin, Trace: tx.Trace, Repetition: tx.Repetition, SentMs: tx.Now, Kind: &pb.Message_Sent{Sent: effect}})
 		return
 	}

@@ -171,7 +171,7 @@ export class Connection implements Owner {
     const reply = fromBinary(ReplySchema, answer.reply);
     this.#end(tag, attempt, { answer, reply });
     const code = reply.error?.code;
-    if (code === Code.UNAVAILABLE) {
+    if (code === Code.UNAVAILABLE && !reply.error?.clocksDisagree) {
       this.#noteFailure(call, link);
       // It is no fault of the link that its node has ceased to lead.
       if (call.direct) [link.troubleMs, link.refused] = [undefined, true];

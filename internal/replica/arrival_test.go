@@ -1,0 +1,38 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANewLeaderKnowsWhetherItHasCountedAllOfTheTime(t *testing.T) {
+	for name, story := range map[string]struct {
+		depose  func(g *group, leader uint32)
+		counted bool
+	}{
+		"a failover":  {func(g *group, leader uint32) { g.kill(leader) }, true},
+		"a power cut": {func(g *group, _ uint32) { g.powerCut(g.ids...); g.start(g.ids...) }, false},
+		"the last entry waits for followers that are paused": {func(g *group, leader uint32) {
+			for _, id := range g.others(leader) {
+				g.procs[id].Pause()
+			}
+			stop := g.load(10 * time.Millisecond)
+			g.Run(50 * time.Millisecond)
+			stop()
+			g.kill(leader)
+			g.Run(time.Minute)
+			for _, id := range g.others(leader) {
+				g.procs[id].Resume()
+			}
+		}, false},
+	} {
+		g := newGroup(t, 1, 3)
+		g.write(3)
+		g.Run(2 * time.Second)
+		g.write(1)
+		story.depose(g, g.awaitLeader(g.ids...))
+		if term := g.procs[g.awaitLeader(g.running()...)].r.CountedSinceTerm(); (term != 0) != story.counted {
+			t.Errorf("after %s, it has counted since term %d", name, term)
+		}
+	}
+}
