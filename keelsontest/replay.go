@@ -2,11 +2,11 @@ package keelsontest
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"testing"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/textfile"
 )
 
 // Replay fails the test unless the worker's code matches each exported history whose file matches a
@@ -29,7 +29,7 @@ func Replay(t testing.TB, worker *keelson.Worker, pattern string) {
 }
 
 func replayFile(worker *keelson.Worker, file string) error {
-	data, err := os.ReadFile(file)
+	data, err := textfile.Read(file)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/textfile"
 )
 
 func (g *globals) txCommand() *cobra.Command {
@@ -17,6 +18,9 @@ func (g *globals) txCommand() *cobra.Command {
     ]}'`,
 		func(s *session, args []string) error {
 			text, err := s.value(args[0])
+			if err == nil {
+				text, err = textfile.Decode(text)
+			}
 			if err != nil {
 				return err
 			}

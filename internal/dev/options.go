@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/textfile"
 )
 
 // Options left at zero are those that the folder was first started with, or else the defaults.
@@ -28,7 +29,7 @@ const (
 // complete fills in the options, and reports whether the folder has a cluster.
 func (o *Options) complete() (founded bool, err error) {
 	saved := Options{Nodes: 1, Partitions: 1, Port: defaultPort}
-	data, err := os.ReadFile(filepath.Join(o.Dir, optionsFile))
+	data, err := textfile.Read(filepath.Join(o.Dir, optionsFile))
 	founded = err == nil
 	if founded {
 		err = json.Unmarshal(data, &saved)

@@ -37,7 +37,7 @@ var floors = [][]string{
 	{"internal/driver"},
 	{"internal/trust"},
 	{"internal/transport"},
-	{"api", "workloads", "internal/invariant", "internal/nap", "internal/freelist", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub"},
+	{"api", "workloads", "internal/invariant", "internal/nap", "internal/freelist", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub", "internal/textfile"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }

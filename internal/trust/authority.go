@@ -57,13 +57,23 @@ func NewAuthority(dir string) (*Authority, error) {
 }
 
 // OpenAuthority reads a folder that NewAuthority has made.
-func OpenAuthority(dir string) (a *Authority, err error) {
-	a = &Authority{dir: dir}
-	if a.ca, err = tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, CAKeyFile)); err != nil {
+func OpenAuthority(dir string) (*Authority, error) {
+	a := &Authority{dir: dir}
+	if err := a.read(); err != nil {
 		return nil, fmt.Errorf("%s is not a folder that `keelson certs init` has made: %w", dir, err)
 	}
-	a.bundle, err = os.ReadFile(filepath.Join(dir, CAFile))
-	return a, err
+	return a, nil
+}
+
+func (a *Authority) read() (err error) {
+	if a.bundle, err = readPEM(filepath.Join(a.dir, CAFile)); err != nil {
+		return err
+	}
+	key, err := readPEM(filepath.Join(a.dir, CAKeyFile))
+	if err == nil {
+		a.ca, err = tls.X509KeyPair(a.bundle, key)
+	}
+	return err
 }
 
 // Holder is whom a certificate is for.

@@ -17,12 +17,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"keelson.dev/keelson/internal/textfile"
 	"keelson.dev/keelson/internal/transport"
 )
 
@@ -99,7 +99,7 @@ func (c *Certs) fresh() *contents {
 func (c *Certs) reload() (err error) {
 	next := &contents{raw: make([][]byte, len(c.paths))}
 	for i, path := range c.paths {
-		if next.raw[i], err = os.ReadFile(path); err != nil {
+		if next.raw[i], err = readPEM(path); err != nil {
 			return fmt.Errorf("read certificates: %w", err)
 		}
 	}
@@ -152,6 +152,15 @@ func (c *contents) parseOwn(old *contents) error {
 		c.expiry = expiryOf(chains[0])
 	}
 	return nil
+}
+
+const byteOrderMark = "\ufeff"
+
+// readPEM also takes a bundle that was joined from files with byte order marks, or without a newline at their ends.
+func readPEM(path string) ([]byte, error) {
+	text, err := textfile.Read(path)
+	text = bytes.ReplaceAll(text, []byte(byteOrderMark), nil)
+	return bytes.ReplaceAll(text, []byte("----------BEGIN"), []byte("-----\n-----BEGIN")), err
 }
 
 // parsePool is strict, since a bundle that is half written would lock out the holders of the rest.

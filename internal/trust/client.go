@@ -39,7 +39,7 @@ func NewClient(token, caFile, certsDir string) (c Client, err error) {
 	if caFile == "" && certsDir == "" {
 		caFile, certsDir = os.Getenv("KEELSON_CA"), os.Getenv("KEELSON_CERTS")
 	}
-	c.Token = strings.TrimSpace(token)
+	c.Token = strings.TrimSpace(strings.TrimPrefix(token, byteOrderMark)) // It often comes from a file.
 	if strings.ContainsFunc(c.Token, unicode.IsControl) {
 		return c, api.Errorf(api.Code_CODE_INVALID, "the token must be one line")
 	}

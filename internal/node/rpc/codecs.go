@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/textfile"
 )
 
 // strictJSON refuses fields that it does not know, or that are null. The usual codec drops them, and so would turn a
@@ -15,6 +16,10 @@ func (name strictJSON) Name() string { return string(name) }
 func (strictJSON) Marshal(m any) ([]byte, error) { return api.EncodeJSON(m.(proto.Message)) }
 
 func (strictJSON) Unmarshal(data []byte, m any) error {
+	data, err := textfile.Decode(data) // curl sends a file as it was saved
+	if err != nil {
+		return err
+	}
 	if refusal := api.CheckJSONFields(data); refusal != nil {
 		return refusal
 	}

@@ -13,6 +13,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench"
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/workload"
+	"keelson.dev/keelson/internal/textfile"
 	"keelson.dev/keelson/workloads"
 )
 
@@ -89,7 +90,7 @@ func benchCommand() *cobra.Command {
 
 // readWorkload overrides the file's rate, number of workers and network, unless they are 0 or empty.
 func readWorkload(file string, rate float64, workers int, network string) (*workload.Workload, error) {
-	text, err := os.ReadFile(file)
+	text, err := textfile.Read(file)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"keelson.dev/keelson/internal/lab/bench/chart"
 	"keelson.dev/keelson/internal/lab/bench/figures"
+	"keelson.dev/keelson/internal/textfile"
 )
 
 func plotCommand() *cobra.Command {
@@ -57,7 +58,7 @@ func plotCommand() *cobra.Command {
 
 func readResults(files []string) (results []*figures.Result, err error) {
 	for _, file := range files {
-		text, err := os.ReadFile(file)
+		text, err := textfile.Read(file)
 		if err != nil {
 			return nil, err
 		}
