@@ -64,6 +64,9 @@ func parseTime(text string) (ms int64, err error) {
 		return 0, nil
 	}
 	if ago, err := time.ParseDuration(text); err == nil {
+		if ago < 0 {
+			return 0, fmt.Errorf("the age %s is negative: an age counts back from now, so give %s", text, text[1:])
+		}
 		return time.Now().Add(-ago).UnixMilli(), nil
 	}
 	at, err := time.Parse(time.RFC3339, text)

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -178,17 +180,27 @@ func (s *session) printValue(m proto.Message, value []byte) error {
 	if s.json || isTerminal(out) {
 		return s.print(m, "%s", value)
 	}
-	_, err := fmt.Fprintf(out, "%s\n", value)
+	_, err := out.Write(value)
 	return err
 }
 
-func isTerminal(out io.Writer) bool {
+// awaitReader returns once what was printed has left a pipe. A write to one succeeds whether or not it will be read.
+func (s *session) awaitReader(ctx context.Context) error {
+	if file, ok := s.cmd.OutOrStdout().(*os.File); ok && isKind(file, fs.ModeNamedPipe) {
+		return awaitDrained(ctx, file)
+	}
+	return nil
+}
+
+func isTerminal(out io.Writer) bool { return isKind(out, fs.ModeCharDevice) }
+
+func isKind(out io.Writer, kind fs.FileMode) bool {
 	file, ok := out.(interface{ Stat() (fs.FileInfo, error) })
 	if !ok {
 		return false
 	}
 	info, err := file.Stat()
-	return err == nil && info.Mode()&fs.ModeCharDevice != 0
+	return err == nil && info.Mode()&kind != 0
 }
 
 // printable quotes data that could break a line or steer a terminal.

@@ -38,7 +38,7 @@ func TestWhatIsStoredCannotSteerATerminal(t *testing.T) {
 	}
 
 	var piped bytes.Buffer
-	if run(&piped, "kv", "get", key); piped.String() != value+"\n" {
+	if run(&piped, "kv", "get", key); piped.String() != value {
 		t.Errorf("a pipe got %q", piped.String())
 	}
 	piped.Reset()

@@ -3,8 +3,11 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os/signal"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -120,7 +123,8 @@ func (g *globals) streamConsume() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 Each line has a stream, an offset, a time and the data. The streams are added to the group if it
-lacks them. The group remembers what was printed, so the next member goes on after it.`
+lacks them. The group remembers what was printed, so the next member goes on after it.
+On Linux, a line that goes into a pipe counts only once the other end has read it.`
 	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
 	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
 	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
@@ -136,6 +140,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 	defer client.Close()
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
+	signal.Ignore(syscall.SIGPIPE) // It would end the process before the group has heard how far this member got.
 	var printing sync.Mutex
 	return keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(_ context.Context, r keelson.Record[[]byte]) error {
 		printing.Lock()
@@ -143,7 +148,14 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		if err := ctx.Err(); err != nil {
 			return err // the record stays unread
 		}
-		if err := s.printConsumed(r); err != nil {
+		err := s.printConsumed(r)
+		if err == nil {
+			err = s.awaitReader(ctx)
+		}
+		if errors.Is(err, syscall.EPIPE) {
+			stop() // The reader has had enough.
+		}
+		if err != nil {
 			return err
 		}
 		s.wrote = true // The group goes on after it.

@@ -57,14 +57,17 @@ func (g *globals) bareVerb(use string, args cobra.PositionalArgs, short, example
 	}
 }
 
-// listVerb is a verb that lists, up to --limit.
+// listVerb is a verb that lists, up to --limit. Only a person is spared a long list unasked, since a script would take the part for the whole.
 func (g *globals) listVerb(use string, args cobra.PositionalArgs, short, example string, run func(s *session, args []string, limit int) error) *cobra.Command {
 	var limit uint32
 	cmd := g.verb(use, args, short, example, func(s *session, args []string) error {
 		defer s.paced()()
+		if !s.cmd.Flags().Changed("limit") && !s.json && isTerminal(s.cmd.OutOrStdout()) {
+			return run(s, args, api.DefaultPage)
+		}
 		return run(s, args, int(limit))
 	})
-	cmd.Flags().Uint32Var(&limit, "limit", api.DefaultPage, "list at most this many; 0 for all")
+	cmd.Flags().Uint32Var(&limit, "limit", 0, fmt.Sprintf("list at most this many; 0 for all (default: all, but %d in a table on a terminal)", api.DefaultPage))
 	return cmd
 }
 

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// pipePollMs is how long a wait for a pipe's reader may overlook the end of its context.
+const pipePollMs = 100
+
+// awaitDrained returns once all that was written to a pipe has been read. It gives EPIPE if the reader went before that.
+func awaitDrained(ctx context.Context, pipe *os.File) error {
+	fd := pipe.Fd()
+	for {
+		// A pipe of one page can be written only while it is empty, which poll can wait for. If the pipe still holds
+		// too much to shrink, poll only sleeps.
+		polls, timeout := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, pipePollMs
+		if _, err := unix.FcntlInt(fd, unix.F_SETPIPE_SZ, os.Getpagesize()); err != nil {
+			polls[0].Events, timeout = 0, 1
+		}
+		if _, err := unix.Poll(polls, timeout); err != nil && !errors.Is(err, unix.EINTR) {
+			return err
+		}
+		switch unread, err := unix.IoctlGetUint32(int(fd), unix.TIOCINQ); { // also known as FIONREAD
+		case err != nil || unread == 0:
+			return err
+		case polls[0].Revents&unix.POLLERR != 0:
+			return syscall.EPIPE
+		case ctx.Err() != nil:
+			return ctx.Err()
+		}
+	}
+}

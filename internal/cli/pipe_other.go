@@ -1,0 +1,11 @@
+//go:build !linux
+
+package cli
+
+import (
+	"context"
+	"os"
+)
+
+// awaitDrained returns at once, since only Linux tells the writer of a pipe how much is unread.
+func awaitDrained(context.Context, *os.File) error { return nil }
