@@ -4,4 +4,6 @@ package raftlog
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func bypassCache(vfs.File) {}
+func bypassCache(file vfs.File) vfs.File { return file }
+
+func overwriteInPlace(vfs.File) {}

@@ -116,8 +116,7 @@ func (f folder) openSegment(file uint64) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	bypassCache(h)
-	return h, nil
+	return bypassCache(h), nil
 }
 
 // createSegment writes real zeros: space that is merely reserved would still
@@ -127,6 +126,7 @@ func (f folder) createSegment(s segment) error {
 	if err != nil {
 		return err
 	}
+	overwriteInPlace(file)
 	for offset := int64(0); offset < s.Size && err == nil; offset += fillBytes {
 		_, err = file.WriteAt(zeros[:min(fillBytes, s.Size-offset)], offset)
 	}
