@@ -2,4 +2,10 @@
 
 package witness
 
-func inMemory(string) bool { return false }
+import "errors"
+
+var errNoTmpfs = errors.New("a witness needs a tmpfs of Linux")
+
+func open(string, int) (*File, error) { return nil, errNoTmpfs }
+
+func unmap([]byte) error { return errNoTmpfs }
