@@ -1,6 +1,7 @@
 package collector
 
 import (
+	"os"
 	"runtime"
 )
 
@@ -19,8 +20,11 @@ func keepVigil() {
 	}
 }
 
-// addProcessor makes up for the one that a vigil holds.
+// addProcessor makes up for the one that a vigil holds. The runtime does not follow the CPU quota until that is undone.
 func addProcessor() (undo func()) {
 	before := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1)
+	if os.Getenv("GOMAXPROCS") == "" {
+		return runtime.SetDefaultGOMAXPROCS
+	}
 	return func() { runtime.GOMAXPROCS(before) }
 }
