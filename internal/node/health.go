@@ -4,12 +4,10 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/grpchealth"
 	"golang.org/x/sync/singleflight"
 
 	"keelson.dev/keelson/api"
@@ -99,31 +97,6 @@ func (n *Node) serveLive(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	_, _ = io.WriteString(w, "ok\n") // fails only if the caller has gone
-}
-
-// health tells a gRPC client whether to send its requests here. Unlike readiness it is taken back,
-// while none of the node's partitions has a leader: then the node is cut off, or its peers are down.
-type health struct{ *Node }
-
-func (h health) Check(context.Context, *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
-	status, _, _ := h.readiness.looking.Do("health", func() (any, error) {
-		if h.Layout() == nil || h.stopping.Load() || !h.hearsLeader() {
-			return grpchealth.StatusNotServing, nil
-		}
-		return grpchealth.StatusServing, nil
-	})
-	return &grpchealth.CheckResponse{Status: status.(grpchealth.Status)}, nil
-}
-
-// hearsLeader is also true of a node without replicas, which has no way to tell.
-func (n *Node) hearsLeader() bool {
-	ctx, cancel := context.WithTimeout(n.ctx, probeTime)
-	defer cancel()
-	status := n.status(ctx)
-	if status.Error != "" {
-		return false
-	}
-	return len(status.Replicas) == 0 || slices.ContainsFunc(status.Replicas, func(r *api.ReplicaStatus) bool { return r.Leader != 0 })
 }
 
 // measure reads all replicas at once, so that one which is stuck costs no other its figures.

@@ -9,7 +9,7 @@
 //	founding.go    an empty node is made part of a new cluster
 //	joining.go     an empty node finds its place in one that runs
 //	membership.go  becoming a member, and passing other nodes' calls on to it
-//	health.go      what the node says of itself to probes, scrapes and operators
+//	health.go      what the node says of itself to probes, scrapes and operators; grpchealth.go is for gRPC clients
 package node
 
 import (

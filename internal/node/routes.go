@@ -38,7 +38,7 @@ func (n *Node) routes() *access.Mux {
 		"Compare": access.Peer, "Confirm": access.Peer, "Relink": access.Peer,
 	})(nodepbconnect.NewGossipHandler(peerServices{n}, options))
 
-	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(health{n}, options))
+	mux.Service(access.Methods{"Check": access.Anyone, "Watch": access.Anyone})(grpchealth.NewHandler(newHealth(n), options))
 	mux.HandleFunc("/livez", access.Anyone, n.serveLive)
 	mux.HandleFunc("/readyz", access.Anyone, n.serveReady)
 	mux.Handle("/metrics", access.Monitor, metrics.Handler(n.measure))

@@ -21,6 +21,12 @@ import (
 // maxRequestBytes leaves room for the largest command in JSON, where bytes grow by a third.
 const maxRequestBytes = 2 * api.MaxCommandBytes
 
+// Services are the gRPC services that a node offers to clients.
+var Services = []string{
+	apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName, apiconnect.TransactionsName, apiconnect.WorkflowsName,
+	apiconnect.LimitsName, apiconnect.ClusterName, apiconnect.TokensName, grpchealth.HealthV1ServiceName,
+}
+
 // Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
 func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	const read, write, admin = access.Read, access.Write, access.Admin
@@ -48,9 +54,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
 	service(access.Methods{"List": read, "Usage": read, "Set": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
 
-	reflector := grpcreflect.NewStaticReflector(apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName,
-		apiconnect.TransactionsName, apiconnect.WorkflowsName, apiconnect.LimitsName, apiconnect.ClusterName, apiconnect.TokensName,
-		grpchealth.HealthV1ServiceName)
+	reflector := grpcreflect.NewStaticReflector(Services...)
 	reflection := mux.Service(access.Methods{"ServerReflectionInfo": access.AnyToken})
 	reflection(grpcreflect.NewHandlerV1(reflector, Options()))
 	reflection(grpcreflect.NewHandlerV1Alpha(reflector, Options()))
