@@ -23,9 +23,9 @@ test: test-programs ## Run every test, after installing the programs that they d
 	$(SUITE) ./...
 
 # These are the slowest tests of the packages that test-short runs.
-SLOW_TESTS = TestCommandsPrintWhatThePagesSay|TestRandomRuns
+SLOW_TESTS = CommandsPrintWhatThePagesSay|RandomRuns|ARoundOfCostlyClients|ManyWideClaims|TestChaos|AtEvery(Step|Write)|InAJointTable|ThatCHasCalled
 test-short: ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
-	$(SUITE) -skip '^($(SLOW_TESTS))$$' . ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/partition ./internal/replica ./internal/view/... ./internal/store ./internal/raftlog
+	$(SUITE) -skip '$(SLOW_TESTS)' . ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/partition ./internal/replica ./internal/view/... ./internal/store ./internal/raftlog
 	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
 
 race: ## Run the tests of the Go SDK and what is under it with the race detector
