@@ -52,7 +52,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
 		"Terminate": admin, "Pause": admin, "Resume": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
-	service(access.Methods{"List": read, "Usage": read, "Set": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
+	service(access.Methods{"List": read, "Usage": read, "Set": admin, "Remove": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
 
 	reflector := grpcreflect.NewStaticReflector(Services...)
 	reflection := mux.Service(access.Methods{"ServerReflectionInfo": access.AnyToken})

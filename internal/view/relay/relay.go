@@ -81,15 +81,17 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, mustWait func(*viewpb.Relay
 		from, term := sender(rest[0].From), rest[0].Term
 		applied := mark(tx, from, term)
 		for ; len(rest) > 0 && sender(rest[0].From) == from && rest[0].Term == term; rest = rest[1:] {
+			var refusal *api.Error
 			if tx.PhaseSpent() {
+				refusal = errNoBudget
+			} else if rest[0].Number > applied {
+				refusal = mustWait(rest[0])
+			}
+			if refusal != nil {
 				setMark(tx, from, term, applied)
-				return errNoBudget
+				return refusal
 			}
 			if message := rest[0]; message.Number > applied {
-				if err := mustWait(message); err != nil {
-					setMark(tx, from, term, applied)
-					return err
-				}
 				applied = message.Number
 				shortenBacklog(tx, message)
 				deliver(message)
