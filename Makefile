@@ -1,4 +1,4 @@
-.PHONY: build chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants save-format test test-short race open-bugs stress test-programs lint vuln generate typescript help
+.PHONY: build chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format test test-short race open-bugs stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -82,6 +82,11 @@ sim-replay: ## Tell the story of the simulated run SIM_SEED, down to each reques
 
 mutants: ## Plant bugs, one at a time, and show that the simulator catches each
 	go run ./internal/lab/cmd/mutants
+
+FUZZ_SEED ?= 1
+FUZZ_SEEDS ?= 300
+fuzz: ## Send random commands through the views: FUZZ_SEEDS trials from FUZZ_SEED on (FUZZ has more flags: -steps, -large, -trace)
+	go test ./internal/lab/fuzz -count=1 -timeout=0 -first=$(FUZZ_SEED) -seeds=$(FUZZ_SEEDS) $(FUZZ)
 
 typescript: ## Install what sdk/typescript needs, and compile it
 	tools/typescript

@@ -1,0 +1,85 @@
+package fuzz
+
+import (
+	"flag"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	core "keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+var (
+	first      = flag.Uint64("first", 1, "the first seed")
+	seeds      = flag.Uint64("seeds", 6, "how many seeds to try; every third also recovers partitions from old copies")
+	steps      = flag.Int("steps", 700, "the rounds of commands for each seed")
+	largeBytes = flag.Int("large", 0, "the size up to which a third of the payloads go")
+	trace      = flag.Bool("trace", false, "print each command, reply and message, and check the rows after each round")
+)
+
+func openViews(s *store.Store) view.StateMachine { return core.OpenViews(format.Newest, s, nil) }
+
+// play gives what a trial has found, or nothing.
+func play(w *trial) (found string) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case breach:
+			found = string(cause)
+		default:
+			found = fmt.Sprintf("%v\n%s", cause, debug.Stack())
+		}
+		for _, p := range w.parts {
+			p.close()
+		}
+	}()
+	w.run()
+	return ""
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := *first; seed < *first+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newTrial(seed, openViews, openViews)
+			if found := play(w); found != "" {
+				t.Fatalf("%.3000s\nTo see it: make fuzz FUZZ_SEED=%d FUZZ_SEEDS=1 FUZZ=-trace", found, seed)
+			}
+			if w.tally["COMMIT"]+w.tally["WAIT"] == 0 {
+				t.Errorf("no run has got anywhere: %v", w.tally)
+			}
+		})
+	}
+}
+
+// forgetful is an engine that drops the messages from other partitions.
+type forgetful struct{ view.StateMachine }
+
+func (f forgetful) Apply(at state.Time, term uint64, data []byte) (*view.Applied, error) {
+	var entry viewpb.Entry
+	rows.Must(entry.UnmarshalVT(data))
+	for i := range entry.Relayed {
+		entry.Relayed[i] = api.Encode(&viewpb.RelayBatch{Slot: f.Config().Slot, SlotEnd: f.Config().SlotEnd})
+	}
+	return f.StateMachine.Apply(at, term, api.Encode(&entry))
+}
+
+func TestAnEngineThatLosesMessagesIsFoundOut(t *testing.T) {
+	t.Parallel()
+	faulty := func(s *store.Store) view.StateMachine { return forgetful{openViews(s)} }
+	if found := play(newTrial(1, openViews, faulty)); !strings.HasPrefix(found, "replicas:") {
+		t.Errorf("beside the views: %q", found)
+	}
+	if found := play(newTrial(1, faulty, faulty)); found == "" || strings.HasPrefix(found, "replicas:") {
+		t.Errorf("by itself: %q", found)
+	}
+}

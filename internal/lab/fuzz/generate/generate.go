@@ -1,0 +1,119 @@
+// Package generate draws commands and queries for the views, and checks nothing.
+//
+// A tame command is drawn from the rows, so that steps are at valid places and runs get far. A wild one has random fields.
+package generate
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+)
+
+// World is all that a Generator sees of the partitions.
+type World interface {
+	// Run is the row of a run, wherever it lives.
+	Run(id string) rows.Run
+	// Now is log time.
+	Now() int64
+}
+
+// Generator draws the commands of one client session.
+type Generator struct {
+	Dice
+	World World
+	// OnlyTame leaves wild commands out, so that every payload has a token by which it can be audited.
+	OnlyTame bool
+	// LargeBytes, if it is not 0, bounds the size of a third of the payloads.
+	LargeBytes int
+
+	ids              []string
+	holds            []*api.Hold
+	jobs             []*api.Job
+	requests, tokens uint64
+}
+
+var routes = []string{"a", "b", "c", "d", "e", "f"}
+
+// New draws a few run ids, so that commands often meet on them.
+func New(dice Dice, world World) *Generator {
+	g := &Generator{Dice: dice, World: world, OnlyTame: !dice.OneIn(3)}
+	for _, route := range routes[:2+g.IntN(5)] {
+		for i := range 1 + g.IntN(3) {
+			g.ids = append(g.ids, fmt.Sprintf("{%s}%d", route, i))
+		}
+	}
+	return g
+}
+
+func (g *Generator) route() string { return Pick(g.Dice, routes...) }
+func (g *Generator) runID() string { return Pick(g.Dice, g.ids...) }
+
+// BusySlot is that of one of the run ids.
+func (g *Generator) BusySlot() uint32 { return api.NameSlot(rows.Namespace, g.runID()) }
+
+// Command gives one that has passed its check. It is for the partition, unless it is an attempt at a step's site.
+func (g *Generator) Command(p *rows.Partition) *api.Command {
+	for {
+		var c *api.Command
+		if g.OnlyTame || !g.OneIn(3) {
+			c = g.tameCommand(p)
+		} else {
+			c = g.wildCommand()
+		}
+		if g.Prepare(p, c) && (p.Owns(c.Slot) || c.Step.GetAtSite()) {
+			return c
+		}
+	}
+}
+
+// Prepare does what a client and a leader do before a command is logged, and tells whether they would let it through.
+func (g *Generator) Prepare(p *rows.Partition, c *api.Command) bool {
+	c.Namespace, c.Slot, c.WaitMs = rows.Namespace, p.From, 0
+	c.Id = &api.RequestId{Session: make([]byte, api.SessionBytes), Number: g.requests + 1, DoneBelow: g.requests - min(g.requests, 200), FirstSentMs: g.World.Now()}
+	if c.Address(g.route) != nil || c.Check() != nil || c.SizeVT() > api.MaxCommandBytes {
+		return false
+	}
+	g.requests++
+	return true
+}
+
+// Query gives a wild one, or nil if that fails its check.
+func (g *Generator) Query(p *rows.Partition) *api.Query {
+	q := new(api.Query)
+	g.fill(q.ProtoReflect())
+	q.Namespace, q.Slot, q.SlotEnd, q.Turn = rows.Namespace, p.From, p.End, 0
+	if q.Address(); q.Check() != nil {
+		return nil
+	}
+	return q
+}
+
+// Learn keeps the leases and the holds in a reply, for later commands.
+func (g *Generator) Learn(reply *api.Reply) {
+	for _, result := range reply.Results {
+		for _, job := range result.GetPop().GetJobs() {
+			g.jobs = append(g.jobs[max(len(g.jobs)-6, 0):], job)
+		}
+		for _, run := range result.GetClaim().GetRuns() {
+			g.holds = append(g.holds, run.Hold)
+		}
+	}
+}
+
+func effect(op proto.Message) *api.Effect {
+	e := new(api.Effect)
+	kinds := e.ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields()
+	for i := range kinds.Len() {
+		if kinds.Get(i).Message() == op.ProtoReflect().Descriptor() {
+			e.ProtoReflect().Set(kinds.Get(i), protoreflect.ValueOfMessage(op.ProtoReflect()))
+		}
+	}
+	return e
+}
+
+// Lone is a command of one effect, such as an *api.Put.
+func Lone(op proto.Message) *api.Command { return &api.Command{Effects: []*api.Effect{effect(op)}} }

@@ -1,0 +1,143 @@
+package fuzz
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// checkRun demands that something will move the run on.
+func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet bool) {
+	p, slot := r.Home, r.Key.Slot()
+	listing := rows.Key("listed").Uint(uint64(1<<63 - 1 - r.CreatedAtMs)).Name(r.ID).In(slot)
+	if r.ScheduledMs != 0 && !onAgenda(r.ScheduledMs, r.Key) && !onAgenda(r.ScheduledMs, listing) {
+		w.fail("run agenda", "%s is not on it: %v", r.ID, r.Run)
+	}
+	if r.Lease != 0 && !p.Has(rows.Key("held").Uint(r.Lease).Name(r.ID).In(slot)) {
+		w.fail("held", "%s has no row", r.ID)
+	}
+	unread := map[string]int{}
+	for _, m := range []*pb.Mailbox{r.Signals, r.SignalsWithStart} {
+		n := uint32(0)
+		p.Each("signals", func(k state.Key, _ []byte) {
+			if parts := k.Parts(); m != nil && parts.Uint() == m.Number {
+				n++
+				unread[parts.Name()]++
+			}
+		})
+		if n != m.GetUnread() {
+			w.fail("mailbox", "%s counts %d and has %d", r.ID, m.GetUnread(), n)
+		}
+	}
+	if r.Workflow == "" || r.EndedAtMs != 0 {
+		if r.ScheduledMs == 0 || r.EndedAtMs != 0 && (len(unread) > 0 || r.Successor != nil || len(r.Permits) > 0) {
+			w.fail("ended", "%s: %v", r.ID, r.Run)
+		}
+		return
+	}
+	var pending, remote bool
+	for _, o := range r.Open {
+		s := o.Step
+		waits := s.WakeAtMs != 0 || s.Kind == api.StepKind_STEP_KIND_WAIT
+		pending, remote = pending || waits || s.Remote, remote || s.Remote
+		if s.WakeAtMs != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > s.WakeAtMs) {
+			w.fail("timer", "%s", r.ID)
+		}
+		if waits && r.Cancel != nil && !o.Compensating {
+			w.fail("cancel", "%s is canceled and still waits: %v", r.ID, s)
+		}
+		if unread[s.Signal] > 0 {
+			w.fail("signal wait", "%s waits for a signal that it has", r.ID)
+		}
+		if s.ChildRunId != "" {
+			child := new(pb.Child)
+			v, ok := p.Store.Get(rows.Key("children").Name(r.ID).Name(s.ChildRunId).Name(s.ChildUid).In(slot))
+			rows.Must(child.UnmarshalVT(v))
+			if !ok || child.End != nil {
+				w.fail("child wait", "%s waits for %s, whose end it has or cannot get", r.ID, s.ChildRunId)
+			}
+			if c := w.Run(s.ChildRunId); quiet {
+				mine := func(f *pb.Follower) bool { return f.GetRunId() == r.ID && f.Ticket == child.Ticket }
+				if !(c.EndedAtMs == 0 && slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) {
+					w.fail("follower", "%s waits for %s, which will not tell it: %v", r.ID, c.ID, c.Followers)
+				}
+			}
+		}
+		if s.Remote && quiet && !w.owner(o.Site).Has(rows.Key("visits").Name(r.ID).Name(s.Place.Branch).Uint(uint64(s.Place.Number)).In(o.Site)) {
+			w.fail("remote", "%s has a step out that nobody knows", r.ID)
+		}
+	}
+	if r.Ending != nil && !remote {
+		w.fail("ending", "%s", r.ID)
+	}
+	asking := len(r.Permits) > 0 && r.Permits[len(r.Permits)-1].Ask != 0
+	if r.Lease == 0 && !r.Paused && r.Ending == nil && len(r.Ticket) == 0 && r.WakeAtMs == 0 && !asking && (!pending || r.Wanted && !remote) {
+		w.fail("stuck", "%s: %v", r.ID, r.Run)
+	}
+
+}
+
+// checkQuiet is for a moment at which no message is on its way.
+func (w *trial) checkQuiet() {
+	out, asking, follows := map[string]int64{}, map[string]int{}, map[string][]string{}
+	count := func(permits []*viewpb.Permit) {
+		for _, permit := range permits {
+			if name := string(permit.Scope.AppendKey(nil)); permit.Ask == 0 {
+				out[name]++
+			} else {
+				asking[name]++
+			}
+		}
+	}
+	for _, p := range w.parts {
+		w.checkRows(p, true)
+		for _, r := range p.Runs() {
+			count(r.Permits)
+			for _, o := range r.Open {
+				if o.Step.ChildRunId != "" && w.Run(o.Step.ChildRunId).Successor == nil {
+					follows[r.ID] = append(follows[r.ID], o.Step.ChildRunId)
+				}
+			}
+		}
+		for _, j := range p.Jobs() {
+			count(j.Permits)
+		}
+	}
+	var visit func(id string, depth int)
+	visit = func(id string, depth int) {
+		if depth > 40 {
+			w.fail("cycle", "%v", follows)
+		}
+		for _, next := range follows[id] {
+			visit(next, depth+1)
+		}
+	}
+	for id := range follows {
+		visit(id, 0)
+	}
+	for _, p := range w.parts {
+		p.Each("gates", func(_ state.Key, v []byte) {
+			var g viewpb.Gate
+			rows.Must(g.UnmarshalVT(v))
+			name := string(g.Scope.AppendKey(nil))
+			if g.Out > out[name] && g.Recovered == w.recovered {
+				w.fail("gate leak", "%q counts %d and there are %d: %v", name, g.Out, out[name], &g)
+			}
+			if g.Out != out[name] {
+				w.fail("gate count", "%q counts %d and there are %d", name, g.Out, out[name])
+			}
+			if asking[name] > 0 && g.Out == 0 && g.DueMs == 0 && w.recovered == 0 {
+				w.fail("gate", "%q is shut: %v", name, &g)
+			}
+			delete(out, name)
+			delete(asking, name)
+		})
+	}
+	if len(out) > 0 && w.recovered == 0 || len(asking) > 0 {
+		w.fail("gate", "permits without a gate: %v %v", out, asking)
+	}
+}

@@ -1,0 +1,145 @@
+package fuzz
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/generate"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// record is what clients have sent and been told. Payloads are named by their tokens.
+type record struct {
+	// answered has the first reply to each request.
+	answered map[uint64][]byte
+	// commits has each that was sent, and recorded those that a history has shown.
+	commits  map[string]commit
+	recorded map[string]bool
+	// accepted has the signals that must arrive, and readAt the step that read each.
+	accepted map[string]bool
+	readAt   map[string]string
+	// acked has jobs' ids, and begun runs' incarnations.
+	acked, begun map[string]bool
+	forked       bool
+}
+
+type commit struct {
+	hasOutbox bool
+	signals   []string
+}
+
+func newRecord() record {
+	return record{
+		answered: map[uint64][]byte{}, commits: map[string]commit{}, recorded: map[string]bool{}, accepted: map[string]bool{},
+		readAt: map[string]string{}, acked: map[string]bool{}, begun: map[string]bool{},
+	}
+}
+
+func (r *record) noteSent(c *api.Command) {
+	token := generate.TokenOf(c.Step.GetResult())
+	if !strings.HasPrefix(token, "step") {
+		return
+	}
+	sent := commit{hasOutbox: len(c.Step.Sent) > 0}
+	for _, effect := range slices.Concat(c.Effects, c.Step.Sent) {
+		if signal := effect.GetSignal(); signal != nil {
+			sent.signals = append(sent.signals, generate.TokenOf(signal.Payload))
+		}
+	}
+	r.commits[token] = sent
+}
+
+// checkReply is for a command's first. hadRule says that the workflow x had a limit before it.
+func (w *trial) checkReply(c *api.Command, r *api.Reply, hadRule bool) {
+	if r.Error != nil {
+		w.tally["refused"]++
+		return
+	}
+	if c.Step != nil {
+		w.tally[strings.TrimPrefix(c.Step.Kind.String(), "STEP_KIND_")]++
+		return
+	}
+	for i, result := range r.Results {
+		kind, _ := c.Effects[i].Describe()
+		w.tally[kind]++
+		w.forked = w.forked || kind == "fork"
+		if result.GetSignal().GetAccepted() {
+			w.accepted[generate.TokenOf(c.Effects[i].GetSignal().Payload)] = true
+		}
+		for _, job := range result.GetPop().GetJobs() {
+			if w.acked[job.Id] {
+				w.fail("back", "%s is back after its ack", job.Id)
+			}
+		}
+		if ack := c.Effects[i].GetAck(); ack != nil {
+			_, id, _ := strings.Cut(ack.Lease, ":")
+			w.acked[id] = true
+		}
+		for _, a := range result.GetClaim().GetRuns() {
+			if a.First && w.begun[string(a.Incarnation)] {
+				w.fail("uid", "two runs of %s have one incarnation", a.Hold.RunId)
+			}
+			w.begun[string(a.Incarnation)] = len(a.Incarnation) > 0
+			run := w.Run(a.Hold.RunId)
+			if hadRule && a.First && a.Workflow == "x" &&
+				!slices.ContainsFunc(run.Permits, func(p *viewpb.Permit) bool { return p.Scope.Workflow == "x" && p.Scope.Key == "" && p.Ask == 0 }) {
+				w.fail("limit", "run %s began without its permit: %v", run.ID, run.Run)
+			}
+		}
+	}
+}
+
+// observe notes what histories hold, before they are erased.
+func (w *trial) observe(p *partition) {
+	if !w.commands.OnlyTame {
+		return
+	}
+	for _, r := range slices.Concat(p.Runs(), p.PastRuns()) {
+		events := r.Events()
+		if len(events) != int(r.Steps) {
+			w.fail("steps", "%s has %d events and counts %d", r.ID, len(events), r.Steps)
+		}
+		places := map[string]bool{}
+		for _, e := range events {
+			place := fmt.Sprint(e.Place.Branch, e.Place.Number)
+			if places[place] {
+				w.fail("place", "%s has %s twice", r.ID, place)
+			}
+			places[place] = true
+			switch token := generate.TokenOf(e.Result); {
+			case strings.HasPrefix(token, "step"):
+				w.recorded[token] = true
+			case strings.HasPrefix(token, "sig"):
+				at := fmt.Sprint(place, "@", e.TimeMs)
+				if old, ok := w.readAt[token]; ok && old != at {
+					w.fail("signal", "%s was read twice", token)
+				}
+				w.readAt[token] = at
+			}
+		}
+	}
+}
+
+// awaited says, for each topic, what a request that is parked on it would be told. "" is "nothing yet".
+func (p *partition) awaited() map[state.Topic]string {
+	all := map[state.Topic]string{state.WorkTopic(rows.Namespace): "", state.TopicOf(rows.Table("jobs"), rows.Namespace, "x"): "", state.TopicOf(rows.Table("jobs"), rows.Namespace, "y"): ""}
+	for _, r := range p.Runs() {
+		all[state.TopicOf(rows.Table("runs"), rows.Namespace, r.ID)] = ""
+		if r.EndedAtMs != 0 {
+			all[state.TopicOf(rows.Table("runs"), rows.Namespace, r.ID)] = "ended"
+		}
+		if len(r.Ticket) > 0 && r.WakeAtMs == 0 {
+			all[state.WorkTopic(rows.Namespace)] = "ready"
+		}
+	}
+	for _, j := range p.Jobs() {
+		if j.State == viewpb.JobRow_STATE_READY {
+			all[state.TopicOf(rows.Table("jobs"), rows.Namespace, j.Queue)], all[state.WorkTopic(rows.Namespace)] = "ready", "ready"
+		}
+	}
+	return all
+}

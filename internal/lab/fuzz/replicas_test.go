@@ -1,0 +1,134 @@
+package fuzz
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+type logEntry struct {
+	at   state.Time
+	term uint64
+	data []byte
+}
+
+// partition is two replicas. The checks read the rows of the first.
+type partition struct {
+	rows.Partition
+	machine view.StateMachine
+	id      uint32
+	term    uint64
+
+	twin      view.StateMachine
+	fs        vfs.FS
+	disk      *store.Store
+	frozen    *store.Flush
+	frozenAt  int
+	unflushed []logEntry
+
+	// recent commands may be repeated, and those that wait are yet to be logged.
+	recent, wait []*api.Command
+	// copied are the rows that a recovery would go back to.
+	copied [][2]string
+}
+
+func allRows(s *store.Store) (all [][2]string) {
+	for k, v := range s.Scan([]byte{byte(state.Meta)}, []byte{0xff}) {
+		all = append(all, [2]string{string(k), string(v)})
+	}
+	return all
+}
+
+func (p *partition) openDisk() {
+	var err error
+	p.disk, err = store.Open(p.fs, "s", store.Options{RowCache: store.NewRowCache(256 << 10)})
+	rows.Must(err)
+}
+
+func (p *partition) close() {
+	p.Store.Close()
+	p.disk.Close()
+}
+
+// load gives both replicas new stores with some rows.
+func (w *trial) load(p *partition, all [][2]string) {
+	p.fs, p.Store, p.frozen, p.unflushed = vfs.NewMem(), store.NewMemory(), nil, nil
+	p.openDisk()
+	for _, row := range all {
+		p.Store.Put([]byte(row[0]), []byte(row[1]))
+		p.disk.Put([]byte(row[0]), []byte(row[1]))
+	}
+	p.machine, p.twin = w.open(p.Store), w.openTwin(p.disk)
+	p.flush()
+}
+
+func (p *partition) flush() {
+	f := p.disk.Freeze()
+	rows.Must(f.Write())
+	p.disk.Finish(f)
+}
+
+// apply gives an entry to both replicas, and compares them.
+func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
+	entry := logEntry{state.Time{Now: w.now, Steady: w.steady, Ceiling: w.now + int64(w.IntN(2)*w.IntN(2)*w.IntN(3000)), Format: format.Newest}, p.term, api.Encode(e)}
+	check := w.OneIn(3) && e.Split == nil && e.Config == nil
+	var before map[state.Topic]string
+	if check {
+		before = p.awaited()
+	}
+	a, err := p.machine.Apply(entry.at, entry.term, bytes.Clone(entry.data))
+	rows.Must(err)
+	if check {
+		for topic, now := range p.awaited() {
+			if was, known := before[topic]; known && now != "" && now != was && !slices.Contains(a.Woken, topic) {
+				w.fail("wake", "%q became %q", was, now)
+			}
+		}
+	}
+	b, err := p.twin.Apply(entry.at, entry.term, bytes.Clone(entry.data))
+	rows.Must(err)
+	p.unflushed = append(p.unflushed, entry)
+	if !slices.EqualFunc(slices.Concat(a.Commands, a.Polls, a.Relayed), slices.Concat(b.Commands, b.Polls, b.Relayed), bytes.Equal) ||
+		p.Store.Digest() != p.disk.Digest() || a.Work != b.Work || !slices.Equal(a.Woken, b.Woken) {
+		w.fail("replicas", "differ")
+	}
+	w.tally["entries"]++
+	w.disturbTwin(p)
+	if len(e.Commands)+len(e.Relayed)+len(e.Polls) > 0 {
+		w.observe(p)
+	}
+	return a
+}
+
+// disturbTwin now and then begins a flush, ends one, or loses all since the last.
+func (w *trial) disturbTwin(p *partition) {
+	switch {
+	case p.frozen == nil && w.OneIn(30):
+		p.frozen, p.frozenAt = p.disk.Freeze(), len(p.unflushed)
+	case p.frozen != nil && w.OneIn(4):
+		rows.Must(p.frozen.Write())
+		p.disk.Finish(p.frozen)
+		p.frozen, p.unflushed = nil, p.unflushed[p.frozenAt:]
+	case w.OneIn(300):
+		w.tally["restarts"]++
+		rows.Must(p.disk.Close())
+		p.openDisk()
+		p.twin, p.frozen = w.openTwin(p.disk), nil
+		for _, old := range p.unflushed {
+			_, err := p.twin.Apply(old.at, old.term, bytes.Clone(old.data))
+			rows.Must(err)
+		}
+		if p.Store.Digest() != p.disk.Digest() {
+			w.fail("replicas", "differ after a restart")
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package rows
+
+import (
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
+	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+)
+
+// Run is a run's row.
+type Run struct {
+	*pb.Run
+	ID   string
+	Key  state.Key
+	Home *Partition
+}
+
+// Live tells whether it has started and not ended.
+func (r Run) Live() bool { return r.Workflow != "" && r.EndedAtMs == 0 }
+
+// Run is empty if there is no such row.
+func (p *Partition) Run(id string) Run {
+	r := Run{new(pb.Run), id, Key("runs").Name(id).In(api.NameSlot(Namespace, id)), p}
+	value, _ := p.Store.Get(r.Key)
+	Must(r.UnmarshalVT(value))
+	return r
+}
+
+// Runs lists those that have their ids.
+func (p *Partition) Runs() []Run { return p.runsIn("runs") }
+
+// PastRuns lists those whose ids later runs have taken.
+func (p *Partition) PastRuns() []Run { return p.runsIn("past-runs") }
+
+func (p *Partition) runsIn(table string) (all []Run) {
+	p.Each(table, func(key state.Key, value []byte) {
+		parts := key.Parts()
+		r := Run{new(pb.Run), parts.Name(), key, p}
+		Must(r.UnmarshalVT(value))
+		all = append(all, r)
+	})
+	return all
+}
+
+// Events is the run's history.
+func (r Run) Events() []*api.Event {
+	var data []byte
+	for i := r.History.GetFirst(); i < r.History.GetEnd(); i++ {
+		chunk, ok := r.Home.Store.Get(Key("chunks").Uint(r.History.Number).Uint(uint64(i)).In(r.Key.Slot()))
+		if !ok {
+			panic("a chunk of a history is missing")
+		}
+		data = append(data, chunk...)
+	}
+	var a api.Activation
+	Must(a.UnmarshalVTUnsafe(append(data, r.History.GetTail()...)))
+	return a.History
+}

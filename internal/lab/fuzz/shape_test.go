@@ -1,0 +1,61 @@
+package fuzz
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// newPart begins with the state of its parent, if it has one.
+func (w *trial) newPart(id, from, end uint32, parent *partition) {
+	p := &partition{Partition: rows.Partition{From: from, End: end}, id: id, term: 1}
+	var inherited [][2]string
+	if parent != nil {
+		inherited = allRows(parent.Store)
+		p.term, p.recent, p.wait = parent.term+1, slices.Clone(parent.recent), slices.Clone(parent.wait)
+	}
+	w.load(p, inherited)
+	w.parts = append(w.parts, p)
+	settings := &api.Settings{WatchWindowMs: 1000, IdempotencyRetentionMs: 1000, RunRetentionMs: 3000}
+	w.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: id, Slot: from, SlotEnd: end, Settings: settings}})
+}
+
+func (w *trial) split(p *partition) {
+	id, middle, end := uint32(len(w.parts)+1), (p.From+p.End)/2, p.End
+	w.note("split %d at %d", p.id, middle)
+	w.apply(p, &viewpb.Entry{Split: &viewpb.Split{Partition: id, Slot: middle, SlotEnd: end}})
+	p.End, p.copied = middle, nil
+	w.newPart(id, middle, end, p)
+	w.tally["splits"]++
+}
+
+// loseEntries now and then copies a partition, recovers it from that copy, or tells it of the last recovery.
+func (w *trial) loseEntries(p *partition) {
+	switch {
+	case p.copied == nil && w.OneIn(120):
+		p.copied = allRows(p.Store)
+	case p.copied != nil && w.OneIn(8):
+		w.note("recover %d", p.id)
+		w.recovered++
+		p.close()
+		w.load(p, p.copied)
+		for _, m := range []view.StateMachine{p.machine, p.twin} {
+			m.Leap(w.recovered<<32, 0, 0, 0)
+		}
+		p.flush()
+		p.copied, p.term = nil, p.term+1
+		w.tell(p)
+	case w.OneIn(2):
+		w.tell(p)
+	}
+}
+
+func (w *trial) tell(p *partition) {
+	if config := p.machine.Config(); config.Recovered != w.recovered {
+		w.note("tell %d", p.id)
+		w.apply(p, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1 + w.recovered, Recovered: w.recovered, Partition: p.id, Settings: config.Settings}})
+	}
+}

@@ -1,0 +1,72 @@
+package fuzz
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/generate"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/view/viewpb"
+)
+
+// submit logs commands in one entry, some of them as polls, and gives the replies.
+func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply) {
+	e := &viewpb.Entry{DeadlineRows: generate.Pick[uint32](w.Dice, 1, 8, 0)}
+	var logged, polls []*api.Command
+	for _, c := range cmds {
+		w.noteSent(c)
+		if len(c.Effects) == 1 && c.Step == nil && (c.Effects[0].GetClaim() != nil || c.Effects[0].GetPop() != nil) && len(cmds) > 1 && w.OneIn(2) {
+			polls, e.Polls = append(polls, c), append(e.Polls, api.Encode(c))
+		} else {
+			logged, e.Commands = append(logged, c), append(e.Commands, api.Encode(c))
+		}
+	}
+	hadRule := p.Has(rows.Key("limits").Bytes((&api.LimitScope{Workflow: "x"}).AppendKey(nil)...).In(state.WholePartition))
+	applied := w.apply(p, e)
+	if done := len(applied.Commands); done < len(logged) {
+		w.tally["left out"]++
+		p.wait, logged = append(p.wait, logged[done:]...), logged[:done]
+	}
+	answers := slices.Concat(applied.Commands, applied.Polls)
+	for i, c := range slices.Concat(logged, polls[:len(applied.Polls)]) {
+		if answers[i] == nil && i >= len(logged) {
+			continue
+		}
+		r := new(api.Reply)
+		rows.Must(r.UnmarshalVT(p.twin.CompleteReply(c, answers[i])))
+		replies = append(replies, r)
+		w.note("p%d t%d %v\n      -> %.700v", p.id, w.now-startMs, c, r)
+		if code := r.Error.GetCode(); code == api.Code_CODE_MOVED || code == api.Code_CODE_TOO_OLD {
+			continue
+		}
+		if first, again := w.answered[c.Id.Number]; again {
+			if !bytes.Equal(first, answers[i]) {
+				w.fail("repeat", "a repeat has another reply")
+			}
+			continue
+		}
+		w.answered[c.Id.Number] = answers[i]
+		p.recent = append(p.recent[max(len(p.recent)-10, 0):], c)
+		w.commands.Learn(r)
+		w.checkReply(c, r, hadRule && len(cmds) == 1)
+	}
+	return replies
+}
+
+// do logs one effect until it has a reply.
+func (w *trial) do(p *partition, op proto.Message) *api.Reply {
+	c := generate.Lone(op)
+	if !w.commands.Prepare(&p.Partition, c) {
+		panic(fmt.Sprint("unfit: ", c, c.Check()))
+	}
+	for {
+		if replies := w.submit(w.owner(c.Slot), c); len(replies) > 0 {
+			return replies[0]
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package fuzz
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/generate"
+	"keelson.dev/keelson/internal/lab/fuzz/rows"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// trial is what one seed decides.
+type trial struct {
+	generate.Dice
+	commands       *generate.Generator
+	open, openTwin func(*store.Store) view.StateMachine
+	losesEntries   bool
+
+	parts       []*partition
+	now, steady int64
+	recovered   uint64
+	// tally counts what has succeeded, by kind.
+	tally map[string]int
+	record
+}
+
+const startMs = 1_800_000_000_000
+
+func newTrial(seed uint64, open, openTwin func(*store.Store) view.StateMachine) *trial {
+	w := &trial{
+		Dice: generate.NewDice(seed, 1), open: open, openTwin: openTwin, losesEntries: seed%3 == 0,
+		now: startMs, steady: 1000, tally: map[string]int{}, record: newRecord(),
+	}
+	w.commands = generate.New(generate.NewDice(seed, 2), w)
+	w.commands.LargeBytes = *largeBytes
+	return w
+}
+
+func (w *trial) Now() int64 { return w.now }
+
+func (w *trial) Run(id string) rows.Run { return w.owner(api.NameSlot(rows.Namespace, id)).Run(id) }
+
+// breach is what a check panics with.
+type breach string
+
+// voidAfterLoss are the checks of promises that a recovery from an old copy does not keep.
+var voidAfterLoss = []string{"repeat", "back", "limit", "signal", "effects", "gate count", "uid"}
+
+func (w *trial) fail(check, format string, args ...any) {
+	if w.recovered == 0 || !slices.Contains(voidAfterLoss, check) {
+		panic(breach(check + ": " + fmt.Sprintf(format, args...)))
+	}
+}
+
+func (w *trial) note(format string, args ...any) {
+	if *trace {
+		fmt.Println(strings.ReplaceAll(fmt.Sprintf(format, args...), `\x00`, ""))
+	}
+}
+
+func (w *trial) owner(slot uint32) *partition {
+	for _, p := range w.parts {
+		if p.Owns(slot) {
+			return p
+		}
+	}
+	panic("no owner")
+}
+
+func (w *trial) pass(ms int64) { w.now, w.steady = w.now+ms, w.steady+ms }
+
+func (w *trial) run() {
+	if w.OneIn(2) {
+		w.newPart(1, 0, api.Slots, nil)
+	} else {
+		w.newPart(1, 0, api.Slots/2, nil)
+		w.newPart(2, api.Slots/2, api.Slots, nil)
+	}
+	lazy := generate.Pick(w.Dice, 1, 2, 8)
+	for i := range *steps {
+		p := w.owner(w.commands.BusySlot())
+		if w.OneIn(8) {
+			p = generate.Pick(w.Dice, w.parts...)
+		}
+		w.pass(generate.Pick[int64](w.Dice, 0, 0, 0, 1, 1, 1, 5, 5, 40, 40, 40, 300))
+		if w.OneIn(200) {
+			w.now += 2000 // Log time catches up.
+			p.term++
+		}
+		if w.OneIn(200) && len(w.parts) < 5 {
+			w.split(p)
+		}
+		if w.losesEntries {
+			w.loseEntries(p)
+		}
+		w.submit(p, w.drawEntry(p)...)
+		if w.OneIn(lazy) {
+			for _, to := range w.parts {
+				w.carry(p, to, 1+w.IntN(20), w.OneIn(4))
+			}
+		}
+		if w.OneIn(4) {
+			w.carry(generate.Pick(w.Dice, w.parts...), generate.Pick(w.Dice, w.parts...), 1+w.IntN(20), w.OneIn(4))
+		}
+		if w.OneIn(5) || *trace {
+			w.checkRows(p, false)
+		}
+		if i%100 == 99 {
+			w.settle()
+			w.checkQuiet()
+		}
+		w.read(p)
+	}
+	w.drain()
+	for _, p := range w.parts {
+		if !slices.Equal(allRows(p.Store), allRows(p.disk)) {
+			w.fail("replicas", "rows differ")
+		}
+	}
+}
+
+func (w *trial) drawEntry(p *partition) []*api.Command {
+	cmds := p.wait
+	p.wait = nil
+	for wanted := len(cmds) + 1 + w.IntN(2)*w.IntN(5); len(cmds) < wanted; {
+		c := w.commands.Command(&p.Partition)
+		if to := w.owner(c.Slot); to != p {
+			to.wait = append(to.wait, c)
+		} else {
+			cmds = append(cmds, c)
+		}
+	}
+	if len(p.recent) > 0 && w.OneIn(6) {
+		cmds = append(cmds, generate.Pick(w.Dice, p.recent...))
+	}
+	// A history that is erased in the entry which adds to it could not be observed.
+	slices.SortStableFunc(cmds, func(a, b *api.Command) int {
+		rank := func(c *api.Command) int {
+			if c.Step.GetFinish() != nil || len(c.Effects) > 0 && c.Effects[0].GetFinish() != nil {
+				return 0
+			}
+			return 1
+		}
+		return rank(a) - rank(b)
+	})
+	return cmds
+}
+
+// read has only the twin answer, so the replicas differ if reading changes anything.
+func (w *trial) read(p *partition) {
+	var draft view.Draft
+	for q := w.commands.Query(&p.Partition); q != nil; {
+		if _, _, draft = p.twin.Browse(q, draft, func() bool { return w.OneIn(2) }); draft == nil {
+			break
+		}
+	}
+	for c := new(view.Census); w.OneIn(2) && p.twin.TakeCensus(c, state.Time{}); {
+	}
+}
