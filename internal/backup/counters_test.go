@@ -97,7 +97,7 @@ func (s site) recoverOnLastNode() {
 	s.Stop(0)
 	s.Stop(1)
 	s.Await("the recovery", func() bool {
-		_, err := apiconnect.NewClusterClient(s.Client.At(s.Addrs[2])).Recover(s.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
+		_, err := apiconnect.NewClusterClient(s.Client.At(s.Addrs[2])).Recover(s.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true, OperatorTimeMs: time.Now().UnixMilli()})
 		return err == nil
 	})
 }

@@ -46,6 +46,7 @@ func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api
 func (j Job) tryToFound(ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
 	inDoubt := false
 	restoration, err := callAny(ctx, j, longCallTime, func(c apiconnect.BackupsClient, ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
+		wish.OperatorTimeMs = time.Now().UnixMilli()
 		restoration, err := c.Restore(ctx, wish)
 		if refusal := driver.WireRefusal(err); refusal != nil {
 			inDoubt = inDoubt || refusal.OutcomeUnknown

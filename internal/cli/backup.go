@@ -73,6 +73,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			s.cmd.PrintErrln(clockRisk)
 			restoration, err := job.Restore(s.ctx, nodes, replicas)
 			s.wrote = err == nil
 			client, _ := s.reach() // backupJob has seen its error
@@ -94,7 +95,7 @@ func (g *globals) restoreCommand() *cobra.Command {
 Stop the old cluster and its workers first, or both will carry on with the same runs. The whole backup
 is verified before anything is sent. If the command is interrupted, run it again.
 
-` + restoreWarning
+` + restoreWarning + "\n\n" + clockRisk
 	cmd.Flags().StringSliceVar(&nodes, "nodes", nil, foundersUsage)
 	cmd.Flags().Uint32Var(&replicas, "replicas", 0, "replicas of each partition: 1, 3 or 5 (default: as before, given enough nodes)")
 	return cmd

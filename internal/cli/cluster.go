@@ -75,17 +75,13 @@ func (g *globals) clusterVouch() *cobra.Command {
 			}
 			named := cmd.Flags().Changed("addr") || os.Getenv("KEELSON_ADDR") != ""
 			if !force || !named || len(driver.ParseAddrs(s.addr)) != 1 {
-				return errors.New("vouching for an old disk loses data: name one node with --addr, and confirm with --force; or see what --all would do")
+				return errors.New("vouching for an old disk loses data: read the risks in --help, name one node with --addr, and confirm with --force; or see what --all would do")
 			}
 			var vouch api.Vouch
 			if cmd.Flags().Changed("partition") {
 				vouch.Partition = &partition
 			}
-			done, err := administerSlowly(s, apiconnect.ClusterClient.Vouch, &vouch)
-			if err != nil {
-				return err
-			}
-			return s.print(done, "%s", afterVouch)
+			return s.vouch(&vouch)
 		})
 	cmd.Long = `After a reboot, a replica waits to hear from its peers, because its disk might be an old copy.
 Vouching tells the node at --addr that it is not. If that is wrong, acknowledged writes may be lost.
@@ -93,7 +89,9 @@ Vouching tells the node at --addr that it is not. If that is wrong, acknowledged
 With --all it is for every group that waits only for silent nodes, as after a power cut. Without --force that
 changes nothing, and says what is at risk. With it, name the silent nodes in --without.
 
-On a node that has stopped its replicas because the cluster has two histories, it starts them again.`
+On a node that has stopped its replicas because the cluster has two histories, it starts them again.
+
+` + oldDiskRisk
 	cmd.Flags().Uint32Var(&partition, "partition", 0, "only this partition; 0 is the directory")
 	cmd.Flags().BoolVar(&force, "force", false, "confirm")
 	cmd.Flags().BoolVar(&all, "all", false, "every group of the cluster that waits only for silent nodes")

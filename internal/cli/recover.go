@@ -19,7 +19,8 @@ const recoverHelp = `Make the groups that have lost their majority go on from th
 writes that were acknowledged, so bring the nodes back if there is any way to.
 
 Without --force it changes nothing, and says what would be done and what may be lost. With it, name the
-nodes that are gone for good. They are taken out of the cluster, and their disks can never be used again.`
+nodes that are gone for good. They are taken out of the cluster, and their disks can never be used again.
+` + unconfirmedRisk + unconfirmedKept + "\n" + clockRisk
 
 const lostData = `
 Whatever a partition acknowledged after the time of its heir may be lost. If anything was:
@@ -35,10 +36,23 @@ Whatever a partition acknowledged after the time of its heir may be lost. If any
 Runs that were under way are paused before a call whose idempotency key may have been used for another:
 "keelson workflow release" resumes them all, and its help says when that is right.
 Limits count afresh, so for a while more work may go on at once than they allow.
-Unconfirmed entries are kept, so a request that ended with an unknown outcome may turn out to be applied.
-If the heir was a deposed leader, so may one that was answered as not applied.
-They are dropped only if another partition has heard from a later leader than the heir knows of.
 `
+
+const unconfirmedRisk = `
+An heir cannot tell whether its unconfirmed entries were acknowledged, or replaced by a later leader.
+Keeping these entries can bring back a refused write. Dropping them can lose an acknowledged one.
+`
+
+const unconfirmedKept = `They are kept, unless another partition has heard from such a leader. If a step's home has lost that too,
+the step can have the effects of two attempts. To drop them in any case, add --drop-unconfirmed.
+`
+
+const unconfirmedDropped = "They are dropped, as --drop-unconfirmed asks.\n"
+
+// clockRisk is what no comparison of clocks can rule out.
+const clockRisk = `Versions and tokens leap by the nodes' clocks, which must be within a second of this machine's.
+If all clocks were fast at an earlier recovery, vouch or restore, or most nodes' have been since, first wait for as
+long as they were ahead. Disks from before then cannot know of it, and would give out the same numbers again.`
 
 const lostLayout = `
 The directory goes on from the newest layout that a node has, with any later settings and tokens that its heir's log has.
@@ -69,6 +83,7 @@ func (g *globals) clusterRecover() *cobra.Command {
 		})
 	cmd.Long = recoverHelp
 	cmd.Flags().BoolVar(&wish.Confirm, "force", false, "do it, and accept the loss")
+	cmd.Flags().BoolVar(&wish.DropUnconfirmed, "drop-unconfirmed", false, "drop the entries that an heir does not know to be committed, even acknowledged ones")
 	return cmd
 }
 
@@ -76,11 +91,17 @@ func (s *session) recover(wish *api.Recover) error {
 	if err := s.requireSilence(wish.GiveUp); err != nil {
 		return err
 	}
-	recovery, err := administerSlowly(s, apiconnect.ClusterClient.Recover, wish)
+	if wish.Confirm {
+		s.cmd.PrintErrln(strings.TrimSpace(recoveryRisks(wish)))
+	}
+	recovery, err := administerSlowly(s, func(c apiconnect.ClusterClient, ctx context.Context, wish *api.Recover) (*api.Recovery, error) {
+		wish.OperatorTimeMs = time.Now().UnixMilli()
+		return c.Recover(ctx, wish)
+	}, wish)
 	if err != nil {
 		return err
 	}
-	if err := s.print(recovery, "%s", describeRecovery(recovery)); err != nil || !wish.Confirm {
+	if err := s.print(recovery, "%s", describeRecovery(recovery, wish)); err != nil || !wish.Confirm {
 		return err
 	}
 	allLed := func(status *api.ClusterStatus) bool {
@@ -123,7 +144,12 @@ func (s *session) requireSilence(nodes []uint32) error {
 	return nil
 }
 
-func describeRecovery(recovery *api.Recovery) string {
+// recoveryRisks are those that the cluster cannot rule out. They are named before anything is done.
+func recoveryRisks(wish *api.Recover) string {
+	return unconfirmedRisk + choose(wish.DropUnconfirmed, unconfirmedDropped, unconfirmedKept) + "\n" + clockRisk + "\n"
+}
+
+func describeRecovery(recovery *api.Recovery, wish *api.Recover) string {
 	var text strings.Builder
 	t := newTable(&text)
 	t.row("WITHOUT A MAJORITY", "NODE", "HAS ALL UP TO", "LAST ENTRY", "UNCONFIRMED")
@@ -149,9 +175,10 @@ func describeRecovery(recovery *api.Recovery) string {
 		text.WriteString(lostLayout)
 	}
 	if recovery.LayoutVersion == 0 {
+		text.WriteString(recoveryRisks(wish))
 		nodes := strings.Trim(fmt.Sprint(recovery.Silent), "[]")
 		fmt.Fprintf(&text, "\nNothing has been changed. If the %s will never come back, make sure that they cannot, and run:\n  keelson cluster recover %s",
-			choose(nodes == "", "lost disks", "silent nodes"), strings.TrimSpace(nodes+" --force"))
+			choose(nodes == "", "lost disks", "silent nodes"), strings.TrimSpace(nodes+choose(wish.DropUnconfirmed, " --drop-unconfirmed", "")+" --force"))
 	}
 	return text.String()
 }

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
 )
 
 const vouchRisk = `
@@ -18,6 +21,11 @@ Every acknowledged write was synced by a majority of its group, and so by at lea
     them since the copy and have stayed on their nodes. The cluster cannot tell: only the silent nodes could.
 The silent nodes stay in the cluster. If they come back, their replicas of those groups are rebuilt. Otherwise they are replaced as usual.
 `
+
+// oldDiskRisk is what neither the other partitions nor the clocks can rule out.
+const oldDiskRisk = `A vouch keeps unconfirmed entries, so beside an old disk it can bring back a write that was refused.
+If a step's home has lost that refusal too, the step can have the effects of two attempts.
+` + clockRisk
 
 // afterVouch is true even of a vouch that has lost nothing, since no replica can tell.
 const afterVouch = `Nothing shows whether a vouch has lost writes, so the partitions go on as after a recovery. Runs that were under way are
@@ -33,6 +41,38 @@ func describeStandstill(w *api.Standstill) string {
 
 func joinIDs(ids []uint32, separator string) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", separator)
+}
+
+func (s *session) vouch(wish *api.Vouch) error {
+	s.cmd.PrintErrln(oldDiskRisk)
+	done, err := administerSlowly(s, func(c apiconnect.ClusterClient, ctx context.Context, wish *api.Vouch) (*api.Empty, error) {
+		wish.OperatorTimeMs = time.Now().UnixMilli()
+		return c.Vouch(ctx, wish)
+	}, wish)
+	if err != nil {
+		return err
+	}
+	return s.print(done, "%s", afterVouch)
+}
+
+func (s *session) sendVouchAll(wish *api.VouchAll) (*api.Standstill, error) {
+	return administerSlowly(s, func(c apiconnect.ClusterClient, ctx context.Context, wish *api.VouchAll) (*api.Standstill, error) {
+		wish.OperatorTimeMs = time.Now().UnixMilli()
+		return c.VouchAll(ctx, wish)
+	}, wish)
+}
+
+func isLeftOut(g *api.WaitingGroup) bool { return len(g.SilentHomes) > 0 }
+
+// describeLeftOut has a line for each group that a vouch leaves out.
+func describeLeftOut(w *api.Standstill) string {
+	var text strings.Builder
+	for _, g := range w.Groups {
+		if isLeftOut(g) {
+			fmt.Fprint(&text, "\n  ", placement.AwaitsHomes(g.Partition, g.SilentHomes))
+		}
+	}
+	return text.String()
 }
 
 func (s *session) vouchAll(without []uint, force bool) error {
@@ -55,10 +95,13 @@ func (s *session) vouchAll(without []uint, force bool) error {
 	if err := s.requireSilence(slices.DeleteFunc(slices.Clone(wish.Without), closed)); err != nil {
 		return err
 	}
-	vouched, err := administerSlowly(s, apiconnect.ClusterClient.VouchAll, &wish)
+	s.cmd.PrintErrln(oldDiskRisk)
+	vouched, err := s.sendVouchAll(&wish)
 	if err != nil {
 		return err
 	}
+	leftOut := describeLeftOut(vouched)
+	vouched.Groups = slices.DeleteFunc(vouched.Groups, isLeftOut)
 	// A half that has yet to be forked is in doubt like its parent, and can be vouched for only once that has gone on.
 	// Only a directory that has gone on may show it, so each status is searched anew.
 	halfWaits := false
@@ -70,7 +113,7 @@ func (s *session) vouchAll(without []uint, force bool) error {
 			}
 		}
 		unled := func(id uint32) bool { return leaderOf(status, id) == nil }
-		waiting := status.Standstill.GetGroups()
+		waiting := slices.DeleteFunc(slices.Clone(status.Standstill.GetGroups()), isLeftOut)
 		halfWaits = len(waiting) > 0 && !slices.ContainsFunc(waiting, func(g *api.WaitingGroup) bool { return !slices.Contains(halves, g.Partition) })
 		return !slices.ContainsFunc(vouched.Groups, func(g *api.WaitingGroup) bool { return unled(g.Partition) }) &&
 			(halfWaits || !slices.ContainsFunc(halves, unled))
@@ -80,14 +123,18 @@ func (s *session) vouchAll(without []uint, force bool) error {
 			return err
 		}
 		if !halfWaits {
-			return s.print(vouched, "%s went on, each with a leader.\n%s", counted(len(vouched.Groups), "group"), afterVouch)
+			break
 		}
-		more, err := administerSlowly(s, apiconnect.ClusterClient.VouchAll, &wish)
+		more, err := s.sendVouchAll(&wish)
 		if err != nil {
 			return err
 		}
-		vouched.Groups = append(vouched.Groups, more.Groups...)
+		vouched.Groups = append(vouched.Groups, slices.DeleteFunc(more.Groups, isLeftOut)...)
 	}
+	if err := s.print(vouched, "%s went on, each with a leader.\n%s", counted(len(vouched.Groups), "group"), afterVouch); err != nil || leftOut == "" {
+		return err
+	}
+	return api.Errorf(api.Code_CODE_CONFLICT, "some groups were left out:%s", leftOut)
 }
 
 func hasGroup(w *api.Standstill, partition uint32) bool {
@@ -110,6 +157,9 @@ func (s *session) explainVouchAll() error {
 		t.row(choose(g.Partition == directory.ID, "directory", fmt.Sprint("partition ", g.Partition)), joinIDs(g.Waiting, ", "), joinIDs(g.Silent, ", "))
 	}
 	_ = t.Flush() // into memory
+	if leftOut := describeLeftOut(w); leftOut != "" {
+		fmt.Fprintf(&text, "\nSome of them would be left out:%s\n", leftOut)
+	}
 	return s.print(w, "%s%s\nNothing has been changed. To go on, run:\n  keelson cluster vouch --all --without %s --force",
-		text.String(), vouchRisk+afterVouch+"\n", joinIDs(w.Silent, ","))
+		text.String(), vouchRisk+oldDiskRisk+"\n"+afterVouch+"\n", joinIDs(w.Silent, ","))
 }

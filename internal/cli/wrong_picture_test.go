@@ -28,7 +28,7 @@ func TestAHaltedNodeIsAskedLast(t *testing.T) {
 	c.Stop(1)
 	c.Restart(2)
 	c.Await("the recovery", func() bool {
-		return errorOf(admin(2).Recover(ctx, &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})) == nil
+		return errorOf(admin(2).Recover(ctx, &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true, OperatorTimeMs: time.Now().UnixMilli()})) == nil
 	})
 	c.Restart(0)
 	c.Await("the node to halt", func() bool {

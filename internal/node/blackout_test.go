@@ -138,7 +138,7 @@ func (o *blackout) followRunbook() {
 	for began, vouched := time.Now(), false; !leads(); time.Sleep(500 * time.Millisecond) {
 		if !vouched && time.Since(began) > 3*time.Second {
 			var done *api.Standstill
-			done, err = o.admin(o.others[0]).VouchAll(o.t.Context(), &api.VouchAll{Without: []uint32{uint32(o.leader + 1)}})
+			done, err = o.admin(o.others[0]).VouchAll(o.t.Context(), &api.VouchAll{Without: []uint32{uint32(o.leader + 1)}, OperatorTimeMs: nowMs()})
 			vouched = slices.ContainsFunc(done.GetGroups(), func(g *api.WaitingGroup) bool { return g.Partition == 1 })
 		}
 		if time.Since(began) > 2*time.Minute {

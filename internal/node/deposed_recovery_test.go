@@ -54,6 +54,7 @@ func TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf(t *testing
 			c.Restart(heir)
 			wish := &api.Recover{GiveUp: []uint32{uint32(followers[0] + 1), uint32(followers[1] + 1)}, Confirm: true}
 			c.Await("a recovery", func() bool {
+				wish.OperatorTimeMs = nowMs()
 				_, err := apiconnect.NewClusterClient(c.Client.At(addr)).Recover(client.ctx, wish)
 				return err == nil
 			})
@@ -64,6 +65,17 @@ func TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf(t *testing
 
 // logAlone stops a partition's followers, and has its leader log the value "unconfirmed". It gives the nodes' indexes.
 func logAlone(t *testing.T, c *nodetest.Cluster, through client, p *api.Partition, key string) (leader int, followers []int) {
+	return logAloneWith(t, c, through, p, key, func(ctx context.Context, writer client) string {
+		put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: []byte("unconfirmed")}}}
+		_, _ = writer.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}) // It gets no answer.
+		return "unconfirmed"
+	})
+}
+
+// logAloneWith is logAlone for any write, which gives a text that its entry holds.
+func logAloneWith(
+	t *testing.T, c *nodetest.Cluster, through client, p *api.Partition, key string, write func(context.Context, client) string,
+) (leader int, followers []int) {
 	replicaOn := func(i int) *api.ReplicaStatus {
 		status, _ := apiconnect.NewClusterClient(c.Client.At(c.Addrs[i])).LocalStatus(t.Context(), &api.Empty{})
 		if at := slices.IndexFunc(status.GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == p.Id }); at >= 0 {
@@ -90,11 +102,10 @@ func logAlone(t *testing.T, c *nodetest.Cluster, through client, p *api.Partitio
 			c.Stop(i)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		put := &api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: key, Value: []byte("unconfirmed")}}}
-		_, _ = writer.Do(ctx, &api.Command{Namespace: api.DefaultNamespace, Effects: []*api.Effect{put}}) // It gets no answer.
+		text := write(ctx, writer)
 		cancel()
 		writer.Close()
-		if logHolds(c.Dir(leader), "unconfirmed") {
+		if logHolds(c.Dir(leader), text) {
 			return leader, followers
 		}
 		for _, i := range followers {

@@ -103,6 +103,7 @@ func TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf(t *testing.T) {
 			without := []uint32{uint32(silent + 1)}
 			if story.oldDisk {
 				for i, vouch := range map[int]*api.Vouch{deposed: {}, survivor: {Partition: &site.Id}} {
+					vouch.OperatorTimeMs = nowMs()
 					_, err := apiconnect.NewClusterClient(c.Client.At(c.Addrs[i])).Vouch(t.Context(), vouch)
 					if err == nil || !strings.Contains(err.Error(), "cluster recover") {
 						t.Errorf("a vouch for node %d: %v", i+1, err)
@@ -117,8 +118,8 @@ func TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf(t *testing.T) {
 			// The operator tries both ways out. Only the right one may do anything for the site.
 			c.Await("the site to have a leader", func() bool {
 				if !story.comesBack {
-					_, _ = admin.VouchAll(t.Context(), &api.VouchAll{Without: without})
-					_, _ = admin.Recover(t.Context(), &api.Recover{GiveUp: without, Confirm: true})
+					_, _ = admin.VouchAll(t.Context(), &api.VouchAll{Without: without, OperatorTimeMs: nowMs()})
+					_, _ = admin.Recover(t.Context(), &api.Recover{GiveUp: without, Confirm: true, OperatorTimeMs: nowMs()})
 				}
 				status, _ = admin.Status(t.Context(), &api.Empty{})
 				return leads(site.Id)

@@ -18,7 +18,7 @@ func TestADiskThatAVouchGaveUpDoesNotCountTowardsTheNext(t *testing.T) {
 		if len(status().Standstill.GetGroups()) < 2 {
 			return false
 		}
-		_, err := o.admin(0).VouchAll(ctx, &api.VouchAll{Without: []uint32{3}})
+		_, err := o.admin(0).VouchAll(ctx, &api.VouchAll{Without: []uint32{3}, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 	connect(t, o.Addrs[0]).put("key", "after the vouch")
@@ -38,7 +38,7 @@ func TestADiskThatAVouchGaveUpDoesNotCountTowardsTheNext(t *testing.T) {
 		t.Fatalf("a vouch is offered: %v", standstill)
 	}
 	o.Await("the recovery", func() bool {
-		_, err := o.admin(0).Recover(ctx, &api.Recover{GiveUp: []uint32{2}, Confirm: true})
+		_, err := o.admin(0).Recover(ctx, &api.Recover{GiveUp: []uint32{2}, Confirm: true, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 	connect(t, o.Addrs[0]).expect(linearizable, "key", "after the vouch")

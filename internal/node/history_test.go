@@ -144,7 +144,7 @@ func TestNodesThatWereGivenUpWithALaterLayoutStopAndKeepEverything(t *testing.T)
 	c.Stop(1)
 	c.Restart(2)
 	c.Await("the recovery", func() bool {
-		_, err := c.admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
+		_, err := c.admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 	c.Restart(0)
@@ -159,7 +159,7 @@ func TestNodesThatWereGivenUpWithALaterLayoutStopAndKeepEverything(t *testing.T)
 	// An operator who finds that theirs is the true history switches the heir off, and has them go on.
 	c.Stop(2)
 	for i := range 2 {
-		if _, err := c.admin(i).Vouch(t.Context(), &api.Vouch{}); err != nil {
+		if _, err := c.admin(i).Vouch(t.Context(), &api.Vouch{OperatorTimeMs: nowMs()}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -174,7 +174,7 @@ func TestAfterARebootLoneVotersWaitForEveryNodeOrForAnOperator(t *testing.T) {
 	third := 3 - directory - holder
 	for _, end := range []func(){
 		func() { c.Restart(third) },
-		func() { _, _ = c.admin(directory).Vouch(t.Context(), &api.Vouch{}) }, // if it fails, so does the read
+		func() { _, _ = c.admin(directory).Vouch(t.Context(), &api.Vouch{OperatorTimeMs: nowMs()}) }, // if it fails, so does the read
 	} {
 		for i := range c.Addrs {
 			c.Stop(i)

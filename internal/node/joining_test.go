@@ -119,7 +119,7 @@ func TestALoneNodeGrowsFromAnotherMachine(t *testing.T) {
 	moved, _ := start(t, node.Config{Dir: cluster.Dir(0), Join: []string{port.Addr().String()}})
 	joiner, _ := start(t, node.Config{Listener: port, Join: []string{moved.Addr()}})
 	cluster.Await("the operator's word", func() bool {
-		_, err := apiconnect.NewClusterClient(cluster.Client.At(moved.Addr())).Vouch(t.Context(), &api.Vouch{})
+		_, err := apiconnect.NewClusterClient(cluster.Client.At(moved.Addr())).Vouch(t.Context(), &api.Vouch{OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 	cluster.Await("the second node to join", func() bool { return joiner.Layout() != nil })

@@ -54,7 +54,7 @@ func TestAMajorityThatIsLostWhileALearnerCatchesUpCanBeRecovered(t *testing.T) {
 	}
 	var err error
 	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(250 * time.Millisecond) {
-		if _, err = admin(int(leader-1)).Recover(t.Context(), &api.Recover{GiveUp: lost, Confirm: true}); err == nil {
+		if _, err = admin(int(leader-1)).Recover(t.Context(), &api.Recover{GiveUp: lost, Confirm: true, OperatorTimeMs: nowMs()}); err == nil {
 			connect(t, c.Addrs[leader-1]).expect(linearizable, "key", "value")
 			return
 		}

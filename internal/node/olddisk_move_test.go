@@ -59,7 +59,7 @@ func (o *blackout) vouchForBothGroups() (silent []uint32) {
 		return len(groups) == 2 && len(groups[0].Waiting) == 2 && len(groups[1].Waiting) == 2
 	})
 	o.Await("the vouch", func() bool {
-		_, err := o.admin(0).VouchAll(o.t.Context(), &api.VouchAll{Without: silent})
+		_, err := o.admin(0).VouchAll(o.t.Context(), &api.VouchAll{Without: silent, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 	return silent
@@ -90,7 +90,7 @@ func TestAReplicaThatWasVouchedForAfterItsGroupHadMovedIsNotDeleted(t *testing.T
 	o.Restart(1)
 	for i := range 2 {
 		o.Await("the vouch", func() bool {
-			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1))})
+			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1)), OperatorTimeMs: nowMs()})
 			return err == nil
 		})
 	}
@@ -150,7 +150,7 @@ func TestAGroupThatALayoutTakesAVouchedVoterFromCanBeRecovered(t *testing.T) {
 	o.Restart(1)
 	for i := range 2 {
 		o.Await("the vouch", func() bool {
-			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1))})
+			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1)), OperatorTimeMs: nowMs()})
 			return err == nil
 		})
 	}
@@ -160,7 +160,7 @@ func TestAGroupThatALayoutTakesAVouchedVoterFromCanBeRecovered(t *testing.T) {
 	o.Restart(3)
 	client := connect(t, o.Addrs[1])
 	o.Await("an answer, after a recovery if that is needed", func() bool {
-		_, _ = o.admin(3).Recover(t.Context(), &api.Recover{Confirm: true})
+		_, _ = o.admin(3).Recover(t.Context(), &api.Recover{Confirm: true, OperatorTimeMs: nowMs()})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := client.Ask(ctx, &api.Query{Namespace: api.DefaultNamespace, Kind: &api.Query_Get{Get: &api.Get{Key: "key"}}})
@@ -176,7 +176,7 @@ func TestAGroupThatALayoutTakesAVouchedVoterFromGoesOnByItself(t *testing.T) {
 	o.Restart(1)
 	for i := range 2 {
 		o.Await("the vouch", func() bool {
-			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1))})
+			_, err := o.admin(i).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(1)), OperatorTimeMs: nowMs()})
 			return err == nil
 		})
 	}
@@ -201,7 +201,7 @@ func TestTheTimelineAfterAVouchIsBegunThoughTheNodeHasRestarted(t *testing.T) {
 	o := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 3})}
 	o.Stop(1)
 	o.Stop(2)
-	sure(o.admin(0).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(0))}))
+	sure(o.admin(0).Vouch(t.Context(), &api.Vouch{Partition: new(uint32(0)), OperatorTimeMs: nowMs()}))
 	before := o.Node(0).Layout()
 	o.Stop(0)
 	for i := range 3 {

@@ -38,11 +38,11 @@ func TestAGroupWithADeadNodeAndAnOldDiskCanBeRecovered(t *testing.T) {
 
 	var notRecovered, notVouched error
 	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(250 * time.Millisecond) {
-		if _, notRecovered = admin.Recover(t.Context(), &api.Recover{GiveUp: []uint32{3}, Confirm: true}); notRecovered == nil {
+		if _, notRecovered = admin.Recover(t.Context(), &api.Recover{GiveUp: []uint32{3}, Confirm: true, OperatorTimeMs: nowMs()}); notRecovered == nil {
 			client.expect(linearizable, "key", "late9")
 			return
 		}
-		_, notVouched = admin.VouchAll(t.Context(), &api.VouchAll{Without: []uint32{3}})
+		_, notVouched = admin.VouchAll(t.Context(), &api.VouchAll{Without: []uint32{3}, OperatorTimeMs: nowMs()})
 	}
 	status, _ := admin.Status(t.Context(), &api.Empty{})
 	for _, n := range status.GetNodes() {

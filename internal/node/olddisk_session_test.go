@@ -53,7 +53,7 @@ func TestStaleReadsGoOnAndNeverBackAfterAVouchForAnOldDisk(t *testing.T) {
 		}
 		c.Restart(0)
 		c.Await("a leader after a vouch", func() bool {
-			_, _ = admin.Vouch(t.Context(), &api.Vouch{})
+			_, _ = admin.Vouch(t.Context(), &api.Vouch{OperatorTimeMs: nowMs()})
 			status, _ := admin.LocalStatus(t.Context(), &api.Empty{})
 			return slices.ContainsFunc(status.GetReplicas(), func(r *api.ReplicaStatus) bool { return r.Partition == 1 && r.Leads() })
 		})

@@ -129,7 +129,7 @@ func (o *overtaken) restartHomeSlowly() (open func()) {
 }
 
 func (o *overtaken) vouch(ctx context.Context, i int) error {
-	_, err := o.admin(i).Vouch(ctx, &api.Vouch{Partition: &o.site.Id})
+	_, err := o.admin(i).Vouch(ctx, &api.Vouch{Partition: &o.site.Id, OperatorTimeMs: nowMs()})
 	return err
 }
 
@@ -154,8 +154,8 @@ func (o *overtaken) goOnWithout(silent ...int) {
 		without = append(without, uint32(i+1))
 	}
 	o.Await("the site to have a leader", func() bool {
-		_, _ = o.admin(o.atHome()).VouchAll(o.t.Context(), &api.VouchAll{Without: without})
-		_, _ = o.admin(o.atHome()).Recover(o.t.Context(), &api.Recover{GiveUp: without, Confirm: true})
+		_, _ = o.admin(o.atHome()).VouchAll(o.t.Context(), &api.VouchAll{Without: without, OperatorTimeMs: nowMs()})
+		_, _ = o.admin(o.atHome()).Recover(o.t.Context(), &api.Recover{GiveUp: without, Confirm: true, OperatorTimeMs: nowMs()})
 		return o.siteIsLed()
 	})
 	o.client.expect(linearizable, o.key, "confirmed")
@@ -199,7 +199,7 @@ func TestAVouchIsRefusedIfAllAnswerAndMostDisksAreFromBeforeALaterLeader(t *test
 	o.restart(append(o.followers, o.deposed)...)
 	for _, i := range o.followers {
 		o.wantVouchRefused(i)
-		_, _ = o.admin(i).Vouch(t.Context(), &api.Vouch{}) // This holds for the directory, which the recovery needs.
+		_, _ = o.admin(i).Vouch(t.Context(), &api.Vouch{OperatorTimeMs: nowMs()}) // This holds for the directory, which the recovery needs.
 	}
 	o.goOnWithout()
 }
@@ -225,4 +225,39 @@ func TestAMessageFromALaterEraHidesNoLaterLeader(t *testing.T) {
 	o.reboot(o.deposed, o.followers[0])
 	o.wantVouchRefused(o.deposed)
 	o.goOnWithout(o.followers[1])
+}
+
+// The old disks have no unconfirmed entry, but the deposed leader could return with its own before they have elected one of themselves.
+func TestAVouchForAMajorityOfOldDisksIsRefusedIfALaterLeaderWasHeardOf(t *testing.T) {
+	t.Parallel()
+	o := newOvertaken(t, true)
+	for _, i := range o.followers {
+		o.putBack(i)
+	}
+	o.reboot(o.followers...)
+	for _, i := range o.followers {
+		o.wantVouchRefused(i)
+	}
+	o.goOnWithout(o.deposed)
+}
+
+// The followers went on only after a vouch of their own, so home has heard nothing later in the deposed leader's era.
+func TestAVouchIsRefusedIfALaterLeaderWasHeardOfOnlyInALaterEra(t *testing.T) {
+	t.Parallel()
+	s := newSilentHome(t, false, false)
+	survivor := s.followers[0]
+	s.oldDisks = map[int]string{survivor: filepath.Join(t.TempDir(), "old")}
+	check(t, os.CopyFS(s.oldDisks[survivor], os.DirFS(s.Dir(survivor))))
+	s.eachAtHome(s.Restart)
+	s.reboot(s.followers...)
+	for _, i := range s.followers {
+		check(t, s.vouch(t.Context(), i))
+	}
+	sendToAllPartitions(t, s.Cluster, s.client, s.Addrs[s.atHome()])
+	for _, i := range s.followers {
+		s.Stop(i)
+	}
+	s.putBack(survivor)
+	s.reboot(s.deposed, survivor)
+	s.wantVouchRefused(s.deposed)
 }

@@ -29,7 +29,7 @@ func TestAScrubDoesNotCostAGroupOfTwoItsMajority(t *testing.T) {
 	c.Stop(2)
 	c.Stop(3)
 	c.Await("the recovery", func() bool {
-		_, err := admin(0).Recover(t.Context(), &api.Recover{GiveUp: []uint32{3, 4}, Confirm: true})
+		_, err := admin(0).Recover(t.Context(), &api.Recover{GiveUp: []uint32{3, 4}, Confirm: true, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 	c.Await("the group to arrive on two nodes", func() bool {

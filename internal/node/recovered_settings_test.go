@@ -31,7 +31,7 @@ func TestARecoveryKeepsTheSettingsAndRevocationsThatOnlyTheHeirsLogHas(t *testin
 	c.check(disk.SaveIdentity(identity))
 	c.Restart(heir)
 	c.Await("the recovery", func() bool {
-		_, err := c.admin(heir).Recover(ctx, &api.Recover{GiveUp: []uint32{1, 3}, Confirm: true})
+		_, err := c.admin(heir).Recover(ctx, &api.Recover{GiveUp: []uint32{1, 3}, Confirm: true, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 

@@ -38,7 +38,7 @@ func TestNodesThatWereGivenUpServeNobodyWhileTheyAskAround(t *testing.T) {
 	c.Stop(1)
 	c.Stop(0)
 	c.Await("the recovery", func() bool {
-		_, err := admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
+		_, err := admin(2).Recover(t.Context(), &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true, OperatorTimeMs: nowMs()})
 		return err == nil
 	})
 
@@ -70,7 +70,7 @@ func TestADirectoryWhoseOnlyNodeIsGoneIsMadeAnewOnAnother(t *testing.T) {
 	c.Await("the drain", func() bool { return len(placement.Operations(c.Node(0).Layout(), nil)) == 0 })
 	lost := c.Node(0).Layout().Partition(directory.ID).Nodes[0]
 	c.Stop(int(lost - 1))
-	if _, err := admin.Recover(t.Context(), &api.Recover{GiveUp: []uint32{lost}, Confirm: true}); err != nil {
+	if _, err := admin.Recover(t.Context(), &api.Recover{GiveUp: []uint32{lost}, Confirm: true, OperatorTimeMs: nowMs()}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := admin.Configure(t.Context(), &api.Configure{WatchWindowMs: new(int64(5000))}); err != nil {

@@ -18,7 +18,7 @@ func TestARestoreRefusesANodeWhoseKeyTheBackupHasRevoked(t *testing.T) {
 	check(t, err)
 	old.RevokedKeys = []string{status.Key}
 	restore := func(addrs []string) error {
-		wish := &api.Restore{Manifest: &api.Manifest{Backup: 1, Layout: old}, Addrs: addrs}
+		wish := &api.Restore{Manifest: &api.Manifest{Backup: 1, Layout: old}, Addrs: addrs, OperatorTimeMs: nowMs()}
 		_, err := apiconnect.NewBackupsClient(empty.Client.At(empty.Addrs[0])).Restore(t.Context(), wish)
 		return err
 	}

@@ -68,9 +68,9 @@ func TestARevokedAdminsTokenAtANodeThatIsCutOffCannotStopTheNodesThatHaveConfirm
 	ctx := t.Context()
 	cluster, stolen, put, mend := missedRevocation(t)
 	thief := apiconnect.NewClusterClient(stolen.At(cluster.Addrs[uninformed]))
-	_, recovered := thief.Recover(ctx, &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true})
-	_, vouched := thief.Vouch(ctx, &api.Vouch{})
-	_, vouchedForAll := thief.VouchAll(ctx, &api.VouchAll{Without: []uint32{1, 2}})
+	_, recovered := thief.Recover(ctx, &api.Recover{GiveUp: []uint32{1, 2}, Confirm: true, OperatorTimeMs: nowMs()})
+	_, vouched := thief.Vouch(ctx, &api.Vouch{OperatorTimeMs: nowMs()})
+	_, vouchedForAll := thief.VouchAll(ctx, &api.VouchAll{Without: []uint32{1, 2}, OperatorTimeMs: nowMs()})
 	for _, err := range []error{recovered, vouched, vouchedForAll} {
 		if err == nil || !strings.Contains(err.Error(), "operator's certificate") {
 			t.Fatalf("the revoked token got %v", err)

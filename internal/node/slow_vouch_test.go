@@ -41,7 +41,7 @@ func TestAVouchForAllWaitsForANodeThatIsSlowToSaveIt(t *testing.T) {
 	})
 	slow.Store(true)
 	o.Await("the vouch", func() bool {
-		_, err := o.admin(0).VouchAll(t.Context(), &api.VouchAll{Without: []uint32{3}})
+		_, err := o.admin(0).VouchAll(t.Context(), &api.VouchAll{Without: []uint32{3}, OperatorTimeMs: nowMs()})
 		if err != nil && strings.Contains(err.Error(), "not every replica was reached") {
 			t.Fatal(err)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/viewpb"
@@ -21,16 +22,15 @@ func TestAMessageTellsOfALaterLeaderBeforeItIsApplied(t *testing.T) {
 			d.submit(&api.Call{Relay: api.Encode(batch)})
 			want(t, "unconfirmed entries", d.p.Holding().Unconfirmed, 1)
 			for _, when := range []string{"in the log", "applied"} {
-				for at, overtaken := range map[view.Standpoint]bool{
-					{Partition: 9, Term: 4, Counter: 99}:              true,
-					{Partition: 9, Term: 4, Counter: 99, UpToTerm: 5}: true,
-					{Partition: 9, Term: 3, Counter: 99, UpToTerm: 4}: false,
-					{Partition: 9, Term: 5, Counter: 99}:              false,
-					{Partition: 9, Term: 4, Counter: 100}:             false,
-					{Partition: 8, Term: 4, Counter: 99}:              false,
+				for at, wanted := range map[view.Standpoint]partition.Recollection{
+					{Partition: 9, Term: 4, Counter: 99}:  partition.Heard,
+					{Partition: 9, Term: 3, Counter: 99}:  partition.Heard,
+					{Partition: 9, Term: 5, Counter: 99}:  partition.NotHeard,
+					{Partition: 9, Term: 4, Counter: 100}: partition.NotHeard,
+					{Partition: 8, Term: 4, Counter: 99}:  partition.NotHeard,
 				} {
-					if heard, pending := d.p.HeardAfter(at); heard != overtaken || pending {
-						t.Errorf("%s, %+v is overtaken: %v, and pending: %v", when, at, heard, pending)
+					if got := d.p.HeardAfter(at); got != wanted {
+						t.Errorf("%s, the answer for %+v is %v, and not %v", when, at, got, wanted)
 					}
 				}
 				d.commit()

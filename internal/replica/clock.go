@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
@@ -42,8 +43,9 @@ func (s stamp) inTerm(term uint64) Stamp {
 // right clock. So the majority-th latest is not ahead of the true time, and the
 // majority-th earliest is not behind it. journal/log-time.md has the argument.
 type clock struct {
-	last stamp // of the last applied entry
-	seen int64 // a monotonic time after it was made
+	last stamp  // of the last applied entry
+	term uint64 // of that entry
+	seen int64  // a monotonic time after it was made
 
 	// The newest stamped entry to reach the log, and when. A new leader often
 	// applies its predecessor's last entry only after the election.
@@ -83,7 +85,7 @@ func (round *clockRound) hasMajority() bool { return len(round.earliest) >= roun
 
 // observe takes note of an entry that has been applied.
 func (c *clock) observe(entry position, at stamp, mono time.Duration) {
-	c.last, c.seen = at, mono.Microseconds()
+	c.last, c.term, c.seen = at, entry.term, mono.Microseconds()
 	if entry.term == c.newest.term && entry.index <= c.newest.index { // One leader made both, in this order.
 		c.seen = c.arrived
 	}
@@ -91,10 +93,14 @@ func (c *clock) observe(entry position, at stamp, mono time.Duration) {
 
 // takeOver continues from the last stamp. Of the time since, the steady clock counts only what this machine's monotonic
 // clock has seen pass. Wall clocks prove nothing to it: that they were set forward looks just like an outage.
-func (c *clock) takeOver(mono time.Duration) {
+func (c *clock) takeOver(mono time.Duration, term uint64) {
 	now := mono.Microseconds()
 	c.age(now)
 	passed := now - c.seen - mostDrift(now-c.seen)
+	if format.VouchedBetween(c.term, term) {
+		// Numbers are about to leap by log time. If that was ahead, the vouch has waited for the clocks to pass it, and it must not run on meanwhile.
+		passed = min(passed, max(now+c.reached-c.last.time, 0))
+	}
 	c.told = 0
 	c.offset.steady = c.last.steady + passed - now
 	c.offset.time = max(c.last.time+passed-now, c.reached)

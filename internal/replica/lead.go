@@ -92,7 +92,7 @@ func (r *Replica) followLeadership() {
 	if !l.leading && r.clock.heard && r.applied == r.last() {
 		l.leading, l.proposed, l.caughtUp = true, r.applied.index, r.applied.index
 		l.format, l.lastTable, r.accepted = r.format, 0, true
-		r.clock.takeOver(r.host.Mono())
+		r.clock.takeOver(r.host.Mono(), r.term)
 		r.logger.Info("leading", "term", r.term, "index", r.applied.index)
 		r.machine.Lead(true)
 	}

@@ -67,21 +67,23 @@ func (r *Replica) Holding() *Holding {
 	return h
 }
 
-// AnyUnapplied tells whether the log has a proposal that matches and is not applied. It changes nothing, and ends at an entry that it cannot read.
-func (r *Replica) AnyUnapplied(matches func(data []byte) bool) bool {
-	for next := r.applied.index + 1; r.log != nil && r.err == nil && next <= r.last().index; {
+// ReadAfter shows visit the log's entries after an index, which must not be below the applied one. It reports whether it could read them all.
+func (r *Replica) ReadAfter(index uint64, visit func(Entry)) bool {
+	for next := index + 1; r.log != nil && r.err == nil && next <= r.last().index; {
 		entries, err := r.log.Entries(next, r.last().index+1, maxApplyBytes)
 		if err != nil || len(entries) == 0 {
 			return false
 		}
 		for _, e := range entries {
-			if entry, err := ReadEntry(e); err == nil && matches(entry.Data) {
-				return true
+			entry, err := ReadEntry(e)
+			if err != nil {
+				return false
 			}
+			visit(entry)
 		}
 		next += uint64(len(entries))
 	}
-	return false
+	return r.err == nil
 }
 
 // isSuperseded is true from when the replica is told of a recovery until it hears of the table that this has made.
@@ -92,7 +94,7 @@ func (r *Replica) isSuperseded() bool {
 // Refound makes this replica the heir in the Placement's recovery with that count. Nothing else may
 // ever be told the same. Call it until it reports that this recovery is over, or that a later one has begun.
 //
-// overtaken says that the group has had a leader of a later term than this replica's last entry.
+// overtaken has it drop its unconfirmed entries: the group has had a leader of a later term than their own, or the operator fears so.
 func (r *Replica) Refound(recoveries uint32, overtaken bool) (over bool) {
 	placed := r.cfg.Placement.GetRecoveries()
 	if placed == recoveries && r.isSuperseded() && r.Holding().hasCopy() {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -10,17 +11,30 @@ import (
 const Overtaken = "another partition has heard from a later leader than any replica that answers knows of, so writes are missing " +
 	"and a vouch could bring back ones that were replaced: start what is down, or see `keelson cluster recover`"
 
+// AwaitsHomes says why a vouch must not let a partition go on yet.
+func AwaitsHomes(partition uint32, homes []uint32) string {
+	return fmt.Sprintf("the last entries of partition %d may hold a step that has since been done elsewhere, and too few replicas of partitions %v answer to tell: "+
+		"start their nodes or see `keelson cluster recover`, and then vouch again", partition, homes)
+}
+
 // LogEnd is how far the best copy of a group has come.
 type LogEnd struct {
 	Partition     uint32
 	Term, Counter uint64
+	// Homes must deny a later leader before the log is kept.
+	Homes []uint32
 }
 
-// UnconfirmedEnds lists the groups in which a vouch would commit entries that a later leader may have replaced.
-// Each has an unproven replica and no leader, and unconfirmed entries in its best log. It lacks a voter, or most of its disks are known to be old.
+// EndOf describes a copy's log.
+func EndOf(layout *api.Layout, partition uint32, h *api.Holding) LogEnd {
+	return LogEnd{Partition: partition, Term: h.LastTerm, Counter: h.Counter, Homes: homesOf(layout, partition, h)}
+}
+
+// UnprovenEnds lists the groups in which a vouch could commit entries that a later leader has replaced. Each has an unproven replica and no leader.
+// Either it lacks a voter, which may return with such entries before the election, or it has unconfirmed ones and most of its disks are known to be old.
 //
-// With unseen, it also lists those of which no majority answers. A vouch for such a disk holds until a peer returns, which may have such entries.
-func UnconfirmedEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEnd {
+// A vouch for fewer disks than a majority holds until a peer returns. With unseen, it allows for any step in that peer's log.
+func UnprovenEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEnd {
 	var ends []LogEnd
 	s := newSurvey(layout, statuses)
 	for _, g := range s.groups {
@@ -40,9 +54,14 @@ func UnconfirmedEnds(layout *api.Layout, statuses Statuses, unseen bool) []LogEn
 		newest, present, sound := g.countDisks(s)
 		lacking := lacksVoter(newest, present)
 		mostlyOld := len(newest.Voters) > 1 && !isQuorum(sound, newest)
-		if best.Unconfirmed > 0 && (lacking || mostlyOld) || unseen && lacking && !isQuorum(present, newest) {
-			ends = append(ends, LogEnd{Partition: g.Id, Term: best.LastTerm, Counter: best.Counter})
+		if !lacking && (!mostlyOld || best.Unconfirmed == 0) {
+			continue
 		}
+		end := EndOf(layout, g.Id, best)
+		if unseen && !isQuorum(present, newest) {
+			end.Homes = possibleHomes(layout, g.Id)
+		}
+		ends = append(ends, end)
 	}
 	return ends
 }

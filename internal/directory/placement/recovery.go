@@ -199,6 +199,9 @@ func compareHoldings(a, b *api.Holding) int {
 	return cmp.Or(cmp.Compare(a.Recoveries, b.Recoveries), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
+// dropsUnconfirmedSince is the first format whose builds obey Recover.drop_unconfirmed.
+const dropsUnconfirmedSince = 6
+
 // checkWish makes sure that the operator gives up every node that the recovery takes for gone, and none that answers.
 func (s *survey) checkWish(recovery *api.Recovery, wish *api.Recover) *api.Error {
 	for _, id := range wish.GiveUp {
@@ -207,6 +210,11 @@ func (s *survey) checkWish(recovery *api.Recovery, wish *api.Recover) *api.Error
 			return api.Errorf(api.Code_CODE_NOT_FOUND, "the cluster has no node %d: see `keelson cluster status`", id)
 		case n != nil && n.answers():
 			return api.Errorf(api.Code_CODE_CONFLICT, "node %d answers, so it cannot be given up", id)
+		}
+	}
+	for _, g := range recovery.Groups {
+		if wish.DropUnconfirmed && s.nodes[g.Heir].status.Build.GetNewestFormat() < dropsUnconfirmedSince {
+			return api.Errorf(api.Code_CODE_CONFLICT, "node %d is an heir, and its build would keep its unconfirmed entries: upgrade it first", g.Heir)
 		}
 	}
 	for _, id := range recovery.Silent {
@@ -234,23 +242,12 @@ func (s *survey) bequeath(stricken []*api.StrickenGroup) {
 	}
 }
 
-// blindLeapMs is what an heir adds for each recovery if its clock cannot be right. A millisecond is a thousand numbers.
-const blindLeapMs = 1_000_000_000
-
-// noteLeap records how far the heir's numbers will leap, for a later heir that misses this recovery. See state.Tx.Leap.
+// noteLeap records how far the heir's numbers will leap, for a later heir that misses this recovery. See ReachedMs.
 func (s *survey) noteLeap(g *group, found *api.StrickenGroup) {
-	g.LeaptBeforeMs = g.LeaptMs
-	if len(found.Survivors) == 0 {
-		if g.Parent != 0 { // It is yet to be forked from the parent's heir.
-			g.LeaptMs = max(g.LeaptMs, s.group(g.Parent).LeaptMs)
-		}
-		return
-	}
-	heir := found.Survivors[0].Holding
-	if past := max(g.LeaptMs, heir.TimeMs); heir.ClockMs > past {
-		g.LeaptMs = heir.ClockMs
-	} else {
-		g.LeaptMs = past + int64(g.Recoveries-heir.Recoveries)*blindLeapMs
+	if len(found.Survivors) > 0 {
+		g.LeaptMs = max(g.LeaptMs, found.Survivors[0].Holding.ClockMs)
+	} else if g.Parent != 0 { // It is yet to be forked from the parent's heir.
+		g.LeaptMs = max(g.LeaptMs, s.group(g.Parent).LeaptMs)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/view/state"
 )
 
 // ruin is five nodes, with partition 1 on all of them and the directory on node 5 alone. Nodes 1 to 3 are silent.
@@ -183,18 +182,12 @@ func TestASplitWaitsUntilItsNodesHaveSavedIt(t *testing.T) {
 }
 
 func TestTheLayoutRecordsHowFarEachHeirLeaps(t *testing.T) {
-	const blind = state.RecoveryLeap / 1000
 	r := newRuin()
 	heir, p := r.replica(5).Holding, r.layout.Partitions[0]
-	heir.TimeMs = 1000
-	for _, c := range []struct{ clock, before, leapt int64 }{
-		{5000, 0, 5000},
-		{6000, 5000, 6000},
-		{5500, 6000, 6000 + 3*blind}, // The heir has missed two, and its clock is behind one of them.
-	} {
+	for _, c := range []struct{ clock, leapt int64 }{{5000, 5000}, {6000, 6000}, {5500, 6000}} {
 		heir.ClockMs = c.clock
-		if outcome := r.outcome(); p.LeaptBeforeMs != c.before || p.LeaptMs != c.leapt {
-			t.Fatalf("%+v: the layout has %d and %d after %s", c, p.LeaptBeforeMs, p.LeaptMs, outcome)
+		if outcome := r.outcome(); p.LeaptMs != c.leapt {
+			t.Fatalf("%+v: the layout has %d after %s", c, p.LeaptMs, outcome)
 		}
 	}
 }

@@ -126,11 +126,7 @@ func (n *Node) replica(partition uint32) (*hosting.Hosted, error) {
 	if err != nil {
 		return nil, err
 	}
-	hosted := m.Replicas.Get(partition)
-	if hosted == nil {
-		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.ID, partition)
-	}
-	return hosted, nil
+	return m.Replica(partition)
 }
 
 // brokeOff is the error of work that is partly done.

@@ -33,9 +33,10 @@ func (s clusterService) Status(ctx context.Context, _ *api.Empty) (*api.ClusterS
 		return nil, err
 	}
 	layout := m.Layout()
-	statuses, _ := m.AskAllAndRecall(checkingLinks(ctx), layout, false)
+	findings := m.AskAllAndRecall(checkingLinks(ctx), layout, false)
+	statuses := findings.Statuses
 	status := &api.ClusterStatus{Layout: layout, Operations: placement.Operations(layout, statuses)}
-	status.Standstill = placement.Standstill(layout, statuses)
+	status.Standstill = findings.Standstill(layout)
 	for _, node := range layout.Nodes {
 		status.Nodes = append(status.Nodes, statuses[node.Id])
 	}
@@ -118,18 +119,6 @@ func (s clusterService) Upgrade(ctx context.Context, wish *api.Upgrade) (*api.La
 	}
 	statuses := m.AskAll(ctx, m.Layout())
 	return s.changeOnce(ctx, func(layout *api.Layout) *api.Error { return placement.Upgrade(layout, statuses, wish.Format) })
-}
-
-func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {
-	m, err := s.Member()
-	if err != nil {
-		return nil, err
-	}
-	if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
-		return nil, err
-	}
-	call, ok := connect.CallInfoForHandlerContext(ctx)
-	return &api.Empty{}, m.Vouch(ctx, vouch.Partition, ok && call.RequestHeader().Get(recalledHeader) != "")
 }
 
 func (s clusterService) HandOver(ctx context.Context, h *api.HandOver) (*api.Empty, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -18,26 +19,38 @@ var errLayoutChanged = api.Errorf(api.Code_CODE_CONFLICT, "the layout changed wh
 // Recover first fences, with a layout that removes the lost nodes and supersedes the stricken groups, and
 // then tells the heirs. If it breaks off in between, those groups are still stricken, and it can be repeated.
 func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Recovery, error) {
+	operator, noClock := member.NewOperatorClock(wish.OperatorTimeMs)
 	m, err := s.Member()
 	if err != nil {
 		return nil, err
 	}
 	if wish.Confirm {
-		if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
+		if err := cmp.Or(s.requireCurrentCaller(ctx, api.Code_CODE_DENIED), noClock); err != nil {
 			return nil, err
 		}
 	}
-	known, statuses, err := askUnderNewest(ctx, m, false)
-	if err != nil {
-		return nil, err
+	var known, next *api.Layout
+	var recovery *api.Recovery
+	for stale := true; stale; { // The heirs are chosen again after a wait for their clocks.
+		var findings member.Findings
+		if known, findings, err = askUnderNewest(ctx, m, false); err != nil {
+			return nil, err
+		}
+		next = proto.CloneOf(known)
+		var refusal *api.Error
+		if recovery, refusal = placement.Recover(next, findings.Statuses, wish); refusal != nil {
+			return nil, refusal
+		}
+		if !wish.Confirm {
+			return recovery, nil
+		}
+		if stale, err = m.AwaitLeaps(ctx, operator, known, heirsWithCopies(recovery)); err != nil {
+			return nil, err
+		}
 	}
-	next := proto.CloneOf(known)
-	recovery, refusal := placement.Recover(next, statuses, wish)
 	switch {
-	case refusal != nil:
-		return nil, refusal
-	case !wish.Confirm:
-		return recovery, nil
+	case m.Layout() != known:
+		return nil, errLayoutChanged
 	case recovery.Groups[0].Partition == directory.ID:
 		directory.Branch(next, known)
 		m.SetLayout(next) // the directory takes it for its own, as it does any that is newer
@@ -48,7 +61,18 @@ func (s clusterService) Recover(ctx context.Context, wish *api.Recover) (*api.Re
 		}
 	}
 	s.Logger.Warn("an operator has recovered the cluster", "groups", len(recovery.Groups), "given_up", wish.GiveUp, "layout", next.Version)
-	return recovery, s.tellHeirs(ctx, next, recovery)
+	return recovery, s.tellHeirs(ctx, next, recovery, wish.DropUnconfirmed)
+}
+
+// heirsWithCopies lists the partitions that each node inherits from a copy of its own.
+func heirsWithCopies(recovery *api.Recovery) map[uint32][]uint32 {
+	byNode := map[uint32][]uint32{}
+	for _, g := range recovery.Groups {
+		if len(g.Survivors) > 0 {
+			byNode[g.Heir] = append(byNode[g.Heir], g.Partition)
+		}
+	}
+	return byNode
 }
 
 // replaceLayout is an edit for Writer.Change, which sets the version and the timeline itself.
@@ -63,27 +87,28 @@ func replaceLayout(current, expected, next *api.Layout) *api.Error {
 }
 
 // askUnderNewest asks every node, under the newest layout that any of them has.
-func askUnderNewest(ctx context.Context, m *member.Member, toVouch bool) (*api.Layout, placement.Statuses, error) {
+func askUnderNewest(ctx context.Context, m *member.Member, toVouch bool) (*api.Layout, member.Findings, error) {
 	for {
 		layout := m.Layout()
-		statuses, _ := m.AskAllAndRecall(ctx, layout, toVouch)
+		findings := m.AskAllAndRecall(ctx, layout, toVouch)
 		caughtUp := true
-		for _, status := range statuses {
+		for _, status := range findings.Statuses {
 			caughtUp = caughtUp && (status.Error != "" || m.AwaitVersion(ctx, status.LayoutTimeline, status.LayoutVersion))
 		}
 		// Silence that is only this request's end must not be taken for a node's.
 		if !caughtUp || ctx.Err() != nil {
-			return nil, nil, api.Errorf(api.Code_CODE_UNAVAILABLE, "the nodes could not be asked in time: try again with a longer --timeout")
+			return nil, member.Findings{}, api.Errorf(api.Code_CODE_UNAVAILABLE, "the nodes could not be asked in time: try again with a longer --timeout")
 		}
 		if m.Layout() == layout {
-			return layout, statuses, nil
+			return layout, findings, nil
 		}
 	}
 }
 
-func (s clusterService) tellHeirs(ctx context.Context, layout *api.Layout, recovery *api.Recovery) error {
+func (s clusterService) tellHeirs(ctx context.Context, layout *api.Layout, recovery *api.Recovery, drop bool) error {
 	for _, g := range recovery.Groups {
 		bequest := &nodepb.Bequest{Layout: layout, Partition: g.Partition, FromNothing: g.Partition == directory.ID && len(g.Survivors) == 0}
+		bequest.DropUnconfirmed = drop && g.Partition != directory.ID // The directory's last entry may revoke a token.
 		if _, err := s.Peers.Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
 			return brokeOff("the recovery broke off at node %d, the heir of partition %d: run it again: %v",
 				g.Heir, g.Partition, peers.WithoutCode(err))

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -86,6 +89,10 @@ func (s backupService) WriteCopy(ctx context.Context, chunk *api.Chunk) (*api.Em
 }
 
 func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
+	operator, err := member.NewOperatorClock(wish.OperatorTimeMs)
+	if err != nil {
+		return nil, err
+	}
 	if len(wish.Addrs) == 0 {
 		wish.Addrs = []string{s.Addr}
 	}
@@ -100,9 +107,15 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 		}
 		return &api.Restoration{Layout: founded.Public(), Founded: true, Repeated: true}, err
 	}
+	clock := placement.ClockReading{Name: "the median of the nodes' clocks", AskedMs: operator.NowMs()}
 	reserved, err := s.reserveAndSpread(ctx, plan)
 	if err != nil {
 		return nil, err
+	}
+	clock.ShownMs, clock.AnsweredMs = medianTime(reserved), operator.NowMs()
+	wait, refusal := clock.WaitToLeap(wish.OperatorTimeMs, lastLeapMs(wish.Manifest.Layout))
+	if refusal != nil {
+		return nil, refusal
 	}
 	if err := s.checkKeys(ctx, plan); err != nil {
 		return nil, err
@@ -112,8 +125,24 @@ func (s backupService) Restore(ctx context.Context, wish *api.Restore) (*api.Res
 			return &api.Restoration{Layout: plan.Public()}, nil
 		}
 	}
-	plan.RestoredMs = medianTime(reserved)
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	plan.RestoredMs = clock.ShownMs + wait.Milliseconds()
 	return &api.Restoration{Layout: plan.Public(), Founded: true}, s.found(ctx, plan)
+}
+
+// lastLeapMs is the latest time to which a backup's numbers are known to have leapt. Until a cluster's first restore they stay decades behind the time.
+func lastLeapMs(old *api.Layout) int64 {
+	ms := old.RestoredMs
+	for _, p := range old.Partitions {
+		if old.RestoredMs != 0 {
+			ms = max(ms, p.LeaptMs)
+		}
+	}
+	return ms
 }
 
 // checkKeys refuses a node whose key the backup has revoked. The others would cease to call it once they had been founded.

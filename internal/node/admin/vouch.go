@@ -10,17 +10,18 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/peers"
 )
 
-// recalledHeader marks the vouches that VouchAll passes on. It has asked about later leaders once for all of them.
+// recalledHeader marks the vouches that VouchAll passes on. It has asked about later leaders, and checked the clocks, once for all of them.
 const recalledHeader = "Keelson-Recalled"
 
 // vouchTime bounds the vouch for one replica. That for the directory syncs several times before it answers.
 const vouchTime = 5 * peers.AskTime
 
-// VouchAll can be repeated if it breaks off, since a group is part of the standstill until it has a leader.
-func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.Standstill, error) {
+func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty, error) {
+	operator, noClock := member.NewOperatorClock(vouch.OperatorTimeMs)
 	m, err := s.Member()
 	if err != nil {
 		return nil, err
@@ -28,11 +29,31 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	if err := s.requireCurrentCaller(ctx, api.Code_CODE_DENIED); err != nil {
 		return nil, err
 	}
-	layout, statuses, err := askUnderNewest(ctx, m, true)
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok && call.RequestHeader().Get(recalledHeader) != "" && vouch.Partition != nil {
+		return &api.Empty{}, m.VouchUnchecked(ctx, *vouch.Partition)
+	}
+	if noClock != nil {
+		return nil, noClock
+	}
+	return &api.Empty{}, m.Vouch(ctx, vouch.Partition, operator)
+}
+
+// VouchAll can be repeated if it breaks off, since a group is part of the standstill until it has a leader.
+// It leaves out the groups that have silent homes, and fails if there are no others.
+func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.Standstill, error) {
+	operator, noClock := member.NewOperatorClock(wish.OperatorTimeMs)
+	m, err := s.Member()
 	if err != nil {
 		return nil, err
 	}
-	standstill := placement.Standstill(layout, statuses)
+	if err := cmp.Or(s.requireCurrentCaller(ctx, api.Code_CODE_DENIED), noClock); err != nil {
+		return nil, err
+	}
+	layout, findings, err := askUnderNewest(ctx, m, true)
+	if err != nil {
+		return nil, err
+	}
+	standstill := findings.Standstill(layout)
 	if standstill == nil {
 		return nil, api.Errorf(api.Code_CODE_CONFLICT, "no group waits only for silent nodes: see `keelson cluster status`")
 	}
@@ -43,10 +64,21 @@ func (s clusterService) VouchAll(ctx context.Context, wish *api.VouchAll) (*api.
 	}
 	type replica struct{ partition, node uint32 }
 	var waiting []replica
+	var partitions []uint32
 	for _, g := range standstill.Groups {
+		if len(g.SilentHomes) > 0 {
+			continue
+		}
+		partitions = append(partitions, g.Partition)
 		for _, id := range g.Waiting {
 			waiting = append(waiting, replica{g.Partition, id})
 		}
+	}
+	if g := standstill.Groups[0]; len(partitions) == 0 {
+		return nil, api.Errorf(api.Code_CODE_CONFLICT, "no group can go on yet: %s", placement.AwaitsHomes(g.Partition, g.SilentHomes))
+	}
+	if _, err := m.AwaitLeaps(ctx, operator, layout, findings.Statuses.MayLeap(layout, partitions)); err != nil {
+		return nil, err
 	}
 	s.Logger.Warn("an operator has vouched for every replica that waits", "replicas", len(waiting), "without", standstill.Silent)
 	failures := peers.Survey(waiting, func(r replica) error {

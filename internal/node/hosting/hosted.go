@@ -19,6 +19,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/partition"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/scrub"
 	"keelson.dev/keelson/internal/transport"
@@ -213,15 +214,8 @@ func (h *Hosted) Refound(ctx context.Context, recoveries uint32, overtaken bool)
 	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries, overtaken) }) == nil && <-answer
 }
 
-// Holding gives what the replica holds, which is nil while the disk is empty, and the last number that its state has given out.
-func (h *Hosted) Holding(ctx context.Context) (*replica.Holding, uint64, error) {
-	var holding *replica.Holding
-	var counter uint64
-	if err := h.call(ctx, func(l *loop) { holding, counter = l.partition.Holding(), l.partition.Counter() }); err != nil {
-		return nil, 0, err
-	}
-	return holding, counter, nil
-}
+// Partition is the id of the replica's.
+func (h *Hosted) Partition() uint32 { return h.cfg.Replica.Group }
 
 // NextTimer is partition.Partition's.
 func (h *Hosted) NextTimer(ctx context.Context, namespace, queue string) (int64, error) {
@@ -232,13 +226,16 @@ func (h *Hosted) NextTimer(ctx context.Context, namespace, queue string) (int64,
 	return <-answer, nil
 }
 
-// HeardAfter is partition.Partition's. A replica that is still opening is pending, and one that has stopped or does not answer has heard nothing.
-func (h *Hosted) HeardAfter(ctx context.Context, at view.Standpoint) (heard, pending bool) {
-	var answer struct{ heard, pending bool } // A call that fails may yet run.
-	if err := h.call(ctx, func(l *loop) { answer.heard, answer.pending = l.partition.HeardAfter(at) }); err != nil {
-		return false, errors.Is(err, errStarting)
+// HeardAfter is partition.Partition's, also for a replica that is closed or does not answer.
+func (h *Hosted) HeardAfter(ctx context.Context, at view.Standpoint) partition.Recollection {
+	answer := make(chan partition.Recollection, 1)
+	switch err := h.call(ctx, func(l *loop) { answer <- l.partition.HeardAfter(at) }); {
+	case errors.Is(err, errStarting):
+		return partition.CannotTellYet
+	case err != nil:
+		return partition.CannotTell
 	}
-	return answer.heard, answer.pending
+	return <-answer
 }
 
 // WillFork tells whether the replica has yet to make the new half that begins at a slot. It fails unless that answers at once.

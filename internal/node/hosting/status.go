@@ -68,7 +68,11 @@ func (l *loop) status() *api.ReplicaStatus {
 			status.Behind = append(status.Behind, m.Node)
 		}
 	}
-	status.Holding, status.Format = holding(l.partition.Holding(), l.partition.Counter(), l.Wall()), l.partition.Format()
+	held := l.partition.Holding()
+	status.Holding, status.Format = holding(held, l.partition.Counter(), l.Wall()), l.partition.Format()
+	if held != nil && s.Leader == 0 {
+		status.Holding.Tail = l.partition.Tail(held)
+	}
 	if s.Mismatch != "" {
 		status.Problem = s.Mismatch
 	}

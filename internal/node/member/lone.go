@@ -2,7 +2,6 @@ package member
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,9 +10,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/replica"
 )
@@ -166,59 +163,4 @@ func receive[T any](ctx context.Context, from <-chan T) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// Vouch passes on an operator's word for the disk of one replica, or of all if partition is nil.
-// The latter also ends a halt. The replicas then start as they do after a restart.
-// It refuses the word for a partition that is overtaken, unless recalled says that the caller has ruled that out.
-func (m *Member) Vouch(ctx context.Context, partition *uint32, recalled bool) error {
-	if partition == nil && m.Halted() != "" {
-		m.cfg.Logger.Warn("an operator has chosen this node's history")
-		return m.setHalted("")
-	}
-	all := m.Replicas.All()
-	if partition != nil {
-		if all = []*hosting.Hosted{m.Replicas.Get(*partition)}; all[0] == nil {
-			return api.Errorf(api.Code_CODE_NOT_FOUND, "node %d has no replica of partition %d", m.ID, *partition)
-		}
-	}
-	var failed error
-	var overtaken, refused []uint32
-	for _, hosted := range all { // The directory comes first.
-		isDirectory := hosted == m.Replicas.Get(directory.ID)
-		if !isDirectory && !recalled {
-			for _, h := range all {
-				h.AwaitStart(ctx) // Until then it does not show what it holds.
-			}
-			_, overtaken = m.AskAllAndRecall(ctx, m.Layout(), true)
-			if recalled = true; ctx.Err() != nil { // Silence that is only this request's end is no answer.
-				return api.Errorf(api.Code_CODE_UNAVAILABLE, "the nodes could not be asked in time, as when replicas are still opening: try again with a longer --timeout")
-			}
-		}
-		if i := slices.IndexFunc(overtaken, func(id uint32) bool { return hosted == m.Replicas.Get(id) }); i >= 0 {
-			refused = append(refused, overtaken[i])
-			continue
-		}
-		alone := isDirectory && mayHaveOneVoter(m.Layout().Partition(directory.ID))
-		if alone {
-			m.lone.vouched.Store(true)
-		}
-		if isDirectory {
-			m.mustBranch.Store(true) // After a kill, the replica would not tell that it had been vouched for.
-			if err := m.SaveLayout(); err != nil {
-				return fmt.Errorf("save that the directory is vouched for: %w", err)
-			}
-		}
-		err := hosted.Vouch(ctx)
-		if err == nil && alone {
-			err = m.confirm(ctx) // No partition may take a write before the new timeline has begun.
-		} else if err == nil && isDirectory {
-			signal(m.vouches)
-		}
-		failed = errors.Join(failed, err)
-	}
-	if failed == nil && len(refused) > 0 {
-		return api.Errorf(api.Code_CODE_CONFLICT, "the vouch is refused for partitions %v, and for no others: %s", refused, placement.Overtaken)
-	}
-	return failed
 }

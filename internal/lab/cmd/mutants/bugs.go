@@ -119,7 +119,7 @@ var bugs = []bug{
 		{"internal/replica/lead.go", "= true, r.applied.index, r.applied.index", "= true, r.last().index, r.applied.index"},
 	}},
 	{"vouch-trusts-an-overtaken-log", []edit{
-		{"internal/node/member/succession.go", "if heard[i] && slices", "if false && heard[i] && slices"},
+		{"internal/node/member/recall.go", "if answers[question{end.Partition, end.Term}].overtaken {", "if false {"},
 	}},
 	{"reader-names-no-leader", []edit{
 		{"internal/view/stream/stream.go", "if seen.Term <= tail.Term {", "if true {"},

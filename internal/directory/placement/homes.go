@@ -1,0 +1,86 @@
+package placement
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+)
+
+// A step in a log's unconfirmed entries may have been refused by a later leader, and then done at another site.
+// Only its home has heard of that. So such entries are kept only once enough of home's replicas have denied it.
+
+// homesOf lists the other partitions that may have a run with a step in a copy's unconfirmed entries.
+func homesOf(layout *api.Layout, partition uint32, h *api.Holding) []uint32 {
+	if h.Unconfirmed == 0 {
+		return nil
+	}
+	homes := possibleHomes(layout, partition)
+	if h.Tail == nil {
+		return homes
+	}
+	owners := map[uint32]bool{}
+	for _, slot := range h.Tail.HomeSlots {
+		owners[layout.Owner(slot).GetId()] = true
+	}
+	return slices.DeleteFunc(homes, func(id uint32) bool { return !owners[id] })
+}
+
+// possibleHomes is homesOf for entries that nobody has seen. The directory takes no steps.
+func possibleHomes(layout *api.Layout, partition uint32) (homes []uint32) {
+	if layout.Partition(partition).GetSlot() == api.DirectorySlot {
+		return nil
+	}
+	for _, p := range layout.DataPartitions() {
+		if p.Id != partition {
+			homes = append(homes, p.Id)
+		}
+	}
+	return homes
+}
+
+// Denials has the nodes that know of no later leader, each with the partitions whose replicas it could not ask.
+type Denials map[uint32][]uint32
+
+// SilentHomes lists those of a log's Homes that may have heard of a later leader on replicas which have not answered.
+// Replicas answer without a leader, so no two groups wait for each other.
+func (end LogEnd) SilentHomes(layout *api.Layout, statuses Statuses, denials Denials) []uint32 {
+	if len(end.Homes) == 0 {
+		return nil
+	}
+	s := newSurvey(layout, denials.narrow(statuses))
+	return slices.DeleteFunc(slices.Clone(end.Homes), func(id uint32) bool { return s.hasDenied(s.group(id)) })
+}
+
+// narrow gives statuses in which a node that has not denied is silent, and such a replica is stopped.
+func (denials Denials) narrow(statuses Statuses) Statuses {
+	narrowed := Statuses{}
+	for id, status := range statuses {
+		unasked, denies := denials[id]
+		if !denies || status.Error != "" {
+			continue
+		}
+		narrowed[id] = new(api.NodeStatus)
+		for _, r := range status.Replicas {
+			if slices.Contains(unasked, r.Partition) {
+				r = &api.ReplicaStatus{Partition: r.Partition, Role: "stopped"}
+			}
+			narrowed[id].Replicas = append(narrowed[id].Replicas, r)
+		}
+	}
+	return narrowed
+}
+
+// hasDenied needs a survey of narrowed statuses. It asks for the same majority as a recovery does, so a home that cannot answer can be recovered.
+func (s *survey) hasDenied(home *group) bool {
+	if home.hasQuorum(s) || s.isBeingBorn(home) {
+		return true
+	}
+	// A group that is being recovered has no voters, but nobody is left to wait for once all of its hosts have answered.
+	return !slices.ContainsFunc(home.Hosts(), func(id uint32) bool {
+		r := s.nodes[id].replica(home.Id)
+		if r == nil && home.Parent != 0 { // It has yet to be split off.
+			r = s.nodes[id].replica(home.Parent)
+		}
+		return r == nil || r.Role == "stopped"
+	})
+}
