@@ -60,6 +60,7 @@ func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
 		toHeader:       {fmt.Sprint(node)},
 		layoutHeader:   {fmt.Sprint(layout.Version)},
 		timelineHeader: {fmt.Sprint(layout.Timeline)},
+		secretHeader:   {m.reach.secrets.toTell(node)},
 	}
 }
 
@@ -176,6 +177,7 @@ func (m *Member) greet(ctx context.Context, dialer http.Header) error {
 	case m.hasDiverged(addr, timeline, version) || !m.sharesHistory(ctx, timeline, version):
 		return fmt.Errorf("the layout of node %d is not known to be of the same history as that of node %d", from, m.ID)
 	}
+	m.reach.secrets.hear(from, dialer.Get(secretHeader))
 	return nil
 }
 

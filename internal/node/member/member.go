@@ -8,6 +8,7 @@
 //	detours.go     tunnels through a third node, where a link is cut
 //	fitness.go     measuring links, so that replicas can compare themselves
 //	reach.go       asking for the lead of a node that takes no new connections
+//	secrets.go     proving who calls, where a certificate cannot
 //	status.go      asking nodes how they are, for operators and for the controller
 //	rebuild.go     asking a group whether it can do without a damaged replica
 //	disk.go        finding out whether the disk has failed

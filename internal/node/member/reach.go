@@ -26,11 +26,16 @@ const (
 	reachTime = 5 * time.Second
 )
 
-// leaderHeader has the id of a leader that calls its follower, in a request for /livez.
-const leaderHeader = "Keelson-Calling-Leader"
+// A leader that calls its follower puts its id and their callSecrets into a request for /livez.
+const (
+	leaderHeader = "Keelson-Calling-Leader"
+	secretHeader = "Keelson-Call-Secret"
+)
 
 // reach is what a node knows of the new connections between itself and its leaders.
 type reach struct {
+	secrets callSecrets
+
 	mu sync.Mutex
 	// callers are the leaders that have called since relieveLeaders last looked. So each call counts once.
 	callers []uint32
@@ -38,14 +43,10 @@ type reach struct {
 	shut []uint32
 }
 
-// NoteCall is given each request for /livez. Anyone can forge a call, but it only matters while this node cannot reach its leader.
-// No true one comes once this node's certificate has expired, since a leader checks it.
+// NoteCall is given each request for /livez. A leader checks this node's certificate, so its call shows that the node can be reached.
 func (m *Member) NoteCall(r *http.Request) {
 	node := parseID(r.Header.Get(leaderHeader))
-	if node == 0 || m.Layout().Addr(node) == "" {
-		return
-	}
-	if certs := m.cfg.Peers.Certs; certs != nil && time.Now().After(certs.Expiry()) {
+	if !m.reach.secrets.proves(node, r.Header.Values(secretHeader)) {
 		return
 	}
 	m.reach.mu.Lock()
@@ -108,7 +109,8 @@ func (m *Member) callFollowers(ctx context.Context) {
 		peers.Survey(followers, func(node uint32) error {
 			ctx, cancel := context.WithTimeout(ctx, reachTime)
 			defer cancel()
-			return pingWith(ctx, client.HTTP(0), m.Layout().Addr(node), http.Header{leaderHeader: {fmt.Sprint(m.ID)}})
+			header := http.Header{leaderHeader: {fmt.Sprint(m.ID)}, secretHeader: m.reach.secrets.sharedWith(node)}
+			return pingWith(ctx, client.HTTP(0), m.Layout().Addr(node), header)
 		})
 	}
 }
