@@ -42,8 +42,18 @@ In the views alone, under a concurrency of 3, 900 jobs were popped beside 900 th
 `TestABacklogOnManyRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` fails without this. `TestOneJobThatNobodyPopsCostsItsKeysOtherRoutesNoTurn` and `TestAKeysPatienceLeavesNoRowInEitherHalfOfASplit` guard it.
 A job that becomes ready with permits reads one more row, and a recall writes one more, which was not timed. Format: the table `unpopped-keys`.
 
-## What is still open
+## A new route and a new key for each job
 
-A steady flow of jobs that nobody pops, each with a new route and a new key, still takes a turn of 5 s for each. Nothing that is known of earlier jobs says whether such a job has a consumer, and only waiting can tell.
-To cut every first turn short would take the places of jobs whose consumers are merely busy. With one such job a second, 84 of the other key's 900 jobs were done in 600 s, with and without the row for keys.
-`TestAFlowOfNewKeysAndRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` shows it, and is expected to fail.
+Such a flow never used up any patience, and took a turn of 5 s for each job. With one a second, 84 of the other key's 900 jobs were done in 600 s.
+We thought that nothing tells whether a job has a consumer. But a pop does.
+
+| option | result |
+|---|---|
+| Every first turn is 50 ms, and only a pop earns a whole one. | It passes the test. In a prototype, `burst` with 40 workers under a limit of 400 did 579 and 939 jobs a second before, and 866 and 758 after, on crowded cores. But a recall lets the next job overtake, so any consumer that is busy for 50 ms would get a limited queue's jobs out of order. |
+| The same, once the gate has heard of a consumer that pops by route, or in a transaction or a step. | Chosen. Only such a consumer is held up by idle permits, and all other queues behave as before. Its first job waits out the gate's own patience, about half a minute at most. |
+
+A pop by route now has only as many recalled jobs ask again as it wants. Otherwise one pop of a consumer that then leaves would earn 128 jobs a whole turn each.
+
+The patience for each route and key is gone. A chore deletes the rows of `unpopped-routes` and `unpopped-keys` after the raise to format 6, and their schemas stay so that older data is printed rightly.
+
+`TestAFlowOfNewKeysAndRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` passes unchanged. `TestJobsKeepTheirOrderForABusyConsumerOfAllRoutes` guards the other side.
