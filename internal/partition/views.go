@@ -12,11 +12,18 @@ func OpenViews(format uint32, s *store.Store, supervisor view.Supervisor) view.S
 	if format == view5.Format {
 		m := view5.New(s)
 		m.Supervisor = supervisor
-		return m
+		return frozenViews{m}
 	}
 	m := view.New(s)
 	m.Supervisor = supervisor
 	return m
+}
+
+// frozenViews leaves out the time of an earlier leap, which a recovery has waited for.
+type frozenViews struct{ *view5.Machine }
+
+func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
+	v.Machine.Leap(by, restoredMs, 0, nowMs)
 }
 
 func (m *machine) openViews(format uint32) {

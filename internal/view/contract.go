@@ -13,7 +13,7 @@ import (
 type StateMachine interface {
 	// Only these two change the state.
 	Apply(at state.Time, term uint64, data []byte) (*Applied, error)
-	Leap(by uint64, restoredMs, earlierMs, nowMs int64)
+	Leap(by uint64, restoredMs, nowMs int64)
 
 	// Reads for clients.
 	Query(*api.Query) (reply *api.Reply, wait state.Topic)

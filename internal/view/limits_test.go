@@ -206,7 +206,7 @@ func TestALimitThatARecoveryHasLostCanBeSetAgain(t *testing.T) {
 	survivor, limit := newHalf(t, first.slots, first), &api.Limit{Scope: &api.LimitScope{Queue: queue}, Concurrency: 1}
 	f.set(limit)
 	f.settle()
-	survivor.machine.Leap(1000, 0, 0, 0)
+	survivor.machine.Leap(1000, 0, 0)
 	f.parts[0] = survivor
 
 	f.pass(1)

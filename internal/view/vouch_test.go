@@ -13,7 +13,7 @@ func TestNoVersionOrTokenIsGivenTwiceAfterAVouchForAnOldDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			p := newPartition(t)
 			if restored {
-				p.Leap(1, startMs, 0, 0)
+				p.Leap(1, startMs, 0)
 			}
 			p.do(effect(&api.Push{Queue: "q"}))
 			p.flush()

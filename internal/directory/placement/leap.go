@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/view/state"
 )
 
 // After a recovery, a vouch or a restore, versions and tokens leap to a mark that rises with the time. Two histories that know nothing
@@ -40,7 +41,7 @@ func (c ClockReading) WaitToLeap(orderedMs, reachedMs int64) (time.Duration, *ap
 
 // ReachedMs is the latest time whose numbers a partition may have given out, as far as the layout and one copy know.
 func ReachedMs(layout *api.Layout, partition uint32, h *api.Holding) int64 {
-	return max(layout.RestoredMs, layout.Partition(partition).GetLeaptMs(), h.TimeMs, h.Tail.GetTimeMs())
+	return max(layout.RestoredMs, layout.Partition(partition).GetLeaptMs(), h.TimeMs, h.Tail.GetTimeMs(), state.MarkReachesMs(h.Counter, h.ClockMs))
 }
 
 // MayLeap lists, by their nodes, the replicas whose clocks count in a vouch for some partitions: all of each group in which one is unproven.

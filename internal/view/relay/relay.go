@@ -106,12 +106,10 @@ func Receive(tx *state.Tx, batch *viewpb.RelayBatch, mustWait func(*viewpb.Relay
 type Standpoint struct {
 	Partition     uint32
 	Term, Counter uint64
-	// Messages from terms above UpToTerm do not count. With 0, all do.
-	UpToTerm uint64
 }
 
 func (at Standpoint) isPassedBy(partition uint32, term, number uint64) bool {
-	return partition == at.Partition && term > at.Term && (at.UpToTerm == 0 || term <= at.UpToTerm) && number > at.Counter
+	return partition == at.Partition && term > at.Term && number > at.Counter
 }
 
 // HeardAfter tells whether a message has been applied that a partition sent in a later term than a standpoint's, with a number above its counter.
@@ -122,9 +120,6 @@ func (at Standpoint) isPassedBy(partition uint32, term, number uint64) bool {
 func HeardAfter(tx *state.Tx, at Standpoint) bool {
 	for _, from := range []sender{sender(at.Partition), splitOf(at.Partition)} {
 		end := tx.BareKey(state.Inbox).Uint(uint64(from)).End()
-		if at.UpToTerm != 0 {
-			end = inboxKey(tx, from, at.UpToTerm+1)
-		}
 		for _, value := range tx.Scan(inboxKey(tx, from, at.Term+1), end) {
 			if binary.BigEndian.Uint64(value) > at.Counter {
 				return true

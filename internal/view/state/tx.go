@@ -78,10 +78,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 	tx.applying = true
 	tx.meter.beginEntry()
 	if format.VouchedBetween(tx.head.Term, term) {
-		// A vouch may have given up entries since the last one here. They gave out less than a number for each microsecond,
-		// even if they include the leap of an earlier vouch.
-		now := at.Now + at.Lag
-		tx.leap(uint64(max(now-tx.head.NowMs, 1))*1000, 0, 0, now)
+		tx.leap(0, at.Now+at.Lag) // A vouch may have given up entries since the last one here.
 	} else if tx.head.Term != 0 && term > tx.head.Term {
 		tx.head.Counter = tx.passDeposedLeaders(term - tx.head.Term)
 	}
@@ -206,46 +203,39 @@ func (tx *Tx) Last() uint64 { return tx.head.Counter }
 const RecoveryLeap = 1_000_000_000_000
 
 // Leap is for a recovery, which adds by to the log's index. It passes over numbers that lost entries may have given out.
-// earlierMs is the time to which the group's earlier heirs have leapt, which matters if this state has missed one of them.
-func (tx *Tx) Leap(by uint64, restoredMs, earlierMs, nowMs int64) {
+func (tx *Tx) Leap(by uint64, restoredMs, nowMs int64) {
 	tx.head.SkippedIndexes += by
-	if by <= RecoveryLeap {
-		earlierMs = 0
-	}
-	tx.leap(by, restoredMs, earlierMs, nowMs)
+	tx.leap(restoredMs, nowMs)
 }
 
 // leap takes the counter and the shown index to marks that rise with the time. So it also passes the leap of a history
-// of which this state knows nothing. A number that is beyond its mark already gains the time since the last entry.
-// If the clock is behind that entry or behind earlierMs, a clock is or was wrong, and it goes beyond those times by by.
+// of which this state knows nothing. The operator's command has checked the clock, and has waited for the mark to pass the counter.
+// A number that the log's last entries have taken beyond its mark all the same gains the time since then.
 //
 // A restore relies on the counter never being ahead of the time in microseconds. No partition gives out a number
 // in every microsecond, so only a leap could take it there. It therefore stops at nowMs, which by the same rule
 // is past every lost number.
 //
 // If the cluster was restored, the lost entries may include the one that raised the counter to restoredMs.
-func (tx *Tx) leap(by uint64, restoredMs, earlierMs, nowMs int64) {
-	clockIsAhead, atMs := nowMs > tx.head.NowMs, max(nowMs, tx.head.NowMs)
-	now, latest := uint64(atMs)*1000, uint64(max(atMs, earlierMs))*1000
+func (tx *Tx) leap(restoredMs, nowMs int64) {
+	atMs := max(nowMs, tx.head.NowMs)
+	now := uint64(atMs) * 1000
 	pass := func(from, mark uint64) uint64 {
-		switch {
-		case !clockIsAhead || nowMs <= earlierMs:
-			return max(from, mark) + by
-		case mark > from:
+		if mark > from {
 			return mark
 		}
-		return from + uint64(nowMs-tx.head.NowMs)*1000
+		return from + uint64(max(atMs-tx.head.NowMs, 1))*1000
 	}
 	tx.head.LeaptFrom = append(tx.head.LeaptFrom, tx.head.Counter)
 	from := max(tx.head.Counter, uint64(restoredMs)*1000)
-	tx.head.Counter = pass(from, counterMark(from, latest))
-	if clockIsAhead && now > from {
+	tx.head.Counter = pass(from, counterMark(from, now))
+	if now > from {
 		tx.head.Counter = min(tx.head.Counter, now)
 	}
 	tx.head.LeaptTo = append(tx.head.LeaptTo, tx.head.Counter)
 	tx.head.Tails = append(tx.head.Tails, &viewpb.Tail{Epoch: tx.head.LastLoss, Term: tx.head.Term, FromMs: tx.head.ConfirmedMs})
 	tx.noteLoss(atMs)
-	tx.head.IndexLeap = max(pass(tx.head.IndexLeap, latest), tx.head.SkippedIndexes)
+	tx.head.IndexLeap = max(pass(tx.head.IndexLeap, now), tx.head.SkippedIndexes)
 }
 
 // counterMark is where a counter leaps to at a time in microseconds. Until a restore has taken it to the time,
@@ -259,6 +249,12 @@ func counterMark(counter, now uint64) uint64 {
 		return now
 	}
 	return now - lag
+}
+
+// MarkReachesMs is the time at which the mark reaches a counter, as a clock that shows nowMs sees it.
+func MarkReachesMs(counter uint64, nowMs int64) int64 {
+	now := uint64(nowMs) * 1000
+	return int64((counter + now - counterMark(counter, now)) / 1000)
 }
 
 func (tx *Tx) noteLoss(atMs int64) {

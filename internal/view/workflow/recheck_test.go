@@ -36,7 +36,8 @@ func (c *cluster) recoverFrom(p int, s *store.Store) {
 	c.term++
 	part := c.partitions[p]
 	part.store, part.machine = s, view.New(s)
-	part.machine.Leap(1<<40, 0, 0, 0)
+	// Little time passes in these stories, so the counter is raised past the lost numbers as for a restore.
+	part.machine.Leap(1<<40, int64(part.machine.Counter()+1<<40)/1000, 0)
 }
 
 func (c *cluster) hearOfRecovery() {

@@ -94,7 +94,7 @@ func TestARunIsHeldIfTheLostHistoryMayHaveHadItsStart(t *testing.T) {
 			c.pass(minute + second)
 			c.term++
 			c.partitions[site].store, c.partitions[site].machine = s, view.New(s)
-			c.partitions[site].machine.Leap(1<<40, 0, 0, c.at.Now)
+			c.partitions[site].machine.Leap(1<<40, 0, c.at.Now)
 			c.hearOfRecovery()
 		},
 		"a signal's start that waits for its id": func(c *cluster, _ *held, _ func()) {

@@ -43,7 +43,7 @@ func TestAVouchForADeposedLeaderDoesNotApplyAStepThatWentElsewhereTwice(t *testi
 	c.wantStatus(h.id(), running)
 }
 
-// If no replica of home answers, the vouch goes through. At least nobody must miss what that has done.
+// If no replica that answers has kept the refusal, the vouch goes through. At least nobody must miss what that has done.
 func TestARunIsPausedIfAVouchGivesItsStepEffectsAtTwoSites(t *testing.T) {
 	c, h, _, vouch, _ := stepWentElsewhere(t)
 	vouch()

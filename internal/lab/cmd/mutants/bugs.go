@@ -122,7 +122,7 @@ var bugs = []bug{
 		{"internal/node/member/recall.go", "if answers[question{end.Partition, end.Term}].overtaken {", "if false {"},
 	}},
 	{"reader-names-no-leader", []edit{
-		{"internal/view/stream/stream.go", "if seen.Term <= tail.Term {", "if true {"},
+		{"internal/view/stream/stream.go", "if told && seen.Term <= tail.Term {", "if true {"},
 	}},
 	{"terms-share-numbers", []edit{
 		{"internal/view/state/tx.go", "const termLeap = 10_000_000", "const termLeap = 0"},
