@@ -404,7 +404,7 @@ type Read struct {
 	// Without an epoch, so is a read from beyond any offset at which records may have been lost.
 	// One that the stream never had is sent back to the first record kept. Only 2^64-1 is never refused.
 	Epoch *uint64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
-	// With an epoch: the provenance of the same answer. Without it, a read may skip records that a recovery has brought back from a deposed leader.
+	// With an epoch: the provenance of the same answer. Without it, a recovery or a vouch also sends the reader back over the last records before it.
 	Provenance    string `protobuf:"bytes,11,opt,name=provenance,proto3" json:"provenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

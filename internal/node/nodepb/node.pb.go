@@ -495,9 +495,7 @@ type Standpoint struct {
 	// The term of its last entry.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The last number that its state has given out.
-	Counter uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
-	// Messages from terms above this one do not count. With 0, all do.
-	UpToTerm      uint64 `protobuf:"varint,5,opt,name=up_to_term,json=upToTerm,proto3" json:"up_to_term,omitempty"`
+	Counter       uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,13 +554,6 @@ func (x *Standpoint) GetTerm() uint64 {
 func (x *Standpoint) GetCounter() uint64 {
 	if x != nil {
 		return x.Counter
-	}
-	return 0
-}
-
-func (x *Standpoint) GetUpToTerm() uint64 {
-	if x != nil {
-		return x.UpToTerm
 	}
 	return 0
 }
@@ -742,16 +733,14 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\rworst_sync_us\x18\x05 \x01(\x03R\vworstSyncUs\x12\"\n" +
 	"\rround_trip_us\x18\x02 \x01(\x03R\vroundTripUs\x12\x18\n" +
 	"\adetours\x18\x03 \x01(\rR\adetours\x12\x18\n" +
-	"\ayielded\x18\x04 \x01(\bR\ayielded\"\x95\x01\n" +
+	"\ayielded\x18\x04 \x01(\bR\ayielded\"}\n" +
 	"\n" +
 	"Standpoint\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1c\n" +
-	"\n" +
-	"up_to_term\x18\x05 \x01(\x04R\bupToTerm\"^\n" +
+	"\acounter\x18\x04 \x01(\x04R\acounterJ\x04\b\x05\x10\x06\"^\n" +
 	"\fRecollection\x12\x1c\n" +
 	"\tovertaken\x18\x01 \x01(\bR\tovertaken\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x16\n" +

@@ -233,7 +233,7 @@ export type Read = Message<"keelson.v1.Read"> & {
   epoch?: bigint | undefined;
 
   /**
-   * With an epoch: the provenance of the same answer. Without it, a read may skip records that a recovery has brought back from a deposed leader.
+   * With an epoch: the provenance of the same answer. Without it, a recovery or a vouch also sends the reader back over the last records before it.
    *
    * @generated from field: string provenance = 11;
    */
