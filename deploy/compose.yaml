@@ -18,7 +18,7 @@ x-node: &node
     - --listen=0.0.0.0:7420
     - --join=db1:7420,db2:7420,db3:7420
   tmpfs: ["/run/keelson:uid=65532,gid=65532,mode=0700"]
-  restart: on-failure # A node that has been removed ends with status 0.
+  restart: unless-stopped # on-failure would leave the node down after a clean reboot.
   stop_grace_period: 30s
 
 # Each node sees only its own folder of the certificates, and so not the CA's key.

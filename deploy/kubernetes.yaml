@@ -10,6 +10,15 @@ spec:
   selector: {app: keelson}
   ports: [{name: https, port: 7420}]
 ---
+apiVersion: v1
+kind: Service
+metadata:
+  name: keelson-client
+spec:
+  # Clients get only the pods that are ready.
+  selector: {app: keelson}
+  ports: [{name: https, port: 7420}]
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -27,7 +36,8 @@ spec:
   serviceName: keelson
   replicas: 3
   podManagementPolicy: Parallel # No node is ready before the cluster is founded, or without a majority.
-  minReadySeconds: 10
+  # A rolling update would stop a pod while another is down, whatever the disruption budget says. kubernetes-rollout.sh does not.
+  updateStrategy: {type: OnDelete, rollingUpdate: null}
   selector:
     matchLabels: {app: keelson}
   template:
@@ -50,6 +60,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: keelson}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule # A volume would keep its pod in the wrong zone for good.
+          labelSelector:
+            matchLabels: {app: keelson}
       containers:
         - name: keelson
           image: keelson
@@ -65,6 +81,8 @@ spec:
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
+            # Kubernetes 1.35 and later copy this label from the pod's machine.
+            - {name: KEELSON_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports: [{name: https, containerPort: 7420}]
           startupProbe:
             httpGet: {scheme: HTTPS, port: https, path: /livez}
@@ -80,6 +98,7 @@ spec:
             timeoutSeconds: 3
           resources:
             requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi} # The node sizes its caches and buffers by this.
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -1,9 +1,11 @@
 # Alert rules for Prometheus. alerts_test.yml shows that each fires, and when it does not.
+# A cluster is a job with "keelson" in its name. Where discovery gives each target a label "namespace", as in Kubernetes,
+# Prometheus renames Keelson's own to "exported_namespace".
 groups:
   - name: keelson-cluster
     rules:
       - alert: KeelsonNodeDown
-        expr: up{job=~"keelson.*"} == 0
+        expr: up{job=~".*keelson.*"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -12,7 +14,7 @@ groups:
 
       # A node that is down has no series, so the other alerts are blind to what only such nodes hold.
       - alert: KeelsonClusterDown
-        expr: max by (job) (up{job=~"keelson.*"}) == 0
+        expr: max by (job) (up{job=~".*keelson.*"}) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -232,50 +234,50 @@ groups:
     rules:
       - alert: KeelsonNoWorker
         expr: >
-          sum by (job, namespace, workflow) (keelson_runs{status="ready"}) > 0
-          and sum by (job, namespace, workflow) (max_over_time(keelson_runs{status="running"}[5m])) == 0
+          sum by (job, namespace, exported_namespace, workflow) (keelson_runs{status="ready"}) > 0
+          and sum by (job, namespace, exported_namespace, workflow) (max_over_time(keelson_runs{status="running"}[5m])) == 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} runs of {{ $labels.namespace }}/{{ $labels.workflow }} are ready, and no worker takes any"
+          summary: "{{ $value }} runs of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.workflow }} are ready, and no worker takes any"
           runbook: docs/monitoring.md#keelsonnoworker
 
       - alert: KeelsonRunsStuck
-        expr: sum by (job, namespace, workflow) (keelson_runs_stuck) > 0
+        expr: sum by (job, namespace, exported_namespace, workflow) (keelson_runs_stuck) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} runs of {{ $labels.namespace }}/{{ $labels.workflow }} keep failing"
+          summary: "{{ $value }} runs of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.workflow }} keep failing"
           runbook: docs/monitoring.md#keelsonrunsstuck
 
       - alert: KeelsonCallsFailing
-        expr: max by (job, namespace, workflow, step) (keelson_retries_overdue_seconds) > 10
+        expr: max by (job, namespace, exported_namespace, workflow, step) (keelson_retries_overdue_seconds) > 10
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Step {{ $labels.step }} of {{ $labels.namespace }}/{{ $labels.workflow }} fails so often that its retries are {{ $value | humanizeDuration }} late"
+          summary: "Step {{ $labels.step }} of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.workflow }} fails so often that its retries are {{ $value | humanizeDuration }} late"
           runbook: docs/monitoring.md#keelsoncallsfailing
 
       - alert: KeelsonRunsPaused
-        expr: sum by (job, namespace, workflow) (keelson_runs{status="paused"}) > 0
+        expr: sum by (job, namespace, exported_namespace, workflow) (keelson_runs{status="paused"}) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} runs of {{ $labels.namespace }}/{{ $labels.workflow }} are paused"
+          summary: "{{ $value }} runs of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.workflow }} are paused"
           runbook: docs/monitoring.md#keelsonrunspaused
 
       - alert: KeelsonQueueStale
-        expr: max by (job, namespace, queue) (keelson_queue_oldest_seconds) > 600
+        expr: max by (job, namespace, exported_namespace, queue) (keelson_queue_oldest_seconds) > 600
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "A job of {{ $labels.namespace }}/{{ $labels.queue }} was pushed {{ $value | humanizeDuration }} ago, and is still not taken"
+          summary: "A job of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.queue }} was pushed {{ $value | humanizeDuration }} ago, and is still not taken"
           runbook: docs/monitoring.md#keelsonqueuestale
 
       - alert: KeelsonDeadLetters
-        expr: sum by (job, namespace, queue) (keelson_queue_jobs{status="dead"}) > 0
+        expr: sum by (job, namespace, exported_namespace, queue) (keelson_queue_jobs{status="dead"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.namespace }}/{{ $labels.queue }} has {{ $value }} dead letters"
+          summary: "{{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.queue }} has {{ $value }} dead letters"
           runbook: docs/monitoring.md#keelsondeadletters

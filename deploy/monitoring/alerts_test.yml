@@ -309,6 +309,29 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: '{alertname="KeelsonNoWorker",workflow="bad"}', value: 1}]
 
+  - name: under the labels of a PodMonitor
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="a",job="db/keelson",namespace="db"}', values: 0x30}
+      - {series: 'up{instance="b",job="db/other",namespace="db"}', values: 0x30}
+      - {series: 'keelson_runs{namespace="db",exported_namespace="bad",workflow="w",status="ready"}', values: 7x30}
+      - {series: 'keelson_runs{namespace="db",exported_namespace="good",workflow="w",status="ready"}', values: 7x30}
+      - {series: 'keelson_runs{namespace="db",exported_namespace="bad",workflow="w",status="running"}', values: 0x30}
+      - {series: 'keelson_runs{namespace="db",exported_namespace="good",workflow="w",status="running"}', values: 2x30}
+    promql_expr_test:
+      - expr: count by (alertname, job, exported_namespace) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="KeelsonNodeDown",job="db/keelson"}', value: 1}
+          - {labels: '{alertname="KeelsonClusterDown",job="db/keelson"}', value: 1}
+          - {labels: '{alertname="KeelsonNoWorker",exported_namespace="bad"}', value: 1}
+    alert_rule_test:
+      - alertname: KeelsonNoWorker
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, namespace: db, exported_namespace: bad, workflow: w}
+            exp_annotations: {summary: "7 runs of bad/w are ready, and no worker takes any", runbook: "docs/monitoring.md#keelsonnoworker"}
+
   - interval: 1m
     input_series:
       - {series: 'keelson_runs_stuck{workflow="bad"}', values: 3x30}

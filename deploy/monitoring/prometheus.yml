@@ -1,5 +1,5 @@
 # Prometheus for one secured cluster. Paths are relative to this file. docs/monitoring.md has the steps.
-# Give each further cluster a job of its own, with a name that begins with "keelson".
+# Give each further cluster a job of its own, with "keelson" in its name.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
