@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/textfile"
 )
 
 // optional is args[i], or "" if there are fewer.
@@ -35,12 +37,17 @@ func (s *session) value(arg string) ([]byte, error) {
 	return data, err
 }
 
-// valueIfAny is no bytes without an argument, which Go reads as struct{}.
+// valueIfAny is what a workflow's code is given. Without an argument that is no bytes, which Go reads as struct{}.
+// JSON is passed on in UTF-8, however its file was saved.
 func (s *session) valueIfAny(args []string) ([]byte, error) {
 	if len(args) == 0 {
 		return nil, nil
 	}
-	return s.value(args[0])
+	data, err := s.value(args[0])
+	if text, notText := textfile.Decode(data); notText == nil && json.Valid(text) {
+		return text, err
+	}
+	return data, err
 }
 
 // given is a flag's value, or nil if the user left the flag out.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/logs"
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/trust"
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/witness"
@@ -70,6 +72,8 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")
 	flags.StringVar(&cfg.WitnessDir, "witness-dir", filepath.Join(witness.Dir, fmt.Sprint("keelson-", os.Getuid())),
 		"a tmpfs folder, by which a restarted node can show that its disk is not an old copy")
+	flags.Var(&cfg.Memory, "memory",
+		"what the node may take, such as 8GiB, which sizes its caches and buffers (default: its container's limit; without one, they are sized for 4GiB or a smaller machine)")
 	flags.DurationVar(&cfg.ScrubEvery, "scrub-every", hosting.DefaultScrubEvery, "how often each replica reads all of its files, to find damage")
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
@@ -94,12 +98,17 @@ func runNode(ctx context.Context, cfg node.Config, listen, certs string, adjust 
 	if err := adjust(&cfg); err != nil {
 		return err
 	}
+	cfg.Memory = cmp.Or(cfg.Memory, resources.DetectMemory())
+	if cfg.Memory != 0 && cfg.Memory < resources.MinMemory {
+		cfg.Logger.Warn("the node has too little memory, and may be killed under load", "memory", cfg.Memory, "least", resources.MinMemory)
+	}
+	collector.KeepWithin(cfg.Memory)
 	go collector.Run(ctx)
 	n, err := node.Start(cfg)
 	if err != nil {
 		return err
 	}
-	cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil)
+	cfg.Logger.Info("listening", "addr", n.Addr(), "dir", cfg.Dir, "tls", cfg.Certs != nil, "memory", cmp.Or(cfg.Memory, resources.StandardMemory))
 	return awaitEnd(ctx, n, cfg.Logger)
 }
 

@@ -57,6 +57,17 @@ func TestATransactionIsReadAsItWasSaved(t *testing.T) {
 	}
 }
 
+func TestARunsInputIsJSONHoweverItWasSaved(t *testing.T) {
+	t.Parallel()
+	for file, want := range map[string]string{"\ufeff{}\r\n": "{}\r\n", "\xff\xfe{\x00}\x00": "{}", "\xff\xfe\x01\x02": "\xff\xfe\x01\x02"} {
+		s := &session{cmd: newRoot()}
+		s.cmd.SetIn(strings.NewReader(file))
+		if got, err := s.valueIfAny([]string{"-"}); err != nil || string(got) != want {
+			t.Errorf("%q is read as %q, want %q: %v", file, got, want, err)
+		}
+	}
+}
+
 func TestAScriptGetsAWholeList(t *testing.T) {
 	t.Parallel()
 	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]

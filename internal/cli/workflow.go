@@ -230,7 +230,7 @@ func (g *globals) scheduleSet() *cobra.Command {
 	return g.verb("set NAME CRON WORKFLOW INPUT", cobra.ExactArgs(4), "Start a run at each time that a cron expression names, in UTC",
 		`  keelson workflow schedule set nightly '0 3 * * *' invoices '{}'`,
 		func(s *session, args []string) error {
-			input, err := s.value(args[3])
+			input, err := s.valueIfAny(args[3:])
 			if err != nil {
 				return err
 			}

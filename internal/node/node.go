@@ -37,6 +37,7 @@ import (
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/replica"
 	"keelson.dev/keelson/internal/transport"
 	"keelson.dev/keelson/internal/trust"
@@ -67,7 +68,9 @@ type Config struct {
 	// reaches the port may then do anything. Turn it on only in a network that nobody else can reach. See journal/trust.md.
 	Insecure bool
 	Logger   *slog.Logger
-	// ClientBytes bounds what all clients' connections hold together. 0 means the default.
+	// Memory sizes the node's caches and budgets.
+	Memory resources.Memory
+	// ClientBytes bounds what all clients' connections hold together. 0 means their share of Memory.
 	ClientBytes int64
 	// ScrubEvery is how often each replica reads all of its files to find damage. 0 means the default.
 	ScrubEvery time.Duration
@@ -119,6 +122,7 @@ const finishTime = 500 * time.Millisecond
 func Start(cfg Config) (*Node, error) {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listener.Addr().String())
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	cfg.ClientBytes = cmp.Or(cfg.ClientBytes, int64(cfg.Memory.Scale(defaultClientBytes)))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}

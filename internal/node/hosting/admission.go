@@ -11,9 +11,11 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/partition"
 )
 
+// The budgets in bytes are stated for resources.StandardMemory.
 const (
 	// nodeWritingBytes is for what is on its way to the disk: entries that are proposed and not applied, and running flushes.
 	nodeWritingBytes = 64 << 20
@@ -41,6 +43,8 @@ const (
 // them, and followers at applying them. A flush needs only the disk, and a commit only the followers' logs. A follower with a
 // full backlog logs no more, so nodes could come to wait for each other, but stallTime ends that.
 type admission struct {
+	memory resources.Memory
+
 	mu    sync.Mutex
 	bytes int
 	line  []*writer
@@ -78,7 +82,8 @@ func (l *loop) Admit(bytes int) bool {
 
 // admitApply sets the most aside, since an entry's size does not tell what its rows will take.
 func (l *loop) admitApply() bool {
-	return l.cfg.Waiting.writes.admit(&l.writer, replicaWritingBytes, l.Mono())
+	a := &l.cfg.Waiting.writes
+	return a.admit(&l.writer, a.memory.Scale(replicaWritingBytes), l.Mono())
 }
 
 // MayQueue is for partition.Admission.
@@ -108,7 +113,7 @@ func (l *loop) decode(link gateway.ReplicaEnd, call *api.Call) *partition.Reques
 func (a *admission) mayQueue(namespace string) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.queued[namespace] < namespaceQueuedBytes
+	return a.queued[namespace] < a.memory.Scale(namespaceQueuedBytes)
 }
 
 // countQueued notes which heavy commands w has in its queue.
@@ -126,7 +131,7 @@ func (a *admission) countQueued(w *writer, queued map[string]int) {
 	w.queued, w.modest = maps.Clone(queued), false
 	for namespace, bytes := range queued {
 		a.queued[namespace] += bytes
-		w.modest = w.modest || a.queued[namespace] <= modestBytes
+		w.modest = w.modest || a.queued[namespace] <= a.memory.Scale(modestBytes)
 	}
 }
 
@@ -155,13 +160,13 @@ func (a *admission) admit(w *writer, bytes int, now time.Duration) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !w.waiting && !w.admitted {
-		if len(a.line) == 0 && a.bytes < nodeWritingBytes {
+		if len(a.line) == 0 && a.hasRoom() {
 			a.overdueAt = now + stallTime
 		}
 		w.wants, w.waiting = entryCopies*bytes, true
 		a.line = append(a.line, w)
 	}
-	if len(a.line) > 0 && (a.bytes < nodeWritingBytes || now >= a.overdueAt) {
+	if len(a.line) > 0 && (a.hasRoom() || now >= a.overdueAt) {
 		a.admitNext(w)
 		a.overdueAt = max(a.overdueAt, now+admitAtLeastEvery)
 	}
@@ -190,7 +195,7 @@ func (a *admission) admitNext(awake *writer) {
 
 // count notes how much w has on its way to the disk.
 func (a *admission) count(w *writer, bytes int) {
-	bytes = min(bytes, replicaWritingBytes) / countStep * countStep
+	bytes = min(bytes, a.memory.Scale(replicaWritingBytes)) / countStep * countStep
 	if int64(bytes) == w.counted.Load() {
 		return
 	}
@@ -217,13 +222,15 @@ func (a *admission) leave(w *writer) {
 	a.fill()
 }
 
+func (a *admission) hasRoom() bool { return a.bytes < a.memory.Scale(nodeWritingBytes) }
+
 func (a *admission) fill() {
-	for len(a.line) > 0 && a.bytes < nodeWritingBytes {
+	for len(a.line) > 0 && a.hasRoom() {
 		a.admitNext(nil)
 	}
 }
 
 func (a *admission) set(w *writer, bytes int) {
-	bytes = min(bytes, replicaWritingBytes)
+	bytes = min(bytes, a.memory.Scale(replicaWritingBytes))
 	a.bytes += bytes - int(w.counted.Swap(int64(bytes)))
 }

@@ -3,11 +3,12 @@ package hosting
 import (
 	"sync/atomic"
 
+	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/replica"
 )
 
 // These bound what all of a node's partitions hold together. Requests come through other nodes' gateways too,
-// so this node's budget for its own clients does not cover them.
+// so this node's budget for its own clients does not cover them. They are stated for resources.StandardMemory.
 const (
 	// nodeWaitingBytes is for the reads and polls that are parked.
 	nodeWaitingBytes = 256 << 20
@@ -26,6 +27,12 @@ type WaitingBudget struct {
 	parked, queued         atomic.Int64
 	changed, flushing, log atomic.Int64
 	writes                 admission
+	memory                 resources.Memory
+}
+
+// NewWaitingBudget is for a node with that memory.
+func NewWaitingBudget(memory resources.Memory) *WaitingBudget {
+	return &WaitingBudget{memory: memory, writes: admission{memory: memory}}
 }
 
 // holdings are what one replica has of a WaitingBudget.
@@ -38,13 +45,13 @@ type holdings struct {
 // a few busy ones have what they would have alone, and many get equal shares.
 func (l *loop) limitHoldings() {
 	b := l.cfg.Waiting
-	l.partition.LimitWaiting(nodeWaitingBytes - int(b.parked.Load()) + l.holdings.parked)
-	l.partition.LimitQueue(nodeQueuedBytes - int(b.queued.Load()))
+	l.partition.LimitWaiting(b.memory.Scale(nodeWaitingBytes) - int(b.parked.Load()) + l.holdings.parked)
+	l.partition.LimitQueue(b.memory.Scale(nodeQueuedBytes) - int(b.queued.Load()))
 	changed := int(b.changed.Load())
 	l.partition.LimitBuffers(replica.BufferLimits{
-		FlushAt: nodeChangedBytes - changed,
-		HoldAt:  nodeUnflushedBytes - changed - int(b.flushing.Load()),
-		Log:     nodeLogBytes - int(b.log.Load()),
+		FlushAt: b.memory.Scale(nodeChangedBytes) - changed,
+		HoldAt:  b.memory.Scale(nodeUnflushedBytes) - changed - int(b.flushing.Load()),
+		Log:     b.memory.Scale(nodeLogBytes) - int(b.log.Load()),
 	})
 }
 

@@ -35,6 +35,7 @@ import (
 
 // A node's replicas share two caches, which take memory as they fill. That of rows holds the runs
 // that have gone to sleep in the last minutes, so that waking one needs no read from disk.
+// They are stated for resources.StandardMemory.
 const (
 	blockCacheBytes = 64 << 20
 	rowCacheBytes   = 384 << 20
@@ -44,6 +45,7 @@ const (
 type Machine struct {
 	Folder     folder.Folder
 	WitnessDir string
+	Memory     resources.Memory
 	Now        func() time.Time
 	Tune       func(*replica.Config)
 	ScrubEvery time.Duration
@@ -103,7 +105,7 @@ type Set struct {
 	blockCache *pebble.Cache
 	rowCache   *store.RowCache
 	fileCache  *store.FileCache
-	waiting    hosting.WaitingBudget
+	waiting    *hosting.WaitingBudget
 	scrubPace  scrub.Pace
 
 	// turn is full during a turn.
@@ -122,7 +124,8 @@ type Set struct {
 // New starts no replica yet.
 func New(cfg Config) *Set {
 	return &Set{
-		cfg: cfg, blockCache: pebble.NewCache(blockCacheBytes), rowCache: store.NewRowCache(rowCacheBytes),
+		cfg: cfg, waiting: hosting.NewWaitingBudget(cfg.Memory),
+		blockCache: pebble.NewCache(int64(cfg.Memory.Scale(blockCacheBytes))), rowCache: store.NewRowCache(cfg.Memory.Scale(rowCacheBytes)),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
 		recalled: map[uint32]bool{},
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
@@ -202,7 +205,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 		return
 	}
 	cfg := hosting.Config{
-		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: &s.waiting, Deliver: s.deliver,
+		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: s.waiting, Deliver: s.deliver,
 		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)

@@ -1,0 +1,64 @@
+package resources
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+)
+
+// Memory is the bytes that a node's process may take. Every budget of the node is a share of it.
+// Zero means that nothing limits the process, and the budgets are then those of StandardMemory.
+type Memory int64
+
+const (
+	// StandardMemory is the memory for which budgets are stated. Together they are under half of it.
+	StandardMemory Memory = 4 << 30
+	// MinMemory still leaves each budget room for the largest command.
+	MinMemory Memory = 512 << 20
+	// maxMemory keeps Scale from overflowing.
+	maxMemory Memory = 1 << 50
+)
+
+// DetectMemory is the limit of the process's container. Without one it is zero, unless the machine has less than StandardMemory.
+// A larger machine is often shared, so a node does not take more of it unasked.
+func DetectMemory() Memory {
+	machine, _ := memlimit.FromSystem() // 0 if it is not known
+	if limit, err := memlimit.FromCgroup(); err == nil && limit <= machine {
+		return Memory(limit)
+	}
+	if machine < uint64(StandardMemory) {
+		return Memory(machine)
+	}
+	return 0
+}
+
+// Scale turns a budget for StandardMemory into one for m.
+func (m Memory) Scale(bytes int) int {
+	if m == 0 {
+		return bytes
+	}
+	return int(Memory(bytes) * (max(m, MinMemory) >> 20) / (StandardMemory >> 20))
+}
+
+// Set reads a flag's value, such as 2GiB, or 2Gi as Kubernetes writes it.
+func (m *Memory) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	// The library would take 1,5GiB for 15.
+	if err != nil || strings.Contains(text, ",") || bytes < uint64(MinMemory) || bytes > uint64(maxMemory) {
+		return fmt.Errorf("it must be a size from %v to %v, such as 8GiB or 1.5GiB", MinMemory, maxMemory)
+	}
+	*m = Memory(bytes)
+	return nil
+}
+
+func (m Memory) String() string {
+	if m == 0 {
+		return ""
+	}
+	return humanize.IBytes(uint64(m))
+}
+
+// Type is for a flag's help.
+func (Memory) Type() string { return "size" }
