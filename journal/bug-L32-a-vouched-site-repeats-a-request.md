@@ -56,18 +56,39 @@ No test has a replica with much to apply, nor an heir that waits.
 **Cost.** A vouch or an heir can wait 30 s for a replica of any partition that is slow to open. A vouch for one disk that has missed an election can be refused until a majority is up, even if that disk only lagged.
 The question and its answer have a new field each. Raft is unchanged.
 
+## A home that is silent
+
+**A wrong argument.** We had held that no rule can be right while no replica that answers has a message from the later leader. In one story the last entry was acknowledged, in the other it was replaced,
+and all that answers is the same. "Only waiting would serve both, and a vouch is the order not to wait." But that order is about the *site's* silent node. The witness is *home*, which nobody has given up.
+
+**Fix.** The question has a third answer. A replica without a leader reports the slots of the runs whose steps are in its unconfirmed entries (`LogTail`). Each of their homes must deny a later leader,
+or else a vouch leaves the group out and an heir asks again.
+
+- Home has denied once the replicas that did so pass the one test of a majority. So a home that cannot is one that `cluster recover` takes, and there is always a way out.
+- A replica that has stopped, is empty, cannot read its log or is known to be old denies nothing. Nor does a node that is still opening a replica after 30 s.
+- A home that is being recovered has no voters, and has denied once all of its hosts have. Replicas answer without a leader, so two heirs never wait for each other.
+- A tail that is unknown may have any home. That covers a node of format 5's build, and a vouch for fewer disks than a majority, which holds until an unseen log returns.
+- A message from a later era now refuses the vouch, which deletes `UpToTerm`. Home has acted on it, whichever history is kept.
+- A group that lacks a voter is asked about even without unconfirmed entries, since the deposed leader may return before the election. We had rejected that only for its price.
+
+| option | result |
+|---|---|
+| Wait for every other partition, as a prototype did (+70, −11 lines). | One partition without a majority held up the vouch for all. |
+| Wait only for the homes of the tail's steps. | Chosen. A status reads the unconfirmed entries of each replica that has no leader. |
+| Drop every unconfirmed entry, as etcd does when it forces a new cluster. | In a prototype, both recoveries lost a write that had been acknowledged two seconds before. It is the operator's choice, `recover --drop-unconfirmed`. |
+
+That option leaves the directory alone, whose last entry may revoke a token. It is refused for an heir whose build would ignore it.
+
+**Test.** `TestAVouchWaitsForTheHomeOfAnUnconfirmedStep` has a real step on whole nodes, with home down and then with its replicas stopped. It demands that the replaced entry stays away, and that one which nobody replaced is kept.
+It replaces the open test, which applied the vouch by its own hand, so that no refusal could pass it. `silent_home_test.go`, `overtaken_test.go` and `placement/homes_test.go` have the other cases.
+
+**Cost.** Disks that have missed a leader of whom another partition has heard always need a recovery.
+
 ### What is left
 
-**If no replica that answers has a message from the later leader, no rule can be right.** Take two stories. In one the leader's last entry was committed by it and the silent node, and acknowledged, and the other disk is current but lagged.
-In the other that entry was replaced by the silent node and the other, whose disk was then put back. All that answers is the same in both. The first demands that the entry is kept, since a vouch for current disks loses nothing, and the second that it is dropped.
-Only waiting would serve both, and a vouch is the order not to wait. So the entry is kept, and the run is paused. This covers a home that is down, or has lost the refusal too. `TestAVouchThatHomeCannotWarnOfDoesNotApplyAStepTwice` is expected to fail.
+If home has lost the refusal too, no disk tells a replaced entry from an acknowledged one, and waiting brings nothing. It is the same for a plain write, whose only witness is a client. The commands say so before they act.
 
-**Nor can any if all that was heard is from a later era.** Either the others went on after a vouch of their own and are lost, or theirs was a rival history that has been given up, and these disks are current.
-The disks and home's marks are the same in both, and the second story demands that the entry is kept.
-
-These were read from the code and not reproduced. The proof does not cover them, and in them too the entry is kept and the run is paused:
-
-- All voters answer, and most of their disks are old without knowing it, as after a reboot. The group then goes on without an operator, so nobody asks.
-- A majority of old disks has no unconfirmed entry and is vouched for, and the deposed leader returns before they have elected one of themselves. To refuse that, every vouch for disks that missed an election would need a recovery.
+If all voters answer, and most of their disks are old without knowing it, the group goes on without an operator, so nobody asks. A deposed leader that returns between a vouch and its election, while home is silent,
+is the same case: the group would have gone on from its log without the vouch. To refuse it, every vouch would wait for every partition.
 
 A group of one that went on from an old disk without a vouch may be behind the marks of its own lost terms. If it then grows, a vouch for current disks can be refused until its term or its counter has passed those.

@@ -39,8 +39,19 @@ A watch with a position from a later leader then lies in the range that the loss
 **Cost.** The format changes: there are new fields in entries, positions, and the rows of streams, groups and the partition's head, and an entry that begins a term gives other numbers. Versions, tokens and job numbers jump at each election, and at each restart of a lone node.
 A reader that has seen two later leaders' records may get the heir's last few again, even if they were committed. Soon after a leap or a restore, elections can bring the counter up to its mark, so the next one has less room for a slow clock.
 
+## An offset without its provenance
+
+Such a reader could still skip a deposed leader's records. We had argued that no rule can help, since the heir's disk and the request are the same as when the record was committed, and the tests of K6 forbade sending it back then.
+But a test is no promise, and `truncated` is a refusal, which is right in both stories.
+
+**Fix.** A missing provenance counts as the table's last row, so the reader goes back to the first record that may be of the tail. So does one with no epoch either.
+A stale read gives no provenance to a reader that came without one, or FF1 would return. The frozen views of format 5 keep the old rule until the format is raised.
+
+**Test.** `TestAnOffsetWithoutItsProvenanceSkipsNoRecordOfADeposedLeader` is an ordinary test now, and `TestAStaleReaderSkipsNoRecordBeforeAVouchHasEndedTheEpoch` has readers without a provenance.
+Two tests of K6 got later entries that confirm their kept records, and demand the same as before.
+
+**Cost.** Such a reader gets the last few records again, even if nothing was lost. One opaque position in place of offset, epoch and provenance would have left no way to drop a part, but would break the names that programs use.
+
 ## What is left
 
-- **An offset that a program keeps with its epoch, but without its provenance,** can still skip a deposed leader's records. `TestAnOffsetWithoutItsProvenanceSkipsNoRecordOfADeposedLeader` is expected to fail.
-  The heir's disk and the request are the same as when the record was committed, and the tests of K6 demand that such a reader is not sent back over it. So no rule can serve both. The offset in a `truncated` error has no provenance either, until the next answer.
 - **Numbers,** by reading, are not kept apart if a partition's very first entry was in the tail, or if a tail gives out more than the step. Where the mark leaves no room, that is [only 250,000](bug-W5b-no-step-beyond-the-mark.md).

@@ -33,12 +33,37 @@ With right clocks, the later reading must give the higher numbers. Now let the f
 two with right clocks, and the first sees what it would as the second of those. So it gets the lower numbers. Random numbers could make the two differ, but not put them in order.
 
 That is also lead 52, for the shown index. A clock that is behind the state has the same effect as a fast one, since the leap must then guess high.
-`TestADiskFromBeforeALeapByAFastClockGivesOutNoNumberAgain` is expected to fail.
 
 The proof does not cover two *different* disks from after a leap by a wrong clock. While their numbers are beyond the mark, each gains only the time since its own last entry, so the newer disk can get the lower numbers.
 To order them, a partition would have to stay ahead of the time for good. Disks from before that leap would then be unsafe for good too, where now they are safe once the time has caught up.
-`TestANewerDiskFromAfterALeapByAFastClockGivesOutNoLowerNumber` shows it (ZZ1b), and is expected to fail.
+`TestANewerDiskFromAfterALeapByAFastClockGivesOutNoLowerNumber` showed it (ZZ1b).
 
 A middle way was worked out, and not built. All disks from after such a leap would share a second mark, which starts at the leap's number and rises a little slower than the time, so that the time does catch up.
 That orders them. But later leaps would then go further than the layout records, for ten times as long if the mark rises at nine tenths. An heir that had missed those recoveries could give out their numbers again,
 even though the directory was never put back, and today that is safe. It would trade one wrong answer for another.
+
+## A second clock, and a wait
+
+That proof is about a rule which must believe one clock and must go on. Neither is needed: the operator is there with another clock, and a refusal is right in both stories.
+
+**Fix.** A recovery, a vouch and a restore carry the operator's time, as a required field. `ClockReading.WaitToLeap` is the whole rule.
+
+- A clock that would leap and is over a second from the operator's is refused, which closes ZZ1. Those are the heirs', all of a vouched group's, and the median of a restore's nodes.
+- So is one that is behind the log's last entry, a leap or restore that the layout records, or the time at which the mark reaches the counter. Every disk then leaps to the mark itself, which closes ZZ1b.
+- The command waits until each such clock is a second past the time of the order, since a history that has left no trace may have had a clock that was fast by the tolerance.
+
+The leap by 10¹² for a wrong clock is gone, with `blindLeapMs` and `earlierMs`. The layout's `leapt_before_ms` is no longer written or read. It cannot be deleted, since a backup's manifest may have it, and is parsed strictly.
+
+**What the prototype (+78 lines) had missed.**
+
+- It fell back on the node's own clock if the caller sent none, and did not wait out the tolerance.
+- Log time runs on by the monotonic clock while replicas wait. After waiting an hour for an hour's error, a vouch would again have leapt an hour beyond the time. Its first leader now goes no further than the clocks.
+- It read the time of the last *applied* entry, and not the counter, which a blind leap of format 5 has left days ahead of any stamp.
+- Its error said to try again at the time of the disk's last entry. The lost entries were later than that by the same fast clock, so the advice is to wait for as long as the clocks were ahead.
+
+**Test.** `internal/node/leap_test.go` has whole nodes: a fast clock, clocks at both ends of the tolerance, a wait with the nodes up, and the versions of ZZ1b. `TestARestoreIsRefusedUntilMostClocksAreRight` has the restore.
+The two tests that were open, and the other stories of `internal/view/leap_test.go`, now put each leap to the real rule, and mend a clock only when refused. Those marked `!` leap by a fast clock all the same.
+
+**Cost.** Each command takes up to a second longer with right clocks. A wrong clock must be set first, and a partition whose log time ran a day ahead waits for a day.
+
+**What is left.** If the operator's clock was just as wrong, and every disk that knew of it is gone, the proof holds. So it does for clocks that were fast only after the surviving disks' last entry. The commands say so before they act.

@@ -1,0 +1,32 @@
+package backup_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/internal/node"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestARestoreIsRefusedUntilMostClocksAreRight(t *testing.T) {
+	t.Parallel()
+	dir := start(t, nodetest.Options{}).take()
+	var skew atomic.Int64
+	s := start(t, nodetest.Options{Nodes: 3, Empty: true, Configure: func(i int, cfg *node.Config) {
+		if i > 0 {
+			cfg.Now = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+		}
+	}})
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		skew.Store(int64(wrong))
+		if _, err := s.job(dir).Restore(t.Context(), s.Addrs, 0); err == nil || !strings.Contains(err.Error(), "set the wrong one right") {
+			t.Fatalf("with clocks that are off by %v, the restore gives %v", wrong, err)
+		}
+	}
+	skew.Store(0)
+	if version := s.restore(dir).drawNumbers()[0]; version > uint64(time.Now().UnixMicro()) {
+		t.Errorf("version %d is beyond the time", version)
+	}
+}
