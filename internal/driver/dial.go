@@ -175,6 +175,8 @@ func (d *Driver) open(ctx context.Context, addr string) (*link, error) {
 		if time.Until(refusal.Date) > maxClockLead {
 			err = fromClockAhead{err}
 		}
+	} else if ok && refusal.Status == http.StatusUpgradeRequired {
+		err = api.Errorf(api.Code_CODE_INVALID, "%s", refusal.Message)
 	}
 	if err != nil {
 		return nil, err

@@ -104,7 +104,7 @@ func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
 		guest.Hold(lobby.TLSBytes)
 	}
 	caller := access.CallerOf(r.Context())
-	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest}
+	client := gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: guest, NoRevision: r.Header.Get(transport.RevisionHeader) == ""}
 	if workFor := func(namespace string) { guest.WorkFor(caller.Tenant(namespace)) }; caller.Token != nil {
 		workFor("")
 	} else {

@@ -67,6 +67,8 @@ func errTooNew(needed, clusters uint32) *api.Error {
 	if needed <= clusters {
 		return api.Errorf(api.Code_CODE_UNAVAILABLE, "the partition is about to be raised to format %d, which the command needs", needed)
 	}
-	return api.Errorf(api.Code_CODE_INVALID,
+	refusal := api.Errorf(api.Code_CODE_INVALID,
 		"the command uses something of format %d, and the cluster has format %d: see `keelson cluster upgrade`", needed, clusters)
+	refusal.NeedsFormat = needed
+	return refusal
 }

@@ -87,8 +87,7 @@ func decode(data []byte, shape *format.Shape, body commandOrQuery, call *api.Cal
 	}
 	needs, err := shape.Needs(data)
 	if err != nil {
-		return needs, api.Errorf(api.Code_CODE_INVALID, "the request uses something that this node does not know, "+
-			"so the client may be newer than the cluster: %v", err)
+		return needs, api.Errorf(api.Code_CODE_INVALID, api.UnknownToNode+", so the client may be newer than the cluster: %v", err)
 	}
 	return needs, body.Check()
 }

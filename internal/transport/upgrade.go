@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -21,6 +20,8 @@ const (
 	// that gains a rule which a client must keep, so that a node can refuse those that it cannot serve rightly.
 	RevisionHeader = "Keelson-Revision"
 	Revision       = 3
+	// oldestRevision is the first that a node serves.
+	oldestRevision = 2
 	// dialTimeout bounds Dial. A paused process still accepts connections.
 	dialTimeout = 3 * time.Second
 	// maxResponseBytes bounds the answer to an upgrade, headers and body together.
@@ -115,13 +116,24 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 	return newConn(socket, early).watch(acceptorPatience), nil
 }
 
+// checkProtocol lets a client of a later revision in. That one keeps to what the cluster's format has.
+func checkProtocol(r *http.Request) error {
+	if asked := r.Header.Get("Upgrade"); asked != Protocol {
+		return fmt.Errorf("%s needs an HTTP/1.1 upgrade to %q, not %q: connect with a matching SDK", r.URL.Path, Protocol, asked)
+	}
+	stated := r.Header.Get(RevisionHeader)
+	if revision, _ := strconv.Atoi(stated); stated != "" && revision < oldestRevision {
+		return fmt.Errorf("this SDK has revision %.20q of the protocol, and the node needs at least %d: upgrade the SDK", stated, oldestRevision)
+	}
+	return nil
+}
+
 // hijack is the server's half of the handshake. It also returns what was read past the end of the request.
 func hijack(w http.ResponseWriter, r *http.Request) (net.Conn, []byte, error) {
-	if asked := r.Header.Get("Upgrade"); asked != Protocol {
-		reason := fmt.Sprintf("%s needs an HTTP/1.1 upgrade to %q, not %q: connect with a matching SDK", r.URL.Path, Protocol, asked)
+	if err := checkProtocol(r); err != nil {
 		w.Header().Set("Upgrade", Protocol)
-		http.Error(w, reason, http.StatusUpgradeRequired)
-		return nil, nil, errors.New(reason)
+		http.Error(w, err.Error(), http.StatusUpgradeRequired)
+		return nil, nil, err
 	}
 	socket, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {

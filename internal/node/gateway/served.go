@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -40,7 +41,8 @@ type served struct {
 	// unanswered is the cost of its calls. settled is the part of that which the next Answer gives back.
 	unanswered, settled atomic.Int64
 	// gone is set once its connection has ended.
-	gone atomic.Bool
+	gone  atomic.Bool
+	probe revisionProbe
 }
 
 // reserve waits for the memory to decode and keep the calls in some messages, and returns how much that is.
@@ -83,6 +85,7 @@ func (s *served) introduce(calls []*api.Call) {
 }
 
 var (
+	commandID        = new(api.Command).ProtoReflect().Descriptor().Fields().ByName("id").Number()
 	commandNamespace = new(api.Command).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
 	queryNamespace   = new(api.Query).ProtoReflect().Descriptor().Fields().ByName("namespace").Number()
 )
@@ -93,14 +96,20 @@ func NamespaceOf(call *api.Call) string {
 	if len(body) == 0 {
 		body, field = call.Query, queryNamespace
 	}
+	namespace := bytesField(body, field)
+	return string(namespace[:min(len(namespace), api.MaxNamespaceBytes)])
+}
+
+// bytesField finds one field of an encoded message, or gives nil.
+func bytesField(body []byte, field protowire.Number) []byte {
 	for {
 		number, kind, size := protowire.ConsumeField(body)
 		if size < 0 {
-			return ""
+			return nil
 		}
 		if number == field && kind == protowire.BytesType {
-			namespace, _ := protowire.ConsumeBytes(body[protowire.SizeTag(number):])
-			return string(namespace[:min(len(namespace), api.MaxNamespaceBytes)])
+			value, _ := protowire.ConsumeBytes(body[protowire.SizeTag(number):])
+			return value
 		}
 		body = body[size:]
 	}
@@ -115,7 +124,7 @@ func (s *served) release(cost int) {
 // accept refuses the calls that are malformed, and strips the others of all that a client has no business to send.
 func (s *served) accept(calls []*api.Call) (accepted []*api.Call, cost int) {
 	accepted = slices.DeleteFunc(calls, func(call *api.Call) bool {
-		if err := check(call, s.Trusted); err != nil {
+		if err := cmp.Or(check(call, s.Trusted), s.probe.check(call)); err != nil {
 			s.Answer([]*api.Answer{{Tag: call.Tag, Reply: err.Encoded()}})
 			return true
 		}
@@ -134,6 +143,7 @@ func (s *served) Answer(answers []*api.Answer) { s.answer(answers, true) }
 
 // answer refuses the large replies that the client has no memory for. It will ask for them again.
 func (s *served) answer(answers []*api.Answer, writeNow bool) {
+	s.probe.hideLeaders(answers)
 	settled := s.settled.Swap(0)
 	unanswered := s.unanswered.Add(-settled) + settled
 	s.release(int(settled))

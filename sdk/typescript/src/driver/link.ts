@@ -264,6 +264,7 @@ async function upgrade(socket: Socket, addr: string, { token, ca }: Credentials)
   const clockAhead = Date.parse(refusal.headers.date ?? "") - Date.now() > MAX_CLOCK_LEAD_MS;
   if (refusal.statusCode === 401) throw Object.assign(new BadToken(reason), { clockAhead });
   if (refusal.statusCode === 400 && refusal.httpVersion === "1.0") throw refuse(Code.UNAUTHENTICATED, `${addr} needs TLS: ${GIVE_CA}`);
+  if (refusal.statusCode === 426) throw refuse(Code.INVALID, reason);
   throw new Error(`refused with ${refusal.statusCode}: ${reason}`);
 }
 
