@@ -37,6 +37,8 @@ type Options struct {
 	Nodes      int // 0 means 3
 	Partitions int // 0 means 1
 	Replicas   int // 0 means 3, or 1 if there are fewer than three nodes
+	// Program is the keelson that nodes run unless they name their own. Empty means the one from this source.
+	Program string
 	// Faulty runs internal/lab/cmd/faultynode in place of keelson. Faults of the network, the disk
 	// and the clock need it. Killing, pausing and changing a dead node's files do not.
 	Faulty bool
@@ -103,8 +105,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if opts.needsFaultyNode() {
 		program = process.FaultyNode
 	}
-	if c.program, err = process.Program(program); err != nil {
-		return err
+	if c.program = opts.Program; c.program == "" {
+		if c.program, err = process.Program(program); err != nil {
+			return err
+		}
 	}
 	if err := os.MkdirAll(opts.Dir, 0o755); err != nil {
 		return err

@@ -60,13 +60,19 @@ var TypeScript = sync.OnceValues(func() (string, error) {
 	})
 })
 
-// runInSource runs a command in the repository, and returns where that is.
-func runInSource(name string, args ...string) (source string, err error) {
+func findSource() (string, error) {
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "keelson.dev/keelson").Output()
 	if err != nil {
 		return "", fmt.Errorf("the source is not here: %w", err)
 	}
-	source = string(bytes.TrimSpace(root))
+	return string(bytes.TrimSpace(root)), nil
+}
+
+// runInSource runs a command in the repository, and returns where that is.
+func runInSource(name string, args ...string) (source string, err error) {
+	if source, err = findSource(); err != nil {
+		return "", err
+	}
 	lock, err := os.Open(source)
 	if err != nil {
 		return "", err

@@ -1,0 +1,53 @@
+package process
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+)
+
+// Release is an earlier Keelson, by its commit.
+type Release string
+
+// The releases that there have been.
+const (
+	Format1 Release = "83aab9ce"
+	Format5 Release = "3eb67e4f"
+	// LastRelease is the one that a cluster can be upgraded from, one node at a time.
+	LastRelease = Format5
+)
+
+// Program is the package's Program, as the release has it.
+func (r Release) Program(folder string) (string, error) {
+	source, err := r.build(folder)
+	return filepath.Join(source, "bin", path.Base(folder)), err
+}
+
+// TypeScript is the package's TypeScript, as the release has it.
+func (r Release) TypeScript() (string, error) {
+	source, err := r.build("sdk/typescript")
+	return filepath.Join(source, "sdk", "typescript"), err
+}
+
+// Source is the folder in the user's cache that has the release's files, once any part of it has been built.
+func (r Release) Source() (string, error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "keelson", "releases", string(r)), err
+}
+
+func (r Release) build(part string) (source string, err error) {
+	root, err := findSource()
+	if err != nil {
+		return "", err
+	}
+	if source, err = r.Source(); err != nil {
+		return "", err
+	}
+	cmd := exec.Command(filepath.Join(root, "tools", "build-release"), string(r), source, part)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s: %w\n%s", cmd, err, output)
+	}
+	return source, nil
+}
