@@ -809,7 +809,7 @@ type ReplicaStatus struct {
 	Leader uint32 `protobuf:"varint,20,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Unless its disk is empty, or it is stopped.
 	Holding *Holding `protobuf:"bytes,30,opt,name=holding,proto3" json:"holding,omitempty"`
-	// That of its last applied entry.
+	// That of the state on its disk, which a restart would begin with.
 	Format uint32 `protobuf:"varint,31,opt,name=format,proto3" json:"format,omitempty"`
 	// Set while it stays closed because an entry has killed its process.
 	Quarantine *Quarantine `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`

@@ -103,6 +103,8 @@ func checkCaughtUp(before, now *api.ClusterStatus) error {
 				return fmt.Errorf("the replica of partition %d on node %d is a %s: %s", p.Id, node, r.Role, r.Problem)
 			case r.AppliedIndex < leaderOf(earlier[p.Id]).GetCommitIndex():
 				return fmt.Errorf("the replica of partition %d on node %d is still catching up", p.Id, node)
+			case r.Format < now.Layout.Format:
+				return fmt.Errorf("the replica of partition %d on node %d has yet to go on to format %d", p.Id, node, now.Layout.Format)
 			}
 		}
 	}

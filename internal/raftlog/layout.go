@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// formatVersion is the last format to have changed the manifest, or the segments that it describes, or else the oldest that is known.
+	// formatVersion is the last format to have changed the manifest, or the segments that it describes.
+	// It may be older than any whose entries can be applied.
 	formatVersion = 5
 	// prefixSize is that of the manifest's checksum and version.
 	prefixSize = sumSize + 4
@@ -138,7 +139,8 @@ func decodeLayout(buf []byte) (l layout, err error) {
 	if len(buf) < prefixSize || byteOrder.Uint32(buf) != crc32.Checksum(buf[sumSize:], castagnoli) {
 		return l, damaged("the manifest fails its checksum")
 	}
-	if err := format.Check("it", byteOrder.Uint32(buf[sumSize:])); err != nil {
+	version := byteOrder.Uint32(buf[sumSize:])
+	if err := format.Check("it", version); err != nil && version != formatVersion {
 		return l, err
 	}
 	n, err := binary.Decode(buf[prefixSize:], byteOrder, &l.summary)

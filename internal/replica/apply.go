@@ -111,7 +111,8 @@ func (r *Replica) applyEntry(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	r.applied, r.format = here, uint32(data[0])
+	r.applied = here
+	r.noteFormat(uint32(data[0]))
 	r.clock.observe(here, at, r.host.Mono())
 	switch k {
 	case kindMembers:

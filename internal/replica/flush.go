@@ -12,6 +12,7 @@ import (
 type flusher struct {
 	running   bool
 	flushed   uint64 // the applied index that a restart would begin from
+	format    uint32 // as of flushed
 	dueTick   int64
 	dueBytes  int
 	heldTicks int64 // for how long applying has waited for the running flush
@@ -36,7 +37,7 @@ func (r *Replica) flushIsBehind() bool {
 
 // awaitsFlush is true while nothing may be applied.
 func (r *Replica) awaitsFlush() bool {
-	return r.flushIsBehind() || r.forks.due != nil || r.copies.due != nil
+	return r.flushIsBehind() || r.forks.due != nil || r.copies.due != nil || r.raised.from != 0
 }
 
 // startFlush writes the state to disk in the background, if that is due or somebody wants a checkpoint.
@@ -47,7 +48,7 @@ func (r *Replica) startFlush() {
 	}
 	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
 	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
-	if !due && wanted.isEmpty() {
+	if !due && wanted.isEmpty() && r.raised.from == 0 {
 		return
 	}
 	r.copies.due = nil
@@ -55,6 +56,7 @@ func (r *Replica) startFlush() {
 	state := r.state()
 	putState(r.store, state)
 	flush := r.store.Freeze()
+	r.raised.from = 0
 	if r.forks.eager { // The sooner it ends, the less a child has to write.
 		r.store.Hurry()
 	}
@@ -82,7 +84,7 @@ func (r *Replica) writeFlush() {
 func (r *Replica) finishFlush(flush *store.Flush, state *replicapb.State, made checkpoints) {
 	r.store.Finish(flush)
 	r.flusher.running, r.flusher.heldTicks = false, 0
-	r.flusher.flushed = state.Applied.Index
+	r.flusher.flushed, r.flusher.format = state.Applied.Index, state.Format
 	for _, s := range made.snapshots {
 		r.inspectSnapshot(s, state)
 	}

@@ -159,7 +159,7 @@ func (r *Replica) skippedForks(offer *replicapb.Offer) (blanks []*Offspring) {
 	for _, fork := range offer.State.Forks {
 		if at := fork.At.Index; r.applied.index < at && at < offer.State.Applied.Index && findMember(fork.Founders, offer.To) != nil {
 			r.logger.Info("a snapshot passes a fork", "child", fork.Child, "index", at)
-			blanks = append(blanks, &Offspring{Group: fork.Child, member: offer.To, fork: fork, proven: r.neverFounded(fork)})
+			blanks = append(blanks, &Offspring{Group: fork.Child, member: offer.To, fork: fork, proven: r.neverFounded(fork), format: offer.State.Format})
 		}
 	}
 	return blanks

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -33,6 +32,7 @@ type Offspring struct {
 	accepted bool // as its parent was
 
 	state   *store.Clone // at the fork, or nil for a blank member
+	format  uint32       // of a blank member
 	scratch string       // a folder of the parent's, for the clone's checkpoint
 	syncs   durable.Batch
 	now     func() time.Duration
@@ -93,7 +93,7 @@ func (o *Offspring) Settle(cfg Config) (*Newborn, error) {
 		return nil, err
 	}
 	o.claimBirthright(cfg.Witness, witness.Mark{Disk: h.disk})
-	return nil, folder{cfg.FS, cfg.Dir}.found(h, &replicapb.State{Format: format.Oldest, Members: o.fork.Founders, Born: o.fork.At})
+	return nil, folder{cfg.FS, cfg.Dir}.found(h, &replicapb.State{Format: o.format, Members: o.fork.Founders, Born: o.fork.At})
 }
 
 // claimBirthright comes before the member's folder is made. It moves the right to be born proven from the parent's witness

@@ -152,7 +152,7 @@ func (r *Replica) loadState() error {
 	if r.firstIndex() > r.applied.index+1 {
 		return fmt.Errorf("%w: the state ends at index %d and the log starts at %d", errDamaged, r.applied.index, r.firstIndex())
 	}
-	r.flusher = flusher{flushed: r.applied.index}
+	r.flusher, r.raised = flusher{flushed: r.applied.index, format: r.format}, lastRaise{index: state.RaisedAt, tick: r.ticks}
 	r.scheduleFlush()
 	r.clock.observe(r.applied, stamp{time: state.Time, steady: state.Steady, ceiling: state.Ceiling}, r.host.Mono())
 	r.refused = refusalMark{state.RefusedIndex, state.RefusedSerial}

@@ -17,7 +17,7 @@ var stateKey = []byte("\x00state\xff\xff")
 func (r *Replica) state() *replicapb.State {
 	last := r.clock.last
 	return &replicapb.State{
-		Format: r.format, Applied: r.applied.proto(), Members: r.members,
+		Format: r.format, RaisedAt: r.raised.index, Applied: r.applied.proto(), Members: r.members,
 		Time: last.time, Steady: last.steady, Ceiling: last.ceiling, Forks: r.forks.made,
 		RefusedIndex: r.refused.index, RefusedSerial: r.refused.serial, Lineage: r.eras,
 	}
@@ -30,14 +30,14 @@ func putState(s *store.Store, state *replicapb.State) {
 
 func getState(s *store.Store, knows uint32) (*replicapb.State, error) {
 	value, _ := s.Get(stateKey)
-	return decodeState(value, knows)
+	return decodeState(value, func(what string, has uint32) error { return format.CheckUpTo(knows, what, has) })
 }
 
-func decodeState(value []byte, knows uint32) (*replicapb.State, error) {
+func decodeState(value []byte, checkFormat func(what string, format uint32) error) (*replicapb.State, error) {
 	state := new(replicapb.State)
 	err := state.UnmarshalVT(value)
 	// Every build has written a format, so a row without one is damaged.
-	if err := format.CheckUpTo(knows, "the state", state.Format); err != nil && state.Format != 0 {
+	if err := checkFormat("the state", state.Format); err != nil && state.Format != 0 {
 		return nil, err
 	}
 	if err != nil || state.Format == 0 || len(state.Members.GetList()) == 0 {
@@ -52,13 +52,21 @@ func ReadState(s *store.Survey) (*replicapb.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	return decodeState(value, format.Newest)
+	return decodeState(value, format.Check)
 }
 
 func flushState(s *store.Store, state *replicapb.State) (*store.Flush, error) {
 	putState(s, state)
 	flush := s.Freeze()
 	return flush, flush.Write()
+}
+
+func saveState(s *store.Store, state *replicapb.State) error {
+	flush, err := flushState(s, state)
+	if err == nil {
+		s.Finish(flush)
+	}
+	return err
 }
 
 // useStore opens a store that no replica runs on, for a moment.

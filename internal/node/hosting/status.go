@@ -69,7 +69,7 @@ func (l *loop) status() *api.ReplicaStatus {
 		}
 	}
 	held := l.partition.Holding()
-	status.Holding, status.Format = holding(held, l.partition.Counter(), l.Wall()), l.partition.Format()
+	status.Holding, status.Format = holding(held, l.partition.Counter(), l.Wall()), l.partition.FlushedFormat()
 	if held != nil && s.Leader == 0 {
 		status.Holding.Tail = l.partition.Tail(held)
 	}

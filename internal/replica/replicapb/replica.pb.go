@@ -1481,7 +1481,9 @@ type State struct {
 	RefusedIndex  uint64 `protobuf:"varint,20,opt,name=refused_index,json=refusedIndex,proto3" json:"refused_index,omitempty"`
 	RefusedSerial uint32 `protobuf:"varint,21,opt,name=refused_serial,json=refusedSerial,proto3" json:"refused_serial,omitempty"`
 	// Unset until an entry has begun an era.
-	Lineage       *Lineage `protobuf:"bytes,22,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,22,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The index of the entry that last raised the format, or 0. The log before it is dropped.
+	RaisedAt      uint64 `protobuf:"varint,30,opt,name=raised_at,json=raisedAt,proto3" json:"raised_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1593,13 @@ func (x *State) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *State) GetRaisedAt() uint64 {
+	if x != nil {
+		return x.RaisedAt
+	}
+	return 0
 }
 
 // Fork is an entry at which another group began, with a copy of this one's state.
@@ -2046,7 +2055,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06Digest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03sum\x18\x02 \x01(\x06R\x03sum\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xaa\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc7\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x123\n" +
 	"\aapplied\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\aapplied\x122\n" +
@@ -2059,7 +2068,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04born\x18\v \x01(\v2\x19.keelson.replica.PositionR\x04born\x12#\n" +
 	"\rrefused_index\x18\x14 \x01(\x04R\frefusedIndex\x12%\n" +
 	"\x0erefused_serial\x18\x15 \x01(\rR\rrefusedSerial\x122\n" +
-	"\alineage\x18\x16 \x01(\v2\x18.keelson.replica.LineageR\alineage\"}\n" +
+	"\alineage\x18\x16 \x01(\v2\x18.keelson.replica.LineageR\alineage\x12\x1b\n" +
+	"\traised_at\x18\x1e \x01(\x04R\braisedAt\"}\n" +
 	"\x04Fork\x12\x14\n" +
 	"\x05child\x18\x01 \x01(\rR\x05child\x12)\n" +
 	"\x02at\x18\x02 \x01(\v2\x19.keelson.replica.PositionR\x02at\x124\n" +

@@ -648,7 +648,7 @@ export type ReplicaStatus = Message<"keelson.v1.ReplicaStatus"> & {
   holding?: Holding | undefined;
 
   /**
-   * That of its last applied entry.
+   * That of the state on its disk, which a restart would begin with.
    *
    * @generated from field: uint32 format = 31;
    */
