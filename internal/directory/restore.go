@@ -5,6 +5,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory/placement"
+	"keelson.dev/keelson/internal/format"
 )
 
 // PlanRestore lays out a new cluster for a backup. It has a new id and new nodes, the old one's
@@ -13,6 +14,9 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	old := wish.Manifest.GetLayout()
 	if wish.Manifest.GetBackup() == 0 || !coversAllSlots(old) || old.Settings == nil {
 		return nil, api.Errorf(api.Code_CODE_INVALID, "the manifest is not that of a backup")
+	}
+	if err := format.CheckBackup("the backup", old.Format); err != nil {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "%v", err)
 	}
 	init := &api.Init{Addrs: wish.Addrs, Replicas: wish.Replicas}
 	if init.Replicas == 0 && int(old.Replicas) <= len(init.Addrs) {
@@ -24,7 +28,7 @@ func PlanRestore(wish *api.Restore) (*api.Layout, *api.Error) {
 	}
 	layout := proto.CloneOf(old)
 	layout.ClusterId, layout.Nodes, layout.LastNode, layout.Replicas = fresh.ClusterId, fresh.Nodes, fresh.LastNode, fresh.Replicas
-	layout.Timeline, layout.Ancestors = fresh.Timeline, nil
+	layout.Timeline, layout.Ancestors, layout.Format = fresh.Timeline, nil, fresh.Format
 	// The higher version has each leader tell its views first thing.
 	layout.Version++
 	layout.Configured = layout.Version

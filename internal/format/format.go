@@ -1,23 +1,30 @@
 // Package format numbers what Keelson writes to disks and sends between nodes.
 //
 // One number covers the meaning of entries, the rows that they write, the files and the messages. A
-// program reads and writes every format from its Oldest to its Newest, and keeps to the cluster's until an operator
-// raises that. So a change of any of them begins with raising Newest, and acts only where the format at
-// hand allows it. docs/upgrades.md is for operators, and journal/formats.md for whoever makes such a change.
+// program reads and writes two formats, Oldest and Newest, and keeps to the cluster's until an operator raises that.
+// It restores a backup of any release. docs/upgrades.md is for operators, and journal/formats.md for whoever makes such a change.
 package format
 
 import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 )
 
 const (
-	// Oldest is the first that this program knows, and the one in which every group begins.
+	// First is that of the first release. Its backups are restored by a migration of their rows.
+	First = 1
+	// OldestRows is the first whose rows the views read as they are.
+	OldestRows = 5
+	// Oldest is that of the last release, and the only one besides Newest whose entries this program can apply.
 	Oldest = 5
-	// Newest is the last that this program knows.
+	// Newest is the one in which clusters are founded.
 	Newest = 6
 )
+
+// released has the format of every earlier release. It only grows.
+var released = []uint32{First, OldestRows}
 
 // EraBits is how many of a Raft term's low bits count elections. The others are its era, and each vouch begins a new one.
 const EraBits = 21
@@ -31,18 +38,31 @@ var (
 // IsUnknown tells whether an error is a refusal by Check.
 func IsUnknown(err error) bool { return errors.Is(err, ErrNewer) || errors.Is(err, ErrOlder) }
 
-// Check refuses something that has a format below Oldest or above Newest.
+// Check refuses something that has another format than Oldest or Newest.
 func Check(what string, format uint32) error { return CheckUpTo(Newest, what, format) }
 
 // CheckUpTo is Check for a part of the program that is told what it knows.
 func CheckUpTo(newest uint32, what string, format uint32) error {
-	if format < Oldest {
-		return fmt.Errorf("%s has format %d, and this build knows only those from %d on: %w", what, format, Oldest, ErrOlder)
-	}
-	if format > newest {
+	switch {
+	case format == Oldest || format == newest:
+		return nil
+	case format > newest:
 		return fmt.Errorf("%s has format %d, and this build knows only up to %d: %w", what, format, newest, ErrNewer)
+	case slices.Contains(released, format):
+		return fmt.Errorf("%s has format %d, which this build takes only by restoring a backup: %w. %s", what, format, ErrOlder, byBackup)
 	}
-	return nil
+	return fmt.Errorf("%s has format %d, which no release had: %w", what, format, ErrOlder)
+}
+
+const byBackup = "To upgrade, start the cluster with that build, stop its clients and workers, and run that build's `keelson backup FOLDER`. " +
+	"Then start nodes of this build on empty folders, and run `keelson restore FOLDER` and, for each namespace, `keelson workflow release`"
+
+// CheckBackup is Check for a backup. That has rows and no entries, so it may come from any release.
+func CheckBackup(what string, format uint32) error {
+	if slices.Contains(released, format) {
+		return nil
+	}
+	return Check(what, format)
 }
 
 // Build names this program by its module's version, and the commit that it was built from if that is known.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +36,7 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-// Fixes have changed what the entries of the older formats do, so none of their data can be read with certainty.
+// Fixes have changed what the entries of the older formats do, so their logs cannot be applied. Only a release's backup is migrated.
 func TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	t.Parallel()
 	for what, use := range map[string]func(t *testing.T, dir string) error{
@@ -68,11 +69,15 @@ func TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 			return inspect.States(io.Discard, vfs.Default, dir, inspect.Options{})
 		},
 	} {
-		for older := range uint32(format.Oldest - 1) {
+		for older := range uint32(format.OldestRows - 1) {
+			isReleased := older+1 == format.First
+			if isReleased && (what == "verify" || what == "restore") {
+				continue
+			}
 			t.Run(fmt.Sprint(what, " ", older+1), func(t *testing.T) {
 				dir := unpack(t, older+1)
 				before := contents(t, dir)
-				if err := use(t, dir); !errors.Is(err, format.ErrOlder) {
+				if err := use(t, dir); !errors.Is(err, format.ErrOlder) || strings.Contains(err.Error(), "keelson restore") != isReleased {
 					t.Errorf("it gave %v", err)
 				}
 				if !maps.Equal(before, contents(t, dir)) {

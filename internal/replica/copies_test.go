@@ -100,14 +100,14 @@ func TestAPowerCutAtAnyStepOfARestoreLeavesItToBeRepeated(t *testing.T) {
 			}
 			return nil
 		}))
-		if err := replica.Restore(watched, dataDir, 1, g.ids, "staged"); err != nil {
+		if err := replica.Restore(watched, dataDir, 1, g.ids, replica.Backup{Dir: "staged"}); err != nil {
 			t.Fatal(err)
 		}
 		crashed = after != nil
 		if crashed {
 			disk = after
 		}
-		if err := replica.Restore(disk, dataDir, 1, g.ids, "staged"); err != nil && !errors.Is(err, replica.ErrFounded) {
+		if err := replica.Restore(disk, dataDir, 1, g.ids, replica.Backup{Dir: "staged"}); err != nil && !errors.Is(err, replica.ErrFounded) {
 			t.Fatalf("after step %d: %v", step, err)
 		}
 		g.Node(1).SwapDisk(disk)

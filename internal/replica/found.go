@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/raftlog"
 	"keelson.dev/keelson/internal/replica/replicapb"
 	"keelson.dev/keelson/internal/store"
@@ -27,34 +26,6 @@ func Found(fs vfs.FS, dir string, node NodeID, founders []NodeID, firstFormat ui
 		return err
 	}
 	return f.found(h, &replicapb.State{Format: firstFormat, Members: members})
-}
-
-// Restore is Found for a group that begins with a copy's state and log time. Every founder needs the
-// same copy, in the folder from, whose files the member then shares.
-func Restore(fs vfs.FS, dir string, node NodeID, founders []NodeID, from string) error {
-	f := folder{fs, dir}
-	h, members, err := f.prepareFounder(node, founders)
-	if err != nil {
-		return err
-	}
-	var state *replicapb.State
-	stateDir := f.path(scratchName, "founding")
-	err = useStore(fs, from, func(s *store.Store) error {
-		if state, err = getState(s, format.Newest); err != nil {
-			return err
-		}
-		state.Members, state.Forks = members, nil
-		flush, err := flushState(s, state)
-		if err != nil {
-			return err
-		}
-		defer s.Finish(flush)
-		return flush.Checkpoint(stateDir)
-	})
-	if err != nil {
-		return err
-	}
-	return f.makeHome(h, stateDir, positionOf(state.Applied), raftlog.Options{})
 }
 
 // prepareFounder checks that the folder has never held a member, and names the one that it is to hold.
@@ -80,13 +51,7 @@ func (f folder) found(h home, state *replicapb.State) error {
 	state.Applied = start.proto()
 	// Pebble makes dozens of syncs for a new store, and nothing counts on this one before it is moved.
 	var syncs durable.Batch
-	err := useStore(syncs.FS(f.fs), stateDir, func(s *store.Store) error {
-		flush, err := flushState(s, state)
-		if err == nil {
-			s.Finish(flush)
-		}
-		return err
-	})
+	err := useStore(syncs.FS(f.fs), stateDir, func(s *store.Store) error { return saveState(s, state) })
 	if err := errors.Join(err, syncs.Sync()); err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ var floors = [][]string{
 	{"internal/backup", "internal/inspect", "internal/directory"},
 	{"internal/partition"},
 	{"internal/replica"},
-	{"internal/view5"},
+	{"internal/view5", "internal/migrate"},
 	{"internal/view"},
 	{"internal/raftlog", "internal/store", "internal/witness"},
 	{"."},

@@ -113,7 +113,7 @@ func readManifest(disk vfs.FS, dir string) (*api.Manifest, error) {
 	if err := json.Unmarshal(text, &head); err != nil {
 		return nil, err
 	}
-	if err := format.Check(dir, head.Format); err != nil {
+	if err := format.CheckBackup(dir, head.Format); err != nil {
 		return nil, err
 	}
 	manifest := new(api.Manifest)

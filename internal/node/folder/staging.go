@@ -11,6 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
+	"keelson.dev/keelson/internal/migrate"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/replica"
 )
@@ -77,7 +78,8 @@ func (f Folder) RestoreStaged(identity *nodepb.Identity) error {
 	}
 	for _, id := range partitions {
 		if p := identity.Layout.Partition(id); slices.Contains(p.GetNodes(), identity.Node) && p.Placed == 0 {
-			err := replica.Restore(f.FS, f.ReplicaDir(id), identity.Node, p.Nodes, f.staging(backup).ReplicaDir(id))
+			from := replica.Backup{Dir: f.staging(backup).ReplicaDir(id), Format: identity.Layout.Format, Migrate: migrate.Rows}
+			err := replica.Restore(f.FS, f.ReplicaDir(id), identity.Node, p.Nodes, from)
 			if err != nil && !errors.Is(err, replica.ErrFounded) {
 				return fmt.Errorf("restore partition %d: %w", id, err)
 			}

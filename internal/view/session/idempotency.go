@@ -20,7 +20,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	fingerprint := xxhash.Sum64(tx.Encode(request))
 	var record viewpb.IdempotencyRecord
-	if tx.Load(key, &record) {
+	if tx.Load(key, &record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), &record) {
 		if record.Fingerprint != fingerprint {
 			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
 				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
@@ -53,5 +53,15 @@ func idempotencyKey(tx *state.Tx, cmd *api.Command) state.Key {
 	if !api.SingleRoute(tx.Namespace) {
 		route, _ = cmd.Site() // The command has passed its check.
 	}
+	return recordKey(tx, cmd, route)
+}
+
+// hasRoutelessKeys tells whether records may be left whose routes are unknown. Each of those holds for its whole slot.
+func hasRoutelessKeys(tx *state.Tx) bool {
+	lastMs := tx.RoutelessKeysMs()
+	return lastMs != nil && tx.KeptUntil(*lastMs, tx.Settings().IdempotencyRetentionMs) != 0
+}
+
+func recordKey(tx *state.Tx, cmd *api.Command, route string) state.Key {
 	return tx.Key(state.IdempotencyKeys).Name(cmd.IdempotencyKey).Name(route).In(cmd.Slot)
 }

@@ -530,6 +530,8 @@ type Head struct {
 	ConfirmedMs int64 `protobuf:"varint,150,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// One for each recovery and vouch.
 	Tails []*Tail `protobuf:"bytes,151,rep,name=tails,proto3" json:"tails,omitempty"`
+	// Set if the state comes from format 1, which stored idempotency keys without their routes: the aging clock at its end.
+	RoutelessKeysMs *int64 `protobuf:"varint,190,opt,name=routeless_keys_ms,json=routelessKeysMs,proto3,oneof" json:"routeless_keys_ms,omitempty"`
 	// The counter before an outage that no monotonic clock has seen, until the clocks agree on how long that was. Otherwise 0.
 	UnmeasuredAfter uint64 `protobuf:"varint,170,opt,name=unmeasured_after,json=unmeasuredAfter,proto3" json:"unmeasured_after,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -802,6 +804,13 @@ func (x *Head) GetTails() []*Tail {
 		return x.Tails
 	}
 	return nil
+}
+
+func (x *Head) GetRoutelessKeysMs() int64 {
+	if x != nil && x.RoutelessKeysMs != nil {
+		return *x.RoutelessKeysMs
+	}
+	return 0
 }
 
 func (x *Head) GetUnmeasuredAfter() uint64 {
@@ -1493,7 +1502,7 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x9d\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xe5\n" +
 	"\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
@@ -1540,9 +1549,11 @@ const file_internal_view_viewpb_entry_proto_rawDesc = "" +
 	"\x05vouch\x18\x84\x01 \x01(\x06R\x05vouch\x129\n" +
 	"\rheard_vouches\x18\x85\x01 \x03(\v2\x13.keelson.view.VouchR\fheardVouches\x12\"\n" +
 	"\fconfirmed_ms\x18\x96\x01 \x01(\x03R\vconfirmedMs\x12)\n" +
-	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tails\x12*\n" +
+	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tails\x120\n" +
+	"\x11routeless_keys_ms\x18\xbe\x01 \x01(\x03H\x01R\x0froutelessKeysMs\x88\x01\x01\x12*\n" +
 	"\x10unmeasured_after\x18\xaa\x01 \x01(\x04R\x0funmeasuredAfterB\x17\n" +
-	"\x15_retention_held_at_ms\"I\n" +
+	"\x15_retention_held_at_msB\x14\n" +
+	"\x12_routeless_keys_ms\"I\n" +
 	"\x04Tail\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +

@@ -411,6 +411,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoutelessKeysMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RoutelessKeysMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UnmeasuredAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmeasuredAfter))
 		i--
@@ -1515,6 +1522,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.UnmeasuredAfter != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmeasuredAfter))
+	}
+	if m.RoutelessKeysMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RoutelessKeysMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3658,6 +3668,26 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutelessKeysMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RoutelessKeysMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6814,6 +6844,26 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutelessKeysMs", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RoutelessKeysMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
