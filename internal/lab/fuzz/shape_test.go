@@ -42,8 +42,9 @@ func (w *trial) loseEntries(p *partition) {
 		w.recovered++
 		p.close()
 		w.load(p, p.copied)
+		w.pass(1000) // A leap passes the lost numbers by the time.
 		for _, m := range []view.StateMachine{p.machine, p.twin} {
-			m.Leap(w.recovered<<32, 0, 0, 0)
+			m.Leap(w.recovered*state.RecoveryLeap, 0, w.now)
 		}
 		p.flush()
 		p.copied, p.term = nil, p.term+1
