@@ -6,6 +6,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
 )
 
