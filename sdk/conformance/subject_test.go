@@ -75,6 +75,11 @@ func startSubject(t *testing.T, sdk string) *subject {
 	t.Helper()
 	command, err := sdks[sdk]()
 	check(t, err)
+	return startProgram(t, sdk, command...)
+}
+
+func startProgram(t *testing.T, sdk string, command ...string) *subject {
+	t.Helper()
 	var complaints bytes.Buffer
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stderr = &complaints

@@ -1,0 +1,246 @@
+package conformance
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/cluster/process"
+)
+
+// startReleasedSubject is startSubject with an SDK of an earlier release.
+func startReleasedSubject(t *testing.T, release process.Release, sdk string) *subject {
+	t.Helper()
+	if sdk == "go" {
+		program, err := release.Program("sdk/conformance/gosubject")
+		check(t, err)
+		return startProgram(t, sdk, program)
+	}
+	folder, err := release.TypeScript()
+	check(t, err)
+	return startProgram(t, sdk, "node", filepath.Join(folder, "dist", "test", "subject.js"))
+}
+
+func startReleasedCluster(t *testing.T, release process.Release, nodes int) (c *cluster.Cluster, program string) {
+	t.Helper()
+	program, err := release.Program(process.Keelson)
+	check(t, err)
+	return clustertest.Start(t, cluster.Options{Program: program, Nodes: nodes, Partitions: 2}), program
+}
+
+// startThisBuild starts a node that is down.
+func startThisBuild(t *testing.T, n *cluster.Node) {
+	t.Helper()
+	var err error
+	n.Program, err = process.Program(process.Keelson)
+	check(t, err)
+	check(t, n.Start(t.Context()))
+}
+
+func raise(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	operate(t, c, "cluster", "upgrade", fmt.Sprint(format.Newest), "--force")
+	operate(t, c, "cluster", "wait")
+}
+
+// twoSided is a namespace in which the routes {a} and {d} lie in different halves of the slots.
+const twoSided = "saved"
+
+func userOf(t *testing.T, s *subject, c *cluster.Cluster) client {
+	return client{s, t, with(newPlace(c), "namespace", twoSided)}
+}
+
+// leaveWork has a release's SDK leave runs in every state, and data of every kind. It returns the worker, which it has killed.
+func leaveWork(t *testing.T, c *cluster.Cluster, release process.Release, sdk string) (worker call) {
+	user := userOf(t, startReleasedSubject(t, release, sdk), c)
+	worker = userOf(t, startReleasedSubject(t, release, sdk), c).begin(`work {"value": "stuck"}`)
+	playBeside(worker, "testdata/upgrade/under-way", user)
+	check(t, worker.Kill())
+	play(t, "testdata/upgrade/at-rest", user, user)
+	return worker
+}
+
+// playBeside plays a story whose events are those of a worker which is already running.
+func playBeside(worker call, file string, user client) {
+	for part := range strings.SplitSeq("\n"+readStory(user.t, file), "\nevent ") {
+		event, rest, _ := strings.Cut(part, "\n")
+		if event != "" {
+			worker.awaitEvent(event)
+		}
+		playText(user.t, rest, user, user)
+	}
+}
+
+// finishWork checks that no step is repeated, and that the calls which were under way keep their keys.
+func finishWork(user client, lost call) {
+	user.begin(`terminate {"run": "{a}/ready-2"}`).value() // It leaves the middle of its line.
+	worker := user.begin(`work {"edition": 1}`)
+	playBeside(worker, "testdata/upgrade/afterwards", user)
+	worker.stop()
+	for _, label := range []string{"stuck", "flaky"} {
+		if before, after := slices.Compact(lost.keysOf(label)), slices.Compact(worker.keysOf(label)); len(before) != 1 || !slices.Equal(before, after) {
+			user.t.Errorf("the call %q had the keys %q, and now has %q", label, before, after)
+		}
+	}
+	if again := worker.keysOf("paid"); len(again) > 0 {
+		user.t.Errorf("%d recorded calls were made again", len(again))
+	}
+}
+
+func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
+	t.Parallel()
+	for _, release := range []process.Release{process.Format1, process.Format5} {
+		t.Run(string(release), func(t *testing.T) {
+			t.Parallel()
+			eachSDK(t, func(t *testing.T, sdk string) {
+				old, program := startReleasedCluster(t, release, 1)
+				lost, backup := leaveWork(t, old, release, sdk), filepath.Join(t.TempDir(), "backup")
+				if out, err := exec.CommandContext(t.Context(), program, "backup", backup, "--addr", old.Nodes[0].Addr).CombinedOutput(); err != nil {
+					t.Fatalf("%v: %s", err, out)
+				}
+				check(t, old.Nodes[0].Kill())
+
+				c := clustertest.Start(t, cluster.Options{Empty: true})
+				operate(t, c, "restore", backup, "--replicas", "3", "--nodes", c.Nodes[0].Addr+","+c.Nodes[1].Addr+","+c.Nodes[2].Addr)
+				operate(t, c, "workflow", "release", "--namespace", twoSided)
+				finishWork(client{startSubject(t, sdk), t, object{"addr": c.Nodes[0].Addr, "namespace": twoSided}}, lost)
+				check(t, cluster.CheckLogs(c.All()))
+			})
+		})
+	}
+}
+
+func TestTheLastReleasesFolderOpensAfterAKillAndItsSDKsFinishItsWorkAfterTheRaise(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c, _ := startReleasedCluster(t, process.LastRelease, 1)
+		lost := leaveWork(t, c, process.LastRelease, sdk)
+		check(t, c.Nodes[0].Kill())
+		startThisBuild(t, c.Nodes[0])
+		raise(t, c)
+		finishWork(userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c), lost)
+		check(t, cluster.CheckLogs(c.All()))
+	})
+}
+
+func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c, _ := startReleasedCluster(t, process.LastRelease, 3)
+	var users []client
+	var workers []call
+	for sdk := range sdks {
+		users = append(users, userOf(t, startSubject(t, sdk), c), userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c))
+	}
+	for _, user := range users {
+		workers = append(workers, user.begin("work"))
+	}
+	restart := func(i int) func() {
+		return func() {
+			check(t, c.Nodes[i].Terminate())
+			startThisBuild(t, c.Nodes[i])
+			operate(t, c, "cluster", "wait")
+		}
+	}
+	const swap = `{"op": "commit", "name": "swap", "steps": [{"op": "swap", "key": "busy"}]}`
+	const child = `{"op": "child", "name": "child", "run": "SELF/child", "steps": [{"op": "call", "name": "pay"}, ` + swap + `]}`
+	runs := 0
+	for _, change := range []func(){restart(0), restart(1), restart(2), func() { raise(t, c) }, func() {}} {
+		var calls []call
+		for i := range 40 {
+			runs++
+			calls = append(calls, users[i%len(users)].begin(`execute {"run": "%d", "steps": [%s, {"op": "sleep", "name": "nap", "ms": %d}, %s]}`, runs, swap, 1+i*20, child))
+		}
+		calls[0].value() // The others are under way.
+		change()
+		for _, k := range calls[1:] {
+			k.value()
+		}
+	}
+	for i, user := range users {
+		user.begin(`get {"key": "busy"}`).want(fmt.Sprintf(`"%d"`, 2*runs))
+		workers[i].stop()
+	}
+	check(t, cluster.CheckLogs(c.All()))
+}
+
+// The two releases' SDKs say the same when they connect. Reads come first here, for longer than an SDK takes to open direct links.
+func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Partitions: 3, Secure: true})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const refused = `error {"code": "invalid", "unknown": false, "message": "~this SDK is too old"}`
+		place := with(with(newPlace(c), "ca", c.Credentials.CA), "token", c.Credentials.Token)
+		for release, want := range map[process.Release]string{process.Format1: refused, process.Format5: "1"} {
+			user := client{startReleasedSubject(t, release, sdk), t, place}
+			user.begin(`get {"key": "0"}`).value()
+			for i, began := 0, time.Now(); time.Since(began) < time.Second; i++ {
+				user.begin(`get {"key": "%d"}`, i).value()
+			}
+			for i := range 10 {
+				user.begin(`add {"key": "%d", "by": 1}`, i).want(want)
+			}
+		}
+		user := client{startSubject(t, sdk), t, place}
+		user.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).value()
+		client{startReleasedSubject(t, process.Format1, sdk), t, place}.begin("work").want(refused)
+		user.begin(`history {"run": "r"}`).want(`[]`)
+	})
+}
+
+func TestWhatTheClusterCannotTakeYetBlocksARunAndDoesNotFailIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	isStep := func(cmd *api.Command) bool { return cmd.Step != nil && cmd.Step.Failure == nil }
+	isEnd := func(cmd *api.Command) bool {
+		return len(cmd.Effects) == 1 && cmd.Effects[0].GetFinish().GetResult() != nil
+	}
+	unknown := &api.Error{Code: api.Code_CODE_INVALID, Message: api.UnknownToNode}
+	needs := func(f uint32) *api.Error { return &api.Error{Code: api.Code_CODE_INVALID, NeedsFormat: f} }
+	eachSDK(t, func(t *testing.T, sdk string) {
+		s := startSubject(t, sdk)
+		var cases all
+		defer cases.Wait()
+		for name, test := range map[string]struct {
+			refuses func(*api.Command) bool
+			with    *api.Error
+			blocks  bool
+		}{
+			"a step on an older node":               {isStep, unknown, true},
+			"an end before the raise":               {isEnd, needs(format.Newest + 1), true},
+			"a leader that hears of the raise late": {isStep, needs(format.Newest), false},
+		} {
+			cases.run(t, name, func(t *testing.T) {
+				var refusals atomic.Int64
+				p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
+				p.answer.Store(new(func(cmd *api.Command, _ *api.Query) *api.Reply {
+					if !test.refuses(cmd) {
+						return nil
+					}
+					refusals.Add(1)
+					return &api.Reply{Error: test.with}
+				}))
+				user := client{s, t, with(newPlace(c), "addr", p.addr)}
+				worker := user.begin("work")
+				user.begin(`start {"run": "r", "steps": [{"op": "add", "name": "a", "key": "n", "by": 1}]}`).value()
+				if test.blocks {
+					awaitBlocked(user, "r", "mismatch")
+				} else {
+					eventually(t, "the step to be sent again", func() bool { return refusals.Load() > 2 })
+					user.begin(`describe {"run": "r"}`).want(`{"status": "running", "is": ""}`)
+				}
+				p.answer.Store(nil)
+				user.begin(`result {"run": "r"}`).want(`"1"`)
+				worker.stop()
+			})
+		}
+	})
+}
