@@ -92,7 +92,7 @@ These come from reading the last fixes. Each has been judged by reading only, an
 | lead | the suspicion | verdict |
 |---|---|---|
 | 83 | A group that is sent back after a recovery from a deposed leader passes over records that retention has removed there (W5). | True, but only of the deposed leader's own records, which nobody was told had been saved. Those from after the recovery are never passed over. |
-| 84 | A forged call may also move leads to a node that the others refuse for a wrong authority or a revoked key (VX1). A follower that has lost the old authority may take the lead while the third node is down, and a node that takes no connections gets the lead if it asks. | Not tried. Each needs a broken certificate first, and costs availability only. |
+| 84 | A forged call may also move leads to a node that the others refuse for a wrong authority or a revoked key (VX1). A follower that has lost the old authority may take the lead while the third node is down, and a node that takes no connections gets the lead if it asks. | The forged call was real, and is fixed with PY5. The other two were not tried. Each needs a broken certificate first, and costs availability only. |
 | 85 | After a power cut in a split, a vouch for one node at a time can leave the new half waiting (PP1). | Seen once. The status then names `vouch --all`, which ends the wait. |
 | 86 | `recover --force` looks for leaders for 30 s, which is also how long an heir may wait for a replica that hangs. | True. It then exits with 3 and says that the recovery goes on, which is so. |
 | 87 | Go's `Consume` does not extend a lease while a payload codec runs, so a codec that is slower than the lease uses up a job's attempts. | Not tried. The job would be a dead letter, and not lost. |

@@ -122,7 +122,6 @@ const finishTime = 500 * time.Millisecond
 func Start(cfg Config) (*Node, error) {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listener.Addr().String())
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
-	cfg.ClientBytes = cmp.Or(cfg.ClientBytes, int64(cfg.Memory.Scale(defaultClientBytes)))
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}

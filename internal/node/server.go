@@ -26,12 +26,12 @@ const (
 	// idleTime is for HTTP/1. An idle HTTP/2 connection stays until the lobby needs its room.
 	idleTime    = 2 * time.Minute
 	headerBytes = 64 << 10
-	// defaultClientBytes is for all clients' connections and buffers together: see package lobby.
+	// defaultClientBytes is for all clients' connections and buffers together, at resources.StandardMemory: see package lobby.
 	defaultClientBytes = 384 << 20
 )
 
 func (n *Node) newLobby() *lobby.Lobby {
-	return lobby.New(n.ctx, cmp.Or(n.cfg.ClientBytes, defaultClientBytes), func(guests int) {
+	return lobby.New(n.ctx, cmp.Or(n.cfg.ClientBytes, int64(n.cfg.Memory.Scale(defaultClientBytes))), func(guests int) {
 		n.logger.Warn("clients held too much memory, so the idlest and slowest connections were closed", "connections", guests)
 	})
 }

@@ -35,9 +35,7 @@ type Message struct {
 	Clock    *Clock                 `protobuf:"bytes,7,opt,name=clock,proto3" json:"clock,omitempty"`
 	Digest   *Digest                `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Goes with any part, if the sender's log has an entry from after a vouch.
-	Lineage *Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// The first message each way on a link: what the sender's node shows in a call without a certificate. No replica sees it.
-	CallSecret    string `protobuf:"bytes,20,opt,name=call_secret,json=callSecret,proto3" json:"call_secret,omitempty"`
+	Lineage       *Lineage `protobuf:"bytes,9,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,13 +131,6 @@ func (x *Message) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
-}
-
-func (x *Message) GetCallSecret() string {
-	if x != nil {
-		return x.CallSecret
-	}
-	return ""
 }
 
 // Lineage tells which vouches a log descends from.
@@ -1935,7 +1926,7 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x0fkeelson.replica\"\xdb\x03\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x0fkeelson.replica\"\xba\x03\n" +
 	"\aMessage\x12)\n" +
 	"\x04raft\x18\x01 \x01(\v2\x15.keelson.replica.RaftR\x04raft\x126\n" +
 	"\troll_call\x18\x02 \x01(\v2\x19.keelson.replica.RollCallR\brollCall\x12/\n" +
@@ -1945,9 +1936,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05chunk\x18\x06 \x01(\v2\x16.keelson.replica.ChunkR\x05chunk\x12,\n" +
 	"\x05clock\x18\a \x01(\v2\x16.keelson.replica.ClockR\x05clock\x12/\n" +
 	"\x06digest\x18\b \x01(\v2\x17.keelson.replica.DigestR\x06digest\x122\n" +
-	"\alineage\x18\t \x01(\v2\x18.keelson.replica.LineageR\alineage\x12\x1f\n" +
-	"\vcall_secret\x18\x14 \x01(\tR\n" +
-	"callSecret\"v\n" +
+	"\alineage\x18\t \x01(\v2\x18.keelson.replica.LineageR\alineage\"v\n" +
 	"\aLineage\x121\n" +
 	"\x06starts\x18\x01 \x03(\v2\x19.keelson.replica.PositionR\x06starts\x12 \n" +
 	"\vuncommitted\x18\x02 \x01(\rR\vuncommitted\x12\x16\n" +
