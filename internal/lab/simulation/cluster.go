@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/replica"
 )
@@ -25,6 +26,8 @@ const (
 type shape struct {
 	// What the cluster is founded with.
 	nodes, partitions, replicas int
+	// lastRelease has it founded in that one's format.
+	lastRelease bool
 	// sizes are the numbers of replicas that a partition may be given.
 	sizes []int
 	// changeable is the chance that a fault comes just after a change of the cluster.
@@ -107,6 +110,9 @@ func newCluster(w *virtual.World, s shape, log io.Writer) *cluster {
 	var err *api.Error
 	c.layout, err = directory.Plan(init)
 	c.require(err == nil, protocol, "plan the cluster: %v", err)
+	if s.lastRelease {
+		c.layout.Format = format.Oldest
+	}
 	// The audit reads every key's changes from the first on, and a backlog behind a limit can outlast the default window.
 	// This one is still shorter than a wrong clock's error, so changes that are dropped early would show.
 	c.layout.Settings.WatchWindowMs = (50 * time.Minute).Milliseconds()

@@ -22,13 +22,20 @@ type Result struct {
 // down to each request. Raft draws on crypto/rand, which the caller must have seeded.
 func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 	w := newWorld(seed)
-	c := newCluster(w, drawShape(w), log)
+	s := drawShape(w)
+	s.lastRelease = seed >= firstRaisingSeed
+	c := newCluster(w, s, log)
 	c.verbose = verbose
 	err := c.play(func() {
 		c.runWhile(c.unwell)
 		c.asAuditor((*task).setLimits)
 		c.startLoad()
-		newNemesis(c).strikeMany()
+		n := newNemesis(c)
+		if s.lastRelease {
+			n.planRaise()
+		}
+		n.strikeMany()
+		c.runWhile(c.unraised)
 		c.windDown()
 		c.audit()
 	})
