@@ -88,7 +88,7 @@ func request(op *record.Op) (method string, body object) {
 		return "Streams/Append", object{"stream": op.Name, "records": records}
 	case record.Read:
 		if body = (object{"stream": op.Name, "offset": op.Number}); op.Key != "" {
-			body["epoch"] = op.Key
+			body["epoch"], body["provenance"] = op.Key, op.Value
 		}
 		return "Streams/Read", body
 	case record.Push:

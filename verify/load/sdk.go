@@ -109,7 +109,7 @@ func (d sdkDoor) scan(ctx context.Context, op *record.Op) error {
 func (d sdkDoor) read(ctx context.Context, op *record.Op) error {
 	options := keelson.ReadOptions{Offset: new(uint64(op.Number))}
 	if epoch, err := strconv.ParseUint(op.Key, 10, 64); err == nil {
-		options.Epoch = &epoch
+		options.Epoch, options.Provenance = &epoch, op.Value
 	}
 	for r, err := range streams.Read(ctx, d.Client, op.Name, options) {
 		if err != nil {

@@ -25,7 +25,7 @@ const (
 	Watch      Kind = "watch"      // → Items, the changes after those of the client's last Watch
 	Balance    Kind = "balance"    // one transaction on the bank Name → Items: its two accounts and its log's end
 	Append     Kind = "append"     // stream Name, Items → first offset Number
-	Read       Kind = "read"       // stream Name, offset Number, and perhaps its epoch Key → Items
+	Read       Kind = "read"       // stream Name, offset Number, and perhaps its epoch Key and provenance Value → Items
 	Handle     Kind = "handle"     // a consumer group's member was given offset Number of the stream Name, with Value
 	FirstKept  Kind = "first-kept" // stream Name → Number
 	Push       Kind = "push"       // queue Name, Value, order or fairness key Key, delay Span
