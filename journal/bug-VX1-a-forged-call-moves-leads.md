@@ -8,7 +8,7 @@ Found by a tester of the last fix for [CC2](bug-CC2-a-leader-that-takes-no-conne
 
 **Fix.** A node whose own certificate has expired ignores those calls. The same run then had no change of leader, and no failed put.
 
-**Test.** `TestANodeWhoseCertificateHasExpiredBelievesNoCall`.
+**Test.** The fix for [PY5](bug-PY5-a-forged-call-after-a-wrong-authority.md) has since replaced this rule, and its test.
 
 **Cost.** None.
 
