@@ -1,4 +1,4 @@
-.PHONY: build chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format test test-short race open-bugs stress test-programs lint vuln generate typescript help
+.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format test test-short race open-bugs stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -13,6 +13,10 @@ C_COMPILER = gcc:gcc gencat:libc6-dev
 
 build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode
+
+release: ## Write the packages of the checked-out commit to release/: programs for Linux and macOS, the SDKs, and checksums
+	rm -rf release
+	go run ./tools/release release
 
 demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit every answer
 	go build -o bin/ ./cmd/keelson ./cmd/tidewell
