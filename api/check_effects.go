@@ -152,8 +152,8 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		k.name("run id", kind.Control.RunId)
 		k.text("reason", kind.Control.Reason)
 		k.uid(kind.Control.Uid)
-		k.require(kind.Control.Action >= Control_ACTION_CANCEL && kind.Control.Action <= Control_ACTION_RESUME,
-			"the action must be cancel, terminate, pause or resume")
+		k.require(kind.Control.Action >= Control_ACTION_CANCEL && kind.Control.Action <= Control_ACTION_STOP_WAITING,
+			"the action must be cancel, terminate, pause, resume or stop waiting")
 	case *Effect_ReleaseRuns:
 		k.optionalName("workflow", kind.ReleaseRuns.Workflow)
 		end := uint32(0)

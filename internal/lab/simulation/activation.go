@@ -40,6 +40,7 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 		}
 		if a.ending != nil && s.kind == call {
 			t.c.noteEnding(r)
+			r.mayHaveEnded = true
 		}
 		event := a.take(t, s, &api.Place{Number: uint32(i)})
 		if event.GetFailure().GetKind() == api.Failure_KIND_CANCELED {
@@ -50,6 +51,7 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 	}
 	if !a.left {
 		t.c.noteEnding(r)
+		r.mayHaveEnded = r.mayHaveEnded || finish.GetContinueAsNew() == nil
 	}
 	a.leave(t, &api.Effect{Kind: &api.Effect_Finish{Finish: finish}})
 }

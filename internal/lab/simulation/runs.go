@@ -33,6 +33,12 @@ type run struct {
 	restless float64
 	// queue is empty unless it is started from one.
 	queue, key string
+	// sent is for a child whose start has been attempted. It is detached if its plan wants that, and the format then allowed it.
+	sent, wantsToDetach, detached bool
+	// inScope is for any other child, if every copy of its start was sent in a format that has scopes.
+	inScope bool
+	// mayHaveEnded is set before a worker sends anything that finishes the run.
+	mayHaveEnded bool
 
 	// planned is a time before which nobody can have asked for its start.
 	planned time.Duration
@@ -40,7 +46,8 @@ type run struct {
 	started      bool
 	incarnations map[string]string // by input
 	// epoch is the highest that a worker has been given.
-	epoch                uint64
+	epoch uint64
+	// These are set once that may have reached the run.
 	canceled, terminated bool
 	// livedUntil is a time before which it cannot have ended.
 	livedUntil time.Duration
@@ -123,6 +130,7 @@ func (c *cluster) planRun(depth int) *run {
 			r.steps = append(r.steps, &step{kind: awaitSignal, delay: time.Millisecond + c.upTo(3*time.Second).Truncate(time.Millisecond)})
 		case n == 4 && depth < 2:
 			child := c.planRun(depth + 1)
+			child.wantsToDetach = len(child.steps)%4 == 0
 			r.steps = append(r.steps, &step{kind: startChild, child: child}, reservation(), &step{kind: awaitChild, child: child})
 		case n == 5:
 			r.steps = append(r.steps, &step{kind: inParallel, arms: []*step{reservation(), reservation()}})
@@ -192,11 +200,15 @@ func (t *task) meddle(r *run) {
 	t.sleep(t.c.upTo(time.Second))
 	switch t.c.Rand.IntN(4) {
 	case 0:
-		r.canceled = true
+		for _, reached := range r.tree() {
+			reached.canceled = true
+		}
 		t.control(r, api.Control_ACTION_CANCEL)
 	case 1:
-		r.terminated = true
-		t.c.noteEnding(r)
+		for _, reached := range r.tree() {
+			reached.terminated = true
+			t.c.noteEnding(reached)
+		}
 		t.control(r, api.Control_ACTION_TERMINATE)
 	default:
 		t.control(r, api.Control_ACTION_PAUSE)
@@ -208,6 +220,17 @@ func (t *task) meddle(r *run) {
 func (t *task) control(r *run, action api.Control_Action) {
 	control := &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: r.id, Action: action}}}
 	t.do(command(control), api.Code_CODE_NOT_FOUND, api.Code_CODE_WRONG_STATUS)
+}
+
+// tree lists the run, and those below it that its cancel or its termination may reach.
+func (r *run) tree() []*run {
+	all := []*run{r}
+	for _, s := range r.steps {
+		if s.kind == startChild && !s.child.detached {
+			all = append(all, s.child.tree()...)
+		}
+	}
+	return all
 }
 
 // everyStep lists the steps in the order that names them.
@@ -242,6 +265,9 @@ func (t *task) sawEvent(r *run, event *api.Event) {
 	}
 	s.event, s.seenAt = event, c.Now()
 	c.counts["steps"]++
+	if s == r.undo {
+		c.checkChildrenEnded(r)
+	}
 	switch {
 	case event.Failure.GetKind() == api.Failure_KIND_TIMEOUT:
 		c.require(c.Now() >= s.began+s.delay, timers, "%s's timer of %v fired after %v", r.id, s.delay, c.Now()-s.began)
@@ -253,6 +279,16 @@ func (t *task) sawEvent(r *run, event *api.Event) {
 	case s.kind == reserve:
 		// The run cannot wait for this, since the worker may be killed first.
 		t.spawn(func(t *task) { t.checkVisible(r, s) })
+	}
+}
+
+// checkChildrenEnded is for a run whose compensation has been recorded.
+func (c *cluster) checkChildrenEnded(r *run) {
+	for _, s := range r.steps {
+		if s.kind == startChild && s.child.started && s.child.inScope {
+			c.counts["children that a compensation has waited for"]++
+			c.require(s.child.mayHaveEnded || s.child.terminated, stepsOnce, "%s has compensated while its child %s was still going", r.id, s.child.id)
+		}
 	}
 }
 

@@ -134,10 +134,13 @@ func (c *cluster) auditEnd(r *run, info *api.RunInfo, recorded int) {
 	case api.RunStatus_RUN_STATUS_COMPLETED:
 		right = string(info.Result) == r.id && recorded == len(r.everyStep())-1
 	case api.RunStatus_RUN_STATUS_CANCELED:
-		right = (r.canceled || info.ParentRunId != "") && r.undo.event != nil
+		right = (r.canceled || info.ParentRunId != "") && !r.detached && r.undo.event != nil
 	case api.RunStatus_RUN_STATUS_TERMINATED:
-		right = r.terminated
+		right = r.terminated && !r.detached
 	}
 	c.require(right, stepsOnce, "%s should not have ended as %v", r.id, info)
 	c.counts["runs"]++
+	if info.ParentRunId != "" && info.Status == api.RunStatus_RUN_STATUS_TERMINATED {
+		c.counts["children terminated with their parents"]++
+	}
 }

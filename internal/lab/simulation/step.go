@@ -63,7 +63,7 @@ func (s *liveStep) attempt() *api.Command {
 	case awaitSignal:
 		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{Signal: "go", ForMs: new(s.delay.Milliseconds())}
 	case startChild:
-		step.Kind, step.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{s.child.start()}
+		step.Kind, step.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{s.childStart()}
 	case awaitChild:
 		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ChildRunId: s.child.id, ChildUid: s.child.uid}
 	case inParallel:
@@ -71,6 +71,21 @@ func (s *liveStep) attempt() *api.Command {
 	}
 	step.Yield = (step.Wait != nil || step.Retry != nil) && s.place.Branch == "" && c.Chance(0.5)
 	return cmd
+}
+
+// childStart settles at the first attempt how the child is tied to its parent, since that depends on the format.
+func (s *liveStep) childStart() *api.Effect {
+	const firstFormatWithScopes = 6
+	child := s.child
+	if !child.sent {
+		home := s.c.leader(s.c.layout.Owner(api.NameSlot(namespace, s.run.id)).Id)
+		hasScopes := home != nil && home.partition.Format() >= firstFormatWithScopes
+		child.sent, child.detached = true, hasScopes && child.wantsToDetach
+		child.inScope = hasScopes && !child.detached
+	}
+	start := child.start()
+	start.GetStart().Detached = child.detached
+	return start
 }
 
 // execute notes that the step's own code begins.

@@ -26,19 +26,27 @@ func sendNotice(tx *state.Tx, messages ...*pb.Message) {
 	for ; len(messages) > 0; messages = messages[1:] {
 		message := messages[0]
 		notice := message.GetNotice()
-		to := notice.RunId
-		if notice.GetEnded() != nil || notice.GetSearch() != nil || notice.GetRollCall() {
-			to = notice.Follower.RunId
-		}
 		if notice.GetStart() != nil {
 			message.Trace, message.SentMs = tx.Trace, tx.Now
 		}
-		if slot := api.NameSlot(tx.Namespace, to); relay.Direct(tx, slot) {
+		// A step can replace its own run's parent, and must be recorded before the termination comes back to that run.
+		terminates := notice.GetOrder().GetKind() == api.Failure_KIND_TERMINATED
+		if slot := noticeSlot(tx.Namespace, notice); !terminates && relay.Direct(tx, slot) {
 			messages = append(messages, takeNotice(tx, notice, message.Origin)...)
 		} else {
 			post(tx, slot, message)
 		}
 	}
+}
+
+func noticeSlot(namespace string, notice *pb.Notice) uint32 {
+	switch notice.Kind.(type) {
+	case *pb.Notice_Left, *pb.Notice_MoreOrders:
+		return notice.Membership.Slot
+	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall:
+		return api.NameSlot(namespace, notice.Follower.RunId)
+	}
+	return api.NameSlot(namespace, notice.RunId)
 }
 
 func noticeMessage(notice *pb.Notice, origin []byte) *pb.Message {
@@ -50,7 +58,7 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: ended}, nil)
 }
 
-// takeNotice returns the notices that a cancel or a search for a cycle leads to, for its caller to send.
+// takeNotice returns the notices that go on through a tree of runs, for its caller to send.
 func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.Message) {
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
@@ -73,6 +81,12 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 			further, r.outbox = r.outbox, nil
 			r.save()
 		}
+	case *pb.Notice_Order:
+		further = takeOrder(tx, notice, kind.Order)
+	case *pb.Notice_MoreOrders:
+		further = loadScope(tx, notice.Membership.Slot, notice.Membership.Scope).orders(kind.MoreOrders)
+	case *pb.Notice_Left:
+		further = takeLeft(tx, notice.Membership)
 	case *pb.Notice_Ended:
 		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower, kind.Ended)
 	case *pb.Notice_Search:
@@ -89,9 +103,10 @@ func (r *run) parent() *pb.Follower {
 }
 
 // obeys tells whether a cancel comes from the run's parent, or from a fork that has taken over the step which started it.
+// It is only for a child that was started before format 6, and so is in no scope.
 func (r *run) obeys(cancel *pb.Notice) bool {
 	parent, sender := r.parent(), cancel.Follower
-	if parent == nil {
+	if parent == nil || r.Membership != nil || r.Detached {
 		return false
 	}
 	isParent := func(incarnation []byte) bool { return bytes.Equal(incarnation, parent.Incarnation) }
@@ -309,8 +324,12 @@ func (r *run) unfollowMessage(id string, child *pb.Child) *pb.Message {
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Unfollow{Unfollow: true}}, nil)
 }
 
-func (r *run) startChild(start *api.Start, origin []byte) {
-	r.follow(r.childStart(start), uidFor(origin, start.RunId), origin)
+func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
+	notice, uid := r.childStart(start), uidFor(origin, start.RunId)
+	if !start.Detached {
+		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating})
+	}
+	r.follow(notice, uid, origin)
 }
 
 // takeOverChildren is for a fork, and the children whose starts it has copied. It takes the ends that its source has, and follows
@@ -381,6 +400,9 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	if awaits && r.Heir != "" || !awaits && replaced {
 		if heir := r.heirOf(follower.Incarnation); heir != nil {
 			if awaited := heir.child(id, uid); awaited != nil && awaited.End == nil {
+				if awaits { // As in takeOverChildren, the row goes with the end.
+					r.tx.Delete(r.childKey(id, uid))
+				}
 				r, child, awaits = heir, awaited, true
 			}
 		}
@@ -404,7 +426,7 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	r.save()
 }
 
-// passCancel cancels a child that was being waited for.
+// passCancel cancels a child that was being waited for, if that obeys.
 func (r *run) passCancel(id, uid string) {
 	if id == "" {
 		return

@@ -90,7 +90,7 @@ func TestAForkCanAwaitItsSourcesChildButAStrangerCannotCancelIt(t *testing.T) {
 		parent.step("0", child(id))
 		c.settle()
 		kid := cw.take()
-		c.control(parent.id(), terminate)
+		c.control(parent.id(), pause)
 		// A fork from before the child's start has not taken it over.
 		canceled, patient := in(home, "canceled"), in(home, "patient")
 		c.do(&api.Fork{RunId: parent.id(), NewRunId: canceled})
@@ -107,7 +107,7 @@ func TestAForkCanAwaitItsSourcesChildButAStrangerCannotCancelIt(t *testing.T) {
 	})
 }
 
-func TestCancelReachesTheChildrenThatAreWaitedFor(t *testing.T) {
+func TestCancelReachesChildrenWhetherOrNotTheyAreWaitedFor(t *testing.T) {
 	family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
 		before, after, never := id+"1", id+"2", id+"3"
 		for i, id := range []string{before, after, never} {
@@ -118,7 +118,7 @@ func TestCancelReachesTheChildrenThatAreWaitedFor(t *testing.T) {
 		parent.step("4", awaitChild(after))
 		c.settle()
 		for _, id := range []string{before, after, never} {
-			want(c.t, "cancel requested of "+id, c.describe(id).CancelRequested, id != never)
+			want(c.t, "cancel requested of "+id, c.describe(id).CancelRequested, true)
 		}
 	})
 }
@@ -131,7 +131,7 @@ func TestOnlyParentsThatStillWaitCountTowardTheLimit(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			family(t, func(c *cluster, w *worker, first *held, cw *worker, id string) {
-				first.step("0", sharedChild(id))
+				first.step("0", detached(sharedChild(id)))
 				c.settle()
 				kid := cw.take()
 				leave(w, first)

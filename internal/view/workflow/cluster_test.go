@@ -16,6 +16,7 @@ import (
 	"keelson.dev/keelson/internal/view"
 	"keelson.dev/keelson/internal/view/state"
 	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/view5"
 )
 
 const (
@@ -48,6 +49,8 @@ type partition struct {
 	store    *store.Store
 	machine  *view.Machine
 	requests uint64
+	// older, if set, applies entries in the machine's place.
+	older *view5.Machine
 	// skippedTerms puts its term ahead of the others'.
 	skippedTerms uint64
 	// Sees each entry and what it gave.
@@ -112,7 +115,7 @@ func (c *cluster) apply(p int, entry *viewpb.Entry) *view.Applied {
 	}
 	data := api.Encode(entry)
 	began := time.Now()
-	applied, err := part.machine.Apply(c.at, c.term+part.skippedTerms, data)
+	applied, err := part.apply(c.at, c.term+part.skippedTerms, data)
 	c.longest = max(c.longest, time.Since(began))
 	if err != nil {
 		c.t.Fatal(err)
@@ -123,6 +126,23 @@ func (c *cluster) apply(p int, entry *viewpb.Entry) *view.Applied {
 	}
 	c.woken = append(c.woken, applied.Woken...)
 	return applied
+}
+
+func (p *partition) apply(at state.Time, term uint64, entry []byte) (*view.Applied, error) {
+	if p.older == nil {
+		return p.machine.Apply(at, term, entry)
+	}
+	defer func() { p.machine = view.New(p.store) }()
+	return p.older.Apply(at, term, entry)
+}
+
+// beforeTheRaise tells a part of a story in format 5.
+func (c *cluster) beforeTheRaise(tell func()) {
+	for _, part := range c.partitions {
+		part.older = view5.New(part.store)
+		defer func() { part.older = nil }()
+	}
+	tell()
 }
 
 // prepare does for a command what the driver and the leader do before it is logged.

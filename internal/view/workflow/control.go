@@ -9,7 +9,7 @@ import (
 	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
-// Control cancels, terminates, pauses or resumes a run. Asking twice is the same as asking once.
+// Control cancels, terminates, pauses or resumes a run, or ends its wait for its children. Asking twice is the same as asking once.
 func Control(tx *state.Tx, c *api.Control) *api.Error {
 	r, err := loadByUID(tx, c.RunId, c.Uid)
 	if err != nil {
@@ -31,6 +31,10 @@ func Control(tx *state.Tx, c *api.Control) *api.Error {
 		r.pause(failure(api.Failure_KIND_APPLICATION, cmp.Or(c.Reason, "paused")))
 	case api.Control_ACTION_RESUME:
 		r.resume()
+	case api.Control_ACTION_STOP_WAITING:
+		if err := r.stopWaiting(); err != nil {
+			return err
+		}
 	}
 	r.save()
 	return nil
@@ -41,6 +45,7 @@ func (r *run) terminate(why string, copied int) {
 	r.setAsideUnusedSignals(copied)
 	r.Unsettled = r.mayHaveUnrecordedCall() // The end forgets the holder and the open steps.
 	r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_TERMINATED, Failure: failure(api.Failure_KIND_TERMINATED, why)})
+	r.stopChildren(api.Failure_KIND_TERMINATED, "its parent was terminated")
 	if r.hasRemoteStep() {
 		r.ProbeAtMs = r.tx.After(probeAfterMs)
 	}
@@ -83,6 +88,7 @@ func (r *run) cancel(why *api.Failure) {
 	r.resume()
 	r.fireTimers()
 	r.Cancel, r.WakeAtMs = why, 0
+	r.stopChildren(api.Failure_KIND_CANCELED, why.Message)
 	for _, o := range slices.Clone(r.Open) {
 		// An attempt that may be under way must still be able to record what it did.
 		if !o.Compensating && !o.Step.Remote && pending(o) {

@@ -32,6 +32,7 @@ const signalsNamed = 8
 // describe is info, and what cannot be read in the middle of a list.
 func (r *run) describe() *api.RunInfo {
 	info := r.info(liveWorkers(r.tx))
+	info.UnfinishedChildIds = r.unfinishedChildIDs()
 	for _, m := range r.mailboxes() {
 		if room := signalsNamed - len(info.UnreadSignals); m != nil && room > 0 {
 			for _, key := range keysIn(r.tx, r.tx.Key(signals).Uint(m.Number), room) {
@@ -51,6 +52,9 @@ func (r *run) info(w workers) *api.RunInfo {
 		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Paused && r.mayHaveUnrecordedCall(), LostLeases: r.Losses.GetLeases(),
 		Uid: r.uid(), PreviousUid: r.PreviousUid, UndeliveredSignals: r.UndeliveredSignals, RepeatedStarts: r.RepeatedStarts,
+	}
+	if s := r.scope(); s != nil {
+		info.UnfinishedChildren, info.AwaitsChildren = s.Members, r.AwaitsChildren
 	}
 	if info.Failure == nil && r.Losses.GetCrashes() > 0 {
 		info.Failure = r.crashFailure("it is tried again with fewer other runs beside it")

@@ -116,10 +116,7 @@ func usesKeys(cmd *api.Command) bool {
 	if cmd.Step.Kind == api.StepKind_STEP_KIND_CALL {
 		return onlyOpens(cmd.Step)
 	}
-	startsRun := func(e *api.Effect) bool {
-		return e.GetStart() != nil || e.GetSignal().GetStart() != nil || e.GetPush().GetRunId() != ""
-	}
-	return slices.ContainsFunc(cmd.Effects, startsRun) || slices.ContainsFunc(cmd.Step.Sent, startsRun)
+	return startsRun(cmd.Effects) || startsRun(cmd.Step.Sent)
 }
 
 // childStart is the notice that starts a child. The lost history may have started it too.

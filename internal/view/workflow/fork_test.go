@@ -72,7 +72,11 @@ func TestAForkGetsTheEndOfAChildThatIsLongGone(t *testing.T) {
 					if shared {
 						c.do(&api.Start{RunId: id, Workflow: flow})
 					}
-					parent.step("0", sharedChild(id))
+					start := sharedChild(id)
+					if strings.HasPrefix(order, "terminate") {
+						start = detached(start)
+					}
+					parent.step("0", start)
 					c.settle()
 					run := parent.id()
 					kid := cw.take()

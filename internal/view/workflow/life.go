@@ -13,7 +13,7 @@ func (r *run) start(s *api.Start, origin []byte) {
 	r.FairnessKey = s.FairnessKey
 	r.Incarnation, r.InputDigest = hash(origin, r.id), s.InputDigest
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
-	r.Wanted, r.Trace = true, r.tx.Trace
+	r.Wanted, r.Trace, r.NamedOrigins = true, r.tx.Trace, true
 	r.endDoubt()
 	r.tx.Tally.Started++
 	r.extendTape(r.Input, s.Input)
@@ -88,7 +88,7 @@ func (r *run) finish(f *api.Finish) {
 func (r *run) end(ending *pb.Ending) {
 	r.release(false)
 	r.Ending, r.Losses = ending, nil
-	r.Paused, r.WakeAtMs = false, 0
+	r.Paused, r.AwaitsChildren, r.WakeAtMs = false, false, 0
 	r.unblock()
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
 	if r.endDecided() && r.Successor == nil { // Otherwise the mailbox is the successor's.
@@ -110,6 +110,9 @@ func (r *run) conclude() {
 		r.continueAsNew()
 		return
 	}
+	if status := r.Ending.Status; status == api.RunStatus_RUN_STATUS_FAILED || status == api.RunStatus_RUN_STATUS_CANCELED {
+		r.cancelChildrenOfFailure()
+	}
 	r.leaveChildren()
 	r.Wanted, r.ProbeAtMs = false, 0
 	r.EndedAtMs = r.tx.Now
@@ -117,6 +120,7 @@ func (r *run) conclude() {
 	r.tx.Tally.Ended[r.Ending.Status]++
 	r.giveUpOnFirstSignal()
 	r.tellFollowers()
+	r.leaveParent()
 	r.tx.Wake(endTopic(r.tx, r.id))
 	r.beginNext()
 }

@@ -1,6 +1,9 @@
 package workflow_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
@@ -37,6 +40,96 @@ func TestRunsThatOneCommandStartsUnderOneIDHaveTheirOwnIncarnations(t *testing.T
 				c.pass(2*retention + 1)
 			}
 			want(t, "different incarnations", len(seen), 3)
+		})
+	}
+}
+
+// waysToStart each do one step that starts a run with the id.
+var waysToStart = map[string]func(h *held, at, id string){
+	"a child":      func(h *held, at, id string) { h.step(at, child(id)) },
+	"a start":      func(h *held, at, id string) { h.step(at, commit("pay", startOf(id))) },
+	"a sent start": func(h *held, at, id string) { h.step(at, sending(commit("pay"), startOf(id))) },
+	"a push":       func(h *held, at, id string) { h.step(at, commit("pay", &api.Push{Queue: jobs, RunId: id})) },
+	"a sent push": func(h *held, at, id string) {
+		h.step(at, sending(commit("pay", add(in(third, "n"))), &api.Push{Queue: jobs, RunId: id}))
+	},
+	"a signal": func(h *held, at, id string) {
+		h.step(at, commit("pay", &api.Signal{RunId: id, Name: "s", Start: startOf(id)}))
+	},
+	"a sent signal": func(h *held, at, id string) {
+		h.step(at, sending(commit("pay"), &api.Signal{RunId: id, Name: "s", Start: startOf(id)}))
+	},
+	"a visit's start": func(h *held, at, id string) {
+		h.step(at, openAt(owner(api.NameSlot(namespace, id))))
+		h.c.settle()
+		h.step(at, atSite(commit("swap", startOf(id))))
+	},
+}
+
+// startedAt plays a history in which a run starts one id at each of some places, and has commits of the same name at the others.
+// Each started run is removed before the next, so that only its origin can tell it from that one. It gives their incarnations.
+func (c *cluster) startedAt(start func(h *held, at, id string), id string, places ...string) (incarnations []string) {
+	for _, at := range places {
+		h := c.takeAt(in(home, "b1"))
+		if other, is := strings.CutPrefix(at, "other "); is {
+			h.step(other, commit("pay", add(in(home, "notes"))))
+		} else {
+			start(h, at, id)
+			c.settle()
+			started := c.takeAt(id)
+			started.finish("")
+			incarnations = append(incarnations, fmt.Sprintf("%x", started.Incarnation))
+		}
+		c.settle()
+		c.pass(retention + 1)
+	}
+	return incarnations
+}
+
+func TestARunHasTheSameKeysHoweverManyStepsCameBeforeItsStart(t *testing.T) {
+	for name, start := range waysToStart {
+		for _, p := range []int{home, site} {
+			t.Run(fmt.Sprint(name, " in partition ", p), func(t *testing.T) {
+				t.Parallel()
+				history := func(places ...string) []string {
+					c := newCluster(t)
+					c.do(startOf(in(home, "b1")))
+					return c.startedAt(start, in(p, "payment"), places...)
+				}
+				lost := history("0", "1", "2.0/0", "2.1/0")
+				again := history("other 0", "1", "other 2", "3", "other 4.1/0", "4.1/1", "4.0/0")
+				again[2], again[3] = again[3], again[2]
+				want(t, "incarnations", fmt.Sprint(again), fmt.Sprint(lost))
+				want(t, "distinct ones", len(slices.Compact(slices.Sorted(slices.Values(lost)))), 4)
+			})
+		}
+	}
+}
+
+func TestAChildHasTheSameKeysWhicheverOthersWereStartedBeforeIt(t *testing.T) {
+	uidOfLast := func(names ...string) (uid string) {
+		h := newCluster(t).worker(home, longLease).begin("b1")
+		for i, name := range names {
+			uid = h.step(fmt.Sprint(i), child(in(home, name))).Event.Effects[0].Uid
+			want(t, "the recorded uid", uid, h.c.describe(in(home, name)).Uid)
+		}
+		return uid
+	}
+	want(t, "uid", uidOfLast("a", "b", "c"), uidOfLast("c"))
+}
+
+func TestARunFromFormat5GivesTheKeysThatItGaveThen(t *testing.T) {
+	for name, start := range waysToStart {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var lost []string
+			old, raised := newCluster(t), newCluster(t)
+			old.beforeTheRaise(func() {
+				old.do(startOf(in(home, "b1")))
+				lost = old.startedAt(start, in(site, "payment"), "0", "1.0/0")
+			})
+			raised.beforeTheRaise(func() { raised.do(startOf(in(home, "b1"))) })
+			want(t, "incarnations", fmt.Sprint(raised.startedAt(start, in(site, "payment"), "0", "1.0/0")), fmt.Sprint(lost))
 		})
 	}
 }

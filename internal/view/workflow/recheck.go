@@ -15,6 +15,7 @@ import (
 // to send. So after a recovery, or a vouch, every partition rechecks whatever waits for a message:
 //
 //   - A run that waits for another's end follows it again, which is always answered.
+//   - A scope gives each of its members its order again, and so hears of those that are no longer there.
 //   - A probe follows each remote step to its site and back. Messages keep their order, so if the step is
 //     still out when the probe returns, its outcome will never come.
 //
@@ -40,7 +41,7 @@ var recheckKey = state.Key{byte(Rechecks)}.Name("").In(state.WholePartition)
 
 // rechecked are the tables that lead to every run which waits for a message. One with a step out can go
 // from the first to the second, but not back.
-var rechecked = []state.Table{HeldRuns, troubled, Children}
+var rechecked = []state.Table{HeldRuns, troubled, Children, members}
 
 // NoteLostEntries notes that entries are lost.
 func NoteLostEntries(tx *state.Tx) {
@@ -101,11 +102,14 @@ func recheckDue(tx *state.Tx, at int64) (rows int) {
 	from := state.Key(recheck.From)
 	rows, recheck.From = tx.Batch(from, from[:1].End(), func(key state.Key) {
 		tx.Namespace = key.Namespace()
-		if key.Table() == Children {
+		switch key.Table() {
+		case Children:
 			parts := key.Parts()
 			id, childID, uid := parts.Name(), parts.Name(), parts.Name()
 			load(tx, id).followAgain(childID, uid)
-		} else {
+		case members:
+			orderAgain(tx, key)
+		default:
 			load(tx, indexedRunID(key)).probe(recheck.LostEntries)
 		}
 	})
@@ -257,7 +261,7 @@ func (r *run) refusalAt(place *api.Place) int {
 
 // successAt gives the event of a step that has succeeded, or nil. The origin tells the step from those of other runs with this id.
 func (r *run) successAt(place *api.Place, origin []byte) *api.Event {
-	if !bytes.Equal(r.origin(place), origin) {
+	if !bytes.HasPrefix(origin, r.Incarnation) {
 		return nil
 	}
 	if event := r.eventAt(place); event != nil && event.Failure == nil {

@@ -266,13 +266,18 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 	parent, latest := notice.Follower, r.latest()
 	if latest.isStartedAgain(parent, start) {
 		latest.Followers[0] = parent // The parent has a new ticket, by which it takes the end and sends a cancel.
+		latest.Membership = notice.Membership
 		latest.addFollower(parent)
+		if latest.ended() {
+			declineMembership(r.tx, notice)
+		}
 		return false
 	}
 	created, err := latest.judgeStart(start, parent != nil)
 	if created {
 		r.takeID(&pb.PendingStart{
 			Start: start, Origin: origin, Trace: r.tx.Trace, Parent: parent, Repetition: notice.Repetition, LossSeen: r.tx.LastLoss(),
+			Membership: notice.Membership,
 		})
 		if len(notice.Permits) > 0 || notice.OrderPlace != nil { // A job has no policies, so it has found the id free.
 			r.Permits, r.OrderPlace = notice.Permits, notice.OrderPlace
@@ -296,5 +301,6 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 		latest.RepeatedStarts++
 		latest.save()
 	}
+	declineMembership(r.tx, notice)
 	return false
 }

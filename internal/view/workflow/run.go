@@ -100,7 +100,7 @@ func (r *run) needsWorker() bool { return r.WakeAtMs == 0 && r.wantsWorker() }
 
 // wantsWorker is needsWorker but for a delay or a back-off.
 func (r *run) wantsWorker() bool {
-	return r.Wanted && r.Lease == 0 && !r.Paused && r.Ending == nil && !r.hasRemoteStep()
+	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && r.Ending == nil && !r.hasRemoteStep()
 }
 
 // failing tells whether the run is blocked, repeating a step that has failed, or suspected of crashing its workers.
@@ -152,7 +152,7 @@ func (r *run) indexState() indexState {
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 &&
-			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0
+			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartLabels.GetNumber() == 0
 	}
 	return s
 }

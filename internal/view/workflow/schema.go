@@ -26,6 +26,8 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
 	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
 	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
+	Scopes:          {Name: "scopes", Parts: "nu", Value: new(pb.Scope)},
+	members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
 	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},

@@ -34,6 +34,7 @@ func (r *run) catchUp(next *pb.PendingStart) {
 	if next.Parent != nil {
 		next.Parent.LossMark = lossMark(r.tx)
 		r.IsChild, r.Followers = true, []*pb.Follower{next.Parent}
+		r.Membership, r.Detached = next.Membership, next.Start.Detached
 	}
 	if next.Meanwhile != nil {
 		copyMeanwhile(&r.Run, next.Meanwhile)
@@ -45,7 +46,7 @@ func (r *run) catchUp(next *pb.PendingStart) {
 
 // copyMeanwhile copies all that can change in a run which has not begun.
 func copyMeanwhile(to, from *pb.Run) {
-	to.Followers = from.Followers
+	to.Followers, to.Membership = from.Followers, from.Membership
 	to.Cancel, to.Paused, to.Trouble, to.Ending = from.Cancel, from.Paused, from.Trouble, from.Ending
 	to.UndeliveredSignals, to.RepeatedStarts = from.UndeliveredSignals, from.RepeatedStarts
 }
@@ -73,6 +74,7 @@ func (r *run) dropSuccessor() (uid string) {
 	tx.Tally.Started++
 	tx.Tally.Ended[api.RunStatus_RUN_STATUS_TERMINATED]++
 	s.tellFollowers()
+	s.leaveParent()
 	r.outbox = append(r.outbox, s.outbox...)
 	tx.Wake(endTopic(tx, r.id))
 	s.keepAsPast()

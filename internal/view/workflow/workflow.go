@@ -21,6 +21,7 @@
 //   - step.go takes a step from a worker. place.go says whether it is the next, history.go records it,
 //     and tape.go stores that.
 //   - wait.go, signal.go and child.go end waits. mailbox.go keeps the signals that no wait has taken yet.
+//     scope.go stops a run's children with it, and origin.go gives the runs that it starts their keys.
 //     flows.go keeps one workflow's timers, or one step's retries, from delaying others.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
 //   - describe.go, list.go, cohort.go and census.go answer operators.
@@ -60,6 +61,8 @@ const (
 	releases                                          // workflow, or none for all
 	heirs                                             // the incarnation of a run whose children a fork has taken over
 	Vacancies                                         // job, failures; it has no rows but on the agenda
+	Scopes                                            // number
+	members                                           // scope's number, member's number
 )
 
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
