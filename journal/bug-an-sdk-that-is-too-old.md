@@ -1,0 +1,30 @@
+# An SDK that is too old, or too new, spoils runs
+
+A worker from before the first release failed a run for good on nodes of format 5. Any final refusal of a step is recorded as its outcome, and that included the refusal of a field.
+The same would have happened to a new SDK's fields on a cluster that is not raised yet.
+
+We expected the SDK of format 1 to fail in that way too, but its stories pass on nodes of format 5. It misreads instead. With 14 parallel calls of 900 kB each, it took a result that is kept apart from the history for none, and blocked its run at every replay.
+
+## Too new
+
+Such a refusal now blocks the run. A node marks it with `needs_format`. Nodes of format 5 cannot, so SDKs also go by the words with which every build refuses an unknown field.
+The other way was a table of fields and formats in each SDK, which would have to be kept equal in every language.
+
+A client may hear of a raise before the leader does. So the driver sends a command again if its own layout has the format that the refusal asks for.
+
+## Too old
+
+SDKs now state a revision of the protocol in a header, which nodes of format 5 ignore. But the SDKs of formats 1 and 5 state none, and their handshakes are the same, so nothing can refuse one of them there.
+
+| what tells them apart | verdict |
+|---|---|
+| A malformed greeting that their decoders read differently. | It would break other SDKs that follow the protocol. |
+| Format 5 waits longer in the middle of a message. | It costs most of a second for each connection. |
+| Format 5 does not follow a `TOO_OLD` back by less than an hour. | It does if its own clock is slow, and the refusal would fail a command that is in doubt. |
+| Format 5 answers a wrong time in its first greeting with a command sent at time 1. | Chosen. It is the documented behaviour, and costs one round trip. |
+
+Only the last was built. A client takes the time only from its first greeting, so the gateway must know whether it gave that one. It adds four random bytes to the prefix of sessions, which the client also takes only once.
+Until the first command it names no leaders, or the client could learn the time through a direct link, and then look old.
+
+So an old SDK is refused at its first command, which for a worker is before any run. One that connected first to a node of format 5 is not found, nor is one that goes on after the refusal until its connection breaks.
+The next release serves only SDKs that state their revision, and can delete the probe.
