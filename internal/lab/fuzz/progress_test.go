@@ -62,7 +62,7 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 			}
 			if c := w.Run(s.ChildRunId); quiet {
 				mine := func(f *pb.Follower) bool { return f.GetRunId() == r.ID && f.Ticket == child.Ticket }
-				if !(c.EndedAtMs == 0 && slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) {
+				if (c.EndedAtMs != 0 || !slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) {
 					w.fail("follower", "%s waits for %s, which will not tell it: %v", r.ID, c.ID, c.Followers)
 				}
 			}
