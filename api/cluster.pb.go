@@ -452,8 +452,9 @@ type Partition struct {
 	Readied uint64 `protobuf:"varint,15,opt,name=readied,proto3" json:"readied,omitempty"`
 	// How often its group has been made anew from one survivor. A replica from before the last time takes no part.
 	Recoveries uint32 `protobuf:"varint,30,opt,name=recoveries,proto3" json:"recoveries,omitempty"`
-	// The time to which the numbers of any heir have leapt, with the last recovery and without it.
-	LeaptMs       int64 `protobuf:"varint,31,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
+	// The time to which the numbers of any heir have leapt.
+	LeaptMs int64 `protobuf:"varint,31,opt,name=leapt_ms,json=leaptMs,proto3" json:"leapt_ms,omitempty"`
+	// Not used. The manifest of a backup of format 5 may have it.
 	LeaptBeforeMs int64 `protobuf:"varint,32,opt,name=leapt_before_ms,json=leaptBeforeMs,proto3" json:"leapt_before_ms,omitempty"`
 	// What an operator has told its replicas not to apply, oldest first.
 	Refused []*EntryItem `protobuf:"bytes,40,rep,name=refused,proto3" json:"refused,omitempty"`

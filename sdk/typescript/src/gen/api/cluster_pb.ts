@@ -346,13 +346,15 @@ export type Partition = Message<"keelson.v1.Partition"> & {
   recoveries: number;
 
   /**
-   * The time to which the numbers of any heir have leapt, with the last recovery and without it.
+   * The time to which the numbers of any heir have leapt.
    *
    * @generated from field: int64 leapt_ms = 31;
    */
   leaptMs: bigint;
 
   /**
+   * Not used. The manifest of a backup of format 5 may have it.
+   *
    * @generated from field: int64 leapt_before_ms = 32;
    */
   leaptBeforeMs: bigint;
