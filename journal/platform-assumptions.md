@@ -35,7 +35,7 @@ One node had 96 partitions, 60 bookings a second and a limit of 8,000 descriptor
 | before | 2,547 | 5,144 | 7,904 | 7,746 | Replicas were closed 40 times, and the run was stopped. |
 | after | 2,216 | 2,893 | 2,902 | 2,887 | The audit passed. Its reads took the count to 3,681. |
 
-The cost of reads past the mark was not measured. The test is `TestStoresShareABoundOnOpenFiles`.
+The cost of reads past the mark was not measured. The test is `TestStoresShareABoundOnOpenFiles`. With the shared cache alone, it finds 267 files open against a bound of 60.
 
 ## Rollouts
 
