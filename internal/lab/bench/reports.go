@@ -114,6 +114,7 @@ func (c *crew) assign(ctx context.Context, conn net.Conn, orders part.Encoder, h
 		}
 		assignment.Addrs = []string{c.addrsFor(s.number)}
 	default:
+		assignment.Homes, assignment.Partitions = c.run.homes, len(c.run.source.Driver.Layout().DataPartitions())
 		for i := range part.GeneratorClients {
 			assignment.Addrs = append(assignment.Addrs, c.addrsFor(w.Workers+i))
 		}

@@ -57,6 +57,9 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	optional("disk_bytes_per_payload_byte", f.DiskBytesPerPayloadByte)
 	line("longest_gap_ms", f.LongestGap)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)
+	if f.GeneratorLate {
+		fmt.Fprintln(w, "WARNING: the generator was late, and the latencies include that. It lacked CPU, or a partition was far behind.")
+	}
 	if f.LeaseLag.Samples > 0 {
 		line("lease_lag_max_ms", f.LeaseLag.Max)
 	}
@@ -91,6 +94,9 @@ func (r *Result) Summary() string {
 		r.WakeLag.P99, r.GeneratorLag.P99, r.LongestGap, r.Healthy, r.CPU.Workers)
 	if nodes := r.CPU.Nodes; nodes != nil {
 		fmt.Fprintf(&line, " cpu_nodes=%.4f cpu_both=%.4f", *nodes, *nodes+r.CPU.Workers)
+	}
+	if r.GeneratorLate {
+		line.WriteString(" generator_late=true")
 	}
 	return line.String()
 }

@@ -4,6 +4,9 @@ package figures
 // The limits of health, in milliseconds at p99.
 const healthyReserve, healthyStep, healthyWake = 50, 25, 100
 
+// A generator is late if its lag is over lateShare of the time to reserve, and over lateMs, both at p99.
+const lateShare, lateMs = 0.2, 2
+
 // Result is the JSON file. A run that fails its audit has no Figures, Phases or Seconds.
 type Result struct {
 	Audit string `json:"audit"`
@@ -46,6 +49,8 @@ type Load struct {
 type Figures struct {
 	Bookings map[string]int `json:"bookings"`
 	Load
+	// GeneratorLate means that much of the time to reserve passed before the push was sent.
+	GeneratorLate bool `json:"generator_late"`
 	// UnobservedSteps were committed, but the worker that knew when was killed before it told. They
 	// are in no rate and no latency.
 	UnobservedSteps int `json:"unobserved_steps"`

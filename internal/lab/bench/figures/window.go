@@ -69,6 +69,7 @@ func (w *window) figures() *Figures {
 	for status := tidewell.Paid; status <= tidewell.Declined; status++ {
 		f.Bookings[status.String()] = w.ended[status]
 	}
+	f.GeneratorLate = f.GeneratorLag.P99 > max(lateMs, lateShare*f.TimeToReserve.P99)
 	thousands := float64(w.steps) / 1000
 	f.CPU.Workers, f.CPU.Harness = ratio(w.workerCPU.Seconds(), thousands), ratio(w.harnessCPU.Seconds(), thousands)
 	if w.nodeRSS > 0 {

@@ -84,7 +84,7 @@ func (g *generator) run(ctx context.Context) error {
 	}
 	background.Go(func() { g.leaseJobs(ctx) })
 	load.Go(func() { g.readStale(ctx) })
-	load.Go(func() { pace(ctx, g.start, g.Len(), g.Arrival, g.push) })
+	load.Go(func() { g.pushAll(ctx) })
 	load.Go(func() { g.signalAll(ctx) })
 	background.Go(func() {
 		load.Wait()
@@ -108,6 +108,16 @@ func OrderOf(s *workload.Schedule, start time.Time, booking int) tidewell.Order 
 		order.Trucks = append(order.Trucks, workload.TruckName(truck))
 	}
 	return order
+}
+
+// homeOf is the partition of a booking's job and run.
+func (g *generator) homeOf(booking int) uint32 {
+	b := g.Booking(booking)
+	return g.Homes[b.Trucks()[0]]
+}
+
+func (g *generator) pushAll(ctx context.Context) {
+	pace(ctx, g.start, g.Partitions, traffic{count: g.Len(), due: g.Arrival, partition: g.homeOf, send: g.push})
 }
 
 func (g *generator) push(ctx context.Context, booking int) {
@@ -143,22 +153,27 @@ func (s signal) due() time.Duration { return time.Duration(s>>32+1) * signalGrai
 func (s signal) booking() int { return int(uint32(s)) }
 
 func (g *generator) signalAll(ctx context.Context) {
-	due := func(i int) time.Duration { return g.signals[i].due() }
-	pace(ctx, g.start, len(g.signals), due, func(ctx context.Context, i int) {
-		booking := g.signals[i].booking()
-		b := g.Booking(booking)
-		run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
-		if !g.answered(ctx, IgnoreLate(tidewell.Accept(ctx, g.carriers, run, Carrier)), "the signal", booking) {
-			return
-		}
-		g.observe(timeline.Signaled, booking)
-		if b.RepeatSignal {
-			accepted, err := tidewell.Accepted.Send(ctx, g.carriers, run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true})
-			if g.answered(ctx, IgnoreLate(err), "the repeated signal", booking) && accepted {
-				g.reportWrong("booking %d accepted the same signal twice", booking)
-			}
-		}
+	pace(ctx, g.start, g.Partitions, traffic{
+		count:     len(g.signals),
+		due:       func(i int) time.Duration { return g.signals[i].due() },
+		partition: func(i int) uint32 { return g.homeOf(g.signals[i].booking()) },
+		send:      func(ctx context.Context, i int) { g.signal(ctx, g.signals[i].booking()) },
 	})
+}
+
+func (g *generator) signal(ctx context.Context, booking int) {
+	b := g.Booking(booking)
+	run := tidewell.RunID(workload.TruckName(b.Trucks()[0]), workload.BookingName(booking))
+	if !g.answered(ctx, IgnoreLate(tidewell.Accept(ctx, g.carriers, run, Carrier)), "the signal", booking) {
+		return
+	}
+	g.observe(timeline.Signaled, booking)
+	if b.RepeatSignal {
+		accepted, err := tidewell.Accepted.Send(ctx, g.carriers, run, Carrier, keelson.SignalOptions{Key: Carrier, BeforeStart: true})
+		if g.answered(ctx, IgnoreLate(err), "the repeated signal", booking) && accepted {
+			g.reportWrong("booking %d accepted the same signal twice", booking)
+		}
+	}
 }
 
 // IgnoreLate drops the error of a signal whose booking has ended. Carriers do not know when that is, and the

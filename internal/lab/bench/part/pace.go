@@ -2,7 +2,6 @@ package part
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"keelson.dev/keelson/internal/nap"
@@ -12,45 +11,25 @@ const (
 	// Requests that are due within minSleep of each other leave together.
 	minSleep = 100 * time.Microsecond
 	maxSleep = 50 * time.Millisecond
-	// maxUnanswered bounds one kind of request, each of which holds a goroutine. Past it the rest
-	// wait, which shows as generator lag, and in their latency all the same.
-	maxUnanswered = 400_000
-	// keepSenders is how many goroutines stay for the next request, with the stack that they have grown.
-	keepSenders = 4096
 )
 
-// pace calls send for each of n requests when it is due, whether or not the earlier ones have
-// returned. It returns when all have.
-func pace(ctx context.Context, start time.Time, n int, due func(i int) time.Duration, send func(ctx context.Context, i int)) {
-	var senders sync.WaitGroup
-	defer senders.Wait()
-	next, places := make(chan int), make(chan struct{}, maxUnanswered)
-	defer close(next)
-	started := 0
-	for i := range n {
-		if !sleepUntil(ctx, start.Add(due(i))) {
+// traffic is one kind of request. They are numbered in the order in which they are due.
+type traffic struct {
+	count     int
+	due       func(i int) time.Duration
+	partition func(i int) uint32
+	send      func(ctx context.Context, i int)
+}
+
+// pace sends each request when it is due, whether or not the earlier ones have returned. It returns when all have.
+func pace(ctx context.Context, start time.Time, partitions int, t traffic) {
+	pool := newSenderPool(ctx, partitions, t.send)
+	defer pool.close()
+	for i := range t.count {
+		if !sleepUntil(ctx, start.Add(t.due(i))) {
 			return
 		}
-		select {
-		case next <- i: // to a sender that is idle
-			continue
-		default:
-		}
-		places <- struct{}{}
-		stays := started < keepSenders
-		started++
-		senders.Go(func() {
-			defer func() { <-places }()
-			// Requests that wait on one context all take its lock.
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			send(ctx, i)
-			if stays {
-				for i := range next {
-					send(ctx, i)
-				}
-			}
-		})
+		pool.submit(t.partition(i), i)
 	}
 }
 

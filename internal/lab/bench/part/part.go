@@ -41,6 +41,9 @@ type Assignment struct {
 	// Addrs has a list of nodes for each client that the part opens.
 	Addrs   []string
 	Gateway string
+	// Homes tell the generator each truck's partition at the start, of so many Partitions.
+	Homes      []uint32 `json:"-"`
+	Partitions int      `json:"-"`
 }
 
 // Order has one field set.

@@ -55,7 +55,8 @@ func (g *generator) readStale(ctx context.Context) {
 	var mu sync.Mutex
 	newest := make([]uint64, g.Trucks)
 	due := func(read int) time.Duration { return workload.Seconds(float64(read) / g.StaleReadsPerS).Duration() }
-	pace(ctx, g.start, int(math.Ceil(g.Length().Seconds()*g.StaleReadsPerS)), due, func(ctx context.Context, read int) {
+	partition := func(read int) uint32 { return g.Homes[g.TruckToRead(read, due(read))] }
+	send := func(ctx context.Context, read int) {
 		truck := g.TruckToRead(read, due(read))
 		mu.Lock()
 		least := newest[truck]
@@ -73,5 +74,7 @@ func (g *generator) readStale(ctx context.Context) {
 		mu.Lock()
 		newest[truck] = max(newest[truck], entry.Version)
 		mu.Unlock()
-	})
+	}
+	count := int(math.Ceil(g.Length().Seconds() * g.StaleReadsPerS))
+	pace(ctx, g.start, g.Partitions, traffic{count: count, due: due, partition: partition, send: send})
 }

@@ -12,6 +12,8 @@ const (
 	// A part looks at its load every loadEvery, and gives a thread back after calmTime without need of it.
 	loadEvery = 100 * time.Millisecond
 	calmTime  = time.Second
+	// A generator with more than backlogGoroutines has a backlog.
+	backlogGoroutines = 2 * maxPerPartition
 )
 
 // threadsFor is how many threads a part needs to use so many cores. The generator, which a reservation waits
@@ -36,7 +38,13 @@ func fitThreads(ctx context.Context, role Role, most int) {
 		before, then := used, at
 		used, at = OwnCPU(), time.Now()
 		cores := float64(used-before) / float64(at.Sub(then))
-		if need := min(threadsFor(role, cores), most); need >= threads || at.Sub(needed) > calmTime {
+		need := min(threadsFor(role, cores), most)
+		// With a backlog, the threads must be there before the next collection: runtime.GOMAXPROCS waits for the end
+		// of one that has begun. And on a crowded machine, a generator that is behind does not look busy.
+		if role == Generator && runtime.NumGoroutine() > backlogGoroutines {
+			need = most
+		}
+		if need >= threads || at.Sub(needed) > calmTime {
 			threads, needed = need, at
 			runtime.GOMAXPROCS(threads)
 		}
