@@ -67,6 +67,13 @@ type RunInfo struct {
 	// ParentID is the run that started it as a child, or "".
 	ParentID    string
 	FairnessKey string
+	// UnfinishedChildren counts the children that it has created, has not detached, and has yet to see end. One that has
+	// failed or was stopped counts until its own have ended.
+	UnfinishedChildren int
+	// UnfinishedChildIDs names the first few. [Client.Runs] leaves them out.
+	UnfinishedChildIDs []string
+	// AwaitsChildren means that its compensations wait for them. See [Client.StopWaiting].
+	AwaitsChildren bool
 	// HeldBy is the limit that keeps it from beginning, or nil.
 	HeldBy *LimitInfo
 	// Version is that of the code under which it last ran, and NeedsVersion the lowest that can continue it.
@@ -97,7 +104,8 @@ func (s sealer) runInfoOf(r *api.RunInfo) RunInfo {
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
 		Version: r.Version, NeedsVersion: r.NeedsVersion,
-		LostLeases: int(r.LostLeases),
+		LostLeases:         int(r.LostLeases),
+		UnfinishedChildren: int(r.UnfinishedChildren), UnfinishedChildIDs: r.UnfinishedChildIds, AwaitsChildren: r.AwaitsChildren,
 	}
 	if r.HeldBy != nil {
 		info.HeldBy = new(limitInfoOf(r.HeldBy))
@@ -164,12 +172,14 @@ func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunIn
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its
 // compensations. A Call in progress finishes its attempt first, and so does one that begins within about 100 ms.
+// Its children are canceled too: see [Workflow.StartChild].
 func (c *Client) CancelRun(ctx context.Context, id, reason string, options ...RunOptions) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_CANCEL, Reason: reason}, options)
 }
 
 // TerminateRun ends the run at once, without its compensations. Its worker can record nothing more. But a Call that is
 // in progress, or begins within about 100 ms, goes on for about a second.
+// Its children are terminated too: see [Workflow.StartChild].
 func (c *Client) TerminateRun(ctx context.Context, id, reason string, options ...RunOptions) error {
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_TERMINATE, Reason: reason}, options)
 }
@@ -186,6 +196,12 @@ func (c *Client) ResumeRun(ctx context.Context, id string, options ...RunOptions
 	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_RESUME}, options)
 }
 
+// StopWaiting lets a run's compensations go ahead, though children that they wait for have not ended. Those stay
+// canceled, but what they still do may come after the compensations. It is refused for a run that does not wait so.
+func (c *Client) StopWaiting(ctx context.Context, id string, options ...RunOptions) error {
+	return c.control(ctx, &api.Control{RunId: id, Action: api.Control_ACTION_STOP_WAITING}, options)
+}
+
 func (c *Client) control(ctx context.Context, control *api.Control, options []RunOptions) error {
 	opts, err := optionsOf(options)
 	control.Uid = opts.UID
@@ -198,6 +214,7 @@ func (c *Client) control(ctx context.Context, control *api.Control, options []Ru
 //
 // The fork takes over the effects of the steps that it copies, and their compensations. If there
 // are any, a paused source is terminated, which undoes nothing, and no other fork of it may copy one.
+// It then takes over all of the source's unfinished children as well.
 func (c *Client) ForkRun(ctx context.Context, id, newID string, fromStep int) error {
 	fork := &api.Fork{RunId: id, NewRunId: newID, FromStep: uint32(fromStep)}
 	return c.apply(ctx, write{effect: &api.Effect{Kind: &api.Effect_Fork{Fork: fork}}, err: checkCount("fromStep", fromStep)})

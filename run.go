@@ -132,6 +132,7 @@ func (r *Run) must(event worker.Outcome) worker.Outcome {
 // Compensate registers steps that undo earlier ones. If the workflow returns an error, which it
 // does when it passes on [ErrCanceled], its compensations run, the last first. A cancel does not
 // stop their steps. One that fails does not stop the others, and its error joins the run's.
+// Their first step waits until the run's unfinished children have been canceled and have ended.
 //
 // A Call that is canceled or gives up may still have had its effect, so register its compensation
 // before it.

@@ -160,6 +160,9 @@ type StartOptions struct {
 	// IdempotencyKey is as in [WriteOptions]. It makes a start safe to repeat whatever its policies. It is only for
 	// [Workflow.Start] and [Workflow.Execute].
 	IdempotencyKey string
+	// Detached has the child of a [Workflow.StartChild] outlive its parent, whose cancel, failure or termination then
+	// does not reach it. Every other start is detached anyway.
+	Detached bool
 }
 
 // Started is the answer to a start.

@@ -651,7 +651,7 @@ const file_api_service_proto_rawDesc = "" +
 	"\aRedrive\x12\x13.keelson.v1.Redrive\x1a\x19.keelson.v1.RedriveResult\x123\n" +
 	"\bEndLease\x12\x14.keelson.v1.EndLease\x1a\x11.keelson.v1.Empty2P\n" +
 	"\fTransactions\x12@\n" +
-	"\x06Commit\x12\x17.keelson.v1.Transaction\x1a\x1d.keelson.v1.TransactionResult2\xb1\x06\n" +
+	"\x06Commit\x12\x17.keelson.v1.Transaction\x1a\x1d.keelson.v1.TransactionResult2\xef\x06\n" +
 	"\tWorkflows\x123\n" +
 	"\x05Start\x12\x11.keelson.v1.Start\x1a\x17.keelson.v1.StartResult\x126\n" +
 	"\x06Signal\x12\x12.keelson.v1.Signal\x1a\x18.keelson.v1.SignalResult\x128\n" +
@@ -663,7 +663,8 @@ const file_api_service_proto_rawDesc = "" +
 	"\x06Cancel\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x12:\n" +
 	"\tTerminate\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x126\n" +
 	"\x05Pause\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x127\n" +
-	"\x06Resume\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x12+\n" +
+	"\x06Resume\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x12<\n" +
+	"\vStopWaiting\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x12+\n" +
 	"\x04Fork\x12\x10.keelson.v1.Fork\x1a\x11.keelson.v1.Empty\x123\n" +
 	"\bSchedule\x12\x14.keelson.v1.Schedule\x1a\x11.keelson.v1.Empty\x12K\n" +
 	"\rListSchedules\x12\x19.keelson.v1.ListSchedules\x1a\x1f.keelson.v1.ListSchedulesResult2\xdf\x01\n" +
@@ -819,69 +820,71 @@ var file_api_service_proto_depIdxs = []int32{
 	7,  // 40: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
 	7,  // 41: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
 	7,  // 42: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
-	40, // 43: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
-	41, // 44: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
-	42, // 45: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
-	43, // 46: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
-	44, // 47: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
-	43, // 48: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
-	45, // 49: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	46, // 50: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
-	47, // 51: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
-	48, // 52: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	49, // 53: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	50, // 54: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	51, // 55: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	52, // 56: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	53, // 57: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	54, // 58: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 59: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 60: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	55, // 61: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	56, // 62: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	56, // 63: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	57, // 64: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	58, // 65: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	59, // 66: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	43, // 67: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	60, // 68: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	61, // 69: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	62, // 70: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	63, // 71: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	43, // 72: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	43, // 73: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	43, // 74: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	64, // 75: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	65, // 76: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	66, // 77: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	67, // 78: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
-	68, // 79: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	43, // 80: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 81: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	69, // 82: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	70, // 83: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	71, // 84: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	71, // 85: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	72, // 86: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	73, // 87: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	74, // 88: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	43, // 89: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	43, // 90: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	43, // 91: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	43, // 92: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	43, // 93: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	43, // 94: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	75, // 95: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	76, // 96: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	77, // 97: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	78, // 98: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	79, // 99: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	43, // 100: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	43, // 101: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
-	80, // 102: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	81, // 103: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	54, // [54:104] is the sub-list for method output_type
-	4,  // [4:54] is the sub-list for method input_type
+	7,  // 43: keelson.v1.Workflows.StopWaiting:input_type -> keelson.v1.ControlRequest
+	40, // 44: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
+	41, // 45: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
+	42, // 46: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
+	43, // 47: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
+	44, // 48: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
+	43, // 49: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
+	45, // 50: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
+	46, // 51: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
+	47, // 52: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
+	48, // 53: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	49, // 54: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	50, // 55: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	51, // 56: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	52, // 57: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	53, // 58: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	54, // 59: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 60: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 61: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	55, // 62: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	56, // 63: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	56, // 64: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	57, // 65: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	58, // 66: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	59, // 67: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	43, // 68: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	60, // 69: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	61, // 70: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	62, // 71: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	63, // 72: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	43, // 73: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	43, // 74: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	43, // 75: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	64, // 76: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	65, // 77: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	66, // 78: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	67, // 79: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	68, // 80: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	43, // 81: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 82: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	69, // 83: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	70, // 84: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	71, // 85: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	71, // 86: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	72, // 87: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	73, // 88: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	74, // 89: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	43, // 90: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	43, // 91: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	43, // 92: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	43, // 93: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	43, // 94: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
+	43, // 95: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	43, // 96: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	75, // 97: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	76, // 98: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	77, // 99: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	78, // 100: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	79, // 101: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	43, // 102: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	43, // 103: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
+	80, // 104: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	81, // 105: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	55, // [55:106] is the sub-list for method output_type
+	4,  // [4:55] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
 	4,  // [4:4] is the sub-list for extension extendee
 	0,  // [0:4] is the sub-list for field type_name

@@ -109,6 +109,8 @@ func (r reading) whyNotEnded(runID string) string {
 		return "has not started, or its retention is over: see Options.RunRetention"
 	case !run.Served:
 		return fmt.Sprintf("has no worker: call Handle for the workflow %q with env.Worker", run.Workflow)
+	case run.AwaitsChildren:
+		return "waits for its canceled children to end before it compensates: do their workflows have a worker?"
 	case run.HeldBy != nil:
 		return "is held by a limit"
 	case len(run.OpenSteps) > 0 && run.OpenSteps[0].Signal != "":

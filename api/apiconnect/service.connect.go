@@ -123,6 +123,8 @@ const (
 	WorkflowsPauseProcedure = "/keelson.v1.Workflows/Pause"
 	// WorkflowsResumeProcedure is the fully-qualified name of the Workflows's Resume RPC.
 	WorkflowsResumeProcedure = "/keelson.v1.Workflows/Resume"
+	// WorkflowsStopWaitingProcedure is the fully-qualified name of the Workflows's StopWaiting RPC.
+	WorkflowsStopWaitingProcedure = "/keelson.v1.Workflows/StopWaiting"
 	// WorkflowsForkProcedure is the fully-qualified name of the Workflows's Fork RPC.
 	WorkflowsForkProcedure = "/keelson.v1.Workflows/Fork"
 	// WorkflowsScheduleProcedure is the fully-qualified name of the Workflows's Schedule RPC.
@@ -1190,6 +1192,8 @@ type WorkflowsClient interface {
 	Terminate(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Pause(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Resume(context.Context, *api.ControlRequest) (*api.Empty, error)
+	// StopWaiting lets a run's compensations go ahead of the children that they wait for.
+	StopWaiting(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Fork(context.Context, *api.Fork) (*api.Empty, error)
 	Schedule(context.Context, *api.Schedule) (*api.Empty, error)
 	ListSchedules(context.Context, *api.ListSchedules) (*api.ListSchedulesResult, error)
@@ -1272,6 +1276,12 @@ func NewWorkflowsClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			connect.WithSchema(workflowsMethods.ByName("Resume")),
 			connect.WithClientOptions(opts...),
 		),
+		stopWaiting: connect.NewClient[api.ControlRequest, api.Empty](
+			httpClient,
+			baseURL+WorkflowsStopWaitingProcedure,
+			connect.WithSchema(workflowsMethods.ByName("StopWaiting")),
+			connect.WithClientOptions(opts...),
+		),
 		fork: connect.NewClient[api.Fork, api.Empty](
 			httpClient,
 			baseURL+WorkflowsForkProcedure,
@@ -1306,6 +1316,7 @@ type workflowsClient struct {
 	terminate     *connect.Client[api.ControlRequest, api.Empty]
 	pause         *connect.Client[api.ControlRequest, api.Empty]
 	resume        *connect.Client[api.ControlRequest, api.Empty]
+	stopWaiting   *connect.Client[api.ControlRequest, api.Empty]
 	fork          *connect.Client[api.Fork, api.Empty]
 	schedule      *connect.Client[api.Schedule, api.Empty]
 	listSchedules *connect.Client[api.ListSchedules, api.ListSchedulesResult]
@@ -1410,6 +1421,15 @@ func (c *workflowsClient) Resume(ctx context.Context, req *api.ControlRequest) (
 	return nil, err
 }
 
+// StopWaiting calls keelson.v1.Workflows.StopWaiting.
+func (c *workflowsClient) StopWaiting(ctx context.Context, req *api.ControlRequest) (*api.Empty, error) {
+	response, err := c.stopWaiting.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Fork calls keelson.v1.Workflows.Fork.
 func (c *workflowsClient) Fork(ctx context.Context, req *api.Fork) (*api.Empty, error) {
 	response, err := c.fork.CallUnary(ctx, connect.NewRequest(req))
@@ -1454,6 +1474,8 @@ type WorkflowsHandler interface {
 	Terminate(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Pause(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Resume(context.Context, *api.ControlRequest) (*api.Empty, error)
+	// StopWaiting lets a run's compensations go ahead of the children that they wait for.
+	StopWaiting(context.Context, *api.ControlRequest) (*api.Empty, error)
 	Fork(context.Context, *api.Fork) (*api.Empty, error)
 	Schedule(context.Context, *api.Schedule) (*api.Empty, error)
 	ListSchedules(context.Context, *api.ListSchedules) (*api.ListSchedulesResult, error)
@@ -1532,6 +1554,12 @@ func NewWorkflowsHandler(svc WorkflowsHandler, opts ...connect.HandlerOption) (s
 		connect.WithSchema(workflowsMethods.ByName("Resume")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workflowsStopWaitingHandler := connect.NewUnaryHandlerSimple(
+		WorkflowsStopWaitingProcedure,
+		svc.StopWaiting,
+		connect.WithSchema(workflowsMethods.ByName("StopWaiting")),
+		connect.WithHandlerOptions(opts...),
+	)
 	workflowsForkHandler := connect.NewUnaryHandlerSimple(
 		WorkflowsForkProcedure,
 		svc.Fork,
@@ -1574,6 +1602,8 @@ func NewWorkflowsHandler(svc WorkflowsHandler, opts ...connect.HandlerOption) (s
 			workflowsPauseHandler.ServeHTTP(w, r)
 		case WorkflowsResumeProcedure:
 			workflowsResumeHandler.ServeHTTP(w, r)
+		case WorkflowsStopWaitingProcedure:
+			workflowsStopWaitingHandler.ServeHTTP(w, r)
 		case WorkflowsForkProcedure:
 			workflowsForkHandler.ServeHTTP(w, r)
 		case WorkflowsScheduleProcedure:
@@ -1631,6 +1661,10 @@ func (UnimplementedWorkflowsHandler) Pause(context.Context, *api.ControlRequest)
 
 func (UnimplementedWorkflowsHandler) Resume(context.Context, *api.ControlRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.Resume is not implemented"))
+}
+
+func (UnimplementedWorkflowsHandler) StopWaiting(context.Context, *api.ControlRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.StopWaiting is not implemented"))
 }
 
 func (UnimplementedWorkflowsHandler) Fork(context.Context, *api.Fork) (*api.Empty, error) {

@@ -40,6 +40,8 @@ func runFields(run *api.RunInfo) []field {
 		{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
 		{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
 		{"undelivered", choose(run.UndeliveredSignals > 0, fmt.Sprint(run.UndeliveredSignals, " of its signals: see `keelson workflow undelivered`"), "")},
+		{"compensations", choose(run.AwaitsChildren, "wait for its children to end; `keelson workflow stop-waiting` lets them go ahead", "")},
+		{"unfinished children", childrenText(run)},
 		{"held by", heldText(run)},
 		{"fairness key", run.FairnessKey},
 		{"error", failureText(run.Failure)},
@@ -61,6 +63,11 @@ func runFields(run *api.RunInfo) []field {
 		{"ended", stamp(run.EndedAtMs)},
 		{"result", brief(run.Result)},
 	}...)
+}
+
+func childrenText(run *api.RunInfo) string {
+	more := int(run.UnfinishedChildren) - len(run.UnfinishedChildIds)
+	return printable([]byte(strings.Join(run.UnfinishedChildIds, ", "))) + choose(more > 0, fmt.Sprintf(" and %d more", more), "")
 }
 
 // printStack writes the lines that failureText leaves out.
@@ -192,6 +199,8 @@ func note(run *api.RunInfo) string {
 		return failureText(run.Failure)
 	case unserved(run):
 		return "no worker"
+	case run.AwaitsChildren:
+		return "its compensations wait for its children"
 	case run.HeldBy != nil:
 		return "held by " + heldText(run)
 	case len(run.OpenSteps) > 0:

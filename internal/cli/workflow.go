@@ -17,8 +17,8 @@ func (g *globals) workflowCommand() *cobra.Command {
 	cmd := noun("workflow", "Start, inspect and steer runs of workflows",
 		g.workflowStart(), g.workflowSignal(), withUID(g.workflowAwait()), withUID(g.workflowDescribe()), withUID(g.workflowHistory()),
 		g.workflowList(), g.workflowUndelivered(),
-		g.controlVerb("cancel", "Fail a run's waits and further steps, so that it compensates and ends", api.Control_ACTION_CANCEL),
-		g.workflowTerminate(),
+		g.controlVerb("cancel", "Fail the waits and further steps of a run and its children, so that it compensates and ends", api.Control_ACTION_CANCEL),
+		g.workflowTerminate(), g.workflowStopWaiting(),
 		g.controlVerb("pause", "Keep a run from going on", api.Control_ACTION_PAUSE),
 		g.controlVerb("resume", "Let a paused run go on", api.Control_ACTION_RESUME), g.workflowRelease(),
 		g.workflowFork(), noun("schedule", "Start runs by the clock", g.scheduleSet(), g.scheduleList(), g.scheduleRemove()))
@@ -195,12 +195,21 @@ exits with 3. Run it again when they are back. Until then a run anywhere can sti
 }
 
 func (g *globals) workflowTerminate() *cobra.Command {
-	cmd := g.controlVerb("terminate", "End a run at once, without running its compensations", api.Control_ACTION_TERMINATE)
+	cmd := g.controlVerb("terminate", "End a run and its children at once, without running their compensations", api.Control_ACTION_TERMINATE)
+	return needingForce(cmd, "a terminated run undoes nothing and cannot go on: confirm with --force, or use cancel")
+}
+
+func (g *globals) workflowStopWaiting() *cobra.Command {
+	cmd := g.controlVerb("stop-waiting", "Let a run's compensations go ahead of the canceled children that they wait for", api.Control_ACTION_STOP_WAITING)
+	return needingForce(cmd, "a child may then still do work that the run has already compensated: confirm with --force, or terminate the child")
+}
+
+func needingForce(cmd *cobra.Command, refusal string) *cobra.Command {
 	force := cmd.Flags().Bool("force", false, "confirm")
 	cmd.Example += " --force"
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if !*force {
-			return errors.New("a terminated run undoes nothing and cannot go on: confirm with --force, or use cancel")
+			return errors.New(refusal)
 		}
 		return nil
 	}
@@ -220,7 +229,8 @@ func (g *globals) workflowFork() *cobra.Command {
 The fork has new idempotency keys, so it makes its calls from that step on for real, even those that the source has
 made. If the source may have begun a call that its history does not show, the fork is paused before its first call.
 Its code sees the new id throughout, so a name that the code makes from the run's id is not the name that the copied
-steps used. If it copies a call, a child or a write, a paused source is terminated.`
+steps used. If it copies a call, a child or a write, a paused source is terminated, and the fork takes over its
+unfinished children.`
 	cmd.Flags().Uint32Var(&fork.FromStep, "from-step", 0, "the first step to run again, as history numbers it")
 	_ = cmd.MarkFlagRequired("from-step") // fails only for an unknown flag
 	return cmd

@@ -186,6 +186,13 @@ func (s *script) workflows() {
 	h.step(`kind: STEP_KIND_WAIT wait {signal: "step"}`, "")
 	h.step(`kind: STEP_KIND_SET_ASIDE failure {message: "it does not decode"}`, "")
 	s.do(`start {run_id: "{here}/cart" workflow: "other" if_running: ID_POLICY_REPLACE input_digest: "digest"}`)
+	s.do(`start {run_id: "{here}/payroll" workflow: "flow"}`)
+	h = s.claim()
+	h.step(`kind: STEP_KIND_CHILD sent {start {run_id: "{there}/wage" workflow: "other"}}`, "")
+	h.step(`kind: STEP_KIND_CHILD sent {start {run_id: "{there}/audit" workflow: "other" detached: true}}`, "")
+	s.send(`step {hold {%v} place {number: 2} name: "refund" kind: STEP_KIND_COMMIT compensating: true}`, h.hold)
+	s.do(`control {run_id: "{here}/payroll" action: ACTION_PAUSE}`)
+	s.do(`control {run_id: "{here}/payroll" action: ACTION_STOP_WAITING}`)
 	s.do(`start {run_id: "{there}/later" workflow: "other" delay_ms: 3600000}`)
 	s.do(`schedule {name: "yearly" cron: "0 0 1 1 *" workflow: "other"}`)
 }

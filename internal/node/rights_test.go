@@ -41,7 +41,7 @@ var routeNeeds = map[access.Need]string{
 	access.Write: `Keys/Put Keys/Delete Keys/Add Streams/Append Streams/SyncGroup Transactions/Commit
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
 		Workflows/Start Workflows/Signal Workflows/Cancel Workflows/Schedule`,
-	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/Fork`,
+	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
@@ -248,6 +248,7 @@ func deeds(t *testing.T) map[string]deed {
 	}
 	for action, need := range map[api.Control_Action]api.Right{
 		api.Control_ACTION_CANCEL: write, api.Control_ACTION_TERMINATE: admin, api.Control_ACTION_PAUSE: admin, api.Control_ACTION_RESUME: admin,
+		api.Control_ACTION_STOP_WAITING: admin,
 	} {
 		control := &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{Action: action}}}
 		all[action.String()] = deed{need: need, command: &api.Command{Effects: []*api.Effect{control}}}

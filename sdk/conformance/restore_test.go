@@ -98,3 +98,30 @@ func awaitStarted(c client, run string) {
 	c.t.Helper()
 	eventually(c.t, run+" to start", func() bool { return c.begin(`describe {"run": %q}`, run).await().Error == nil })
 }
+
+// The worker after the restore has an edition of the code with one more step before the child's start.
+func TestAfterARestoreAChildHasItsKeysThoughItsParentTakesAStepMore(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		old, s := clustertest.Start(t, cluster.Options{Nodes: 1}), startSubject(t, sdk)
+		place, backup := newPlace(old), filepath.Join(t.TempDir(), "backup")
+		keysIn := func(c *cluster.Cluster, edition int) []string {
+			user := client{s, t, with(place, "addr", c.Nodes[0].Addr)}
+			worker := user.begin(`work {"edition": %d}`, edition)
+			defer worker.stop()
+			user.begin(`result {"run": "booking"}`).value()
+			return worker.keysOf("payment")
+		}
+		client{s, t, place}.begin(`start {"run": "booking", "steps": [{"op": "add", "name": "note", "key": "notes", "by": 1, "edition": 1},
+			{"op": "child", "name": "pay", "run": "payment", "steps": [%s]}]}`, calling("charge", "payment")).value()
+		operate(t, old, "backup", backup)
+		lost := keysIn(old, 0)
+
+		restored := clustertest.Start(t, cluster.Options{Nodes: 1, Empty: true})
+		operate(t, restored, "restore", backup, "--nodes", restored.Nodes[0].Addr)
+		operate(t, restored, "workflow", "release", "--namespace", place["namespace"].(string))
+		if again := keysIn(restored, 1); len(lost) != 1 || fmt.Sprint(again) != fmt.Sprint(lost) {
+			t.Errorf("the payment was made under %v, and then under %v", lost, again)
+		}
+	})
+}

@@ -75,11 +75,9 @@ func (s *liveStep) attempt() *api.Command {
 
 // childStart settles at the first attempt how the child is tied to its parent, since that depends on the format.
 func (s *liveStep) childStart() *api.Effect {
-	const firstFormatWithScopes = 6
 	child := s.child
 	if !child.sent {
-		home := s.c.leader(s.c.layout.Owner(api.NameSlot(namespace, s.run.id)).Id)
-		hasScopes := home != nil && home.partition.Format() >= firstFormatWithScopes
+		hasScopes := !s.c.lastRelease || s.c.unraised() == ""
 		child.sent, child.detached = true, hasScopes && child.wantsToDetach
 		child.inScope = hasScopes && !child.detached
 	}

@@ -50,7 +50,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	service(access.Methods{
 		"Describe": read, "Await": read, "History": read, "List": read, "Count": read, "ListSchedules": read,
 		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
-		"Terminate": admin, "Pause": admin, "Resume": admin, "Fork": admin,
+		"Terminate": admin, "Pause": admin, "Resume": admin, "StopWaiting": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
 	service(access.Methods{"List": read, "Usage": read, "Set": admin, "Remove": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
 

@@ -64,6 +64,10 @@ func (workflows) Resume(ctx context.Context, r *api.ControlRequest) (*api.Empty,
 	return control(ctx, r, api.Control_ACTION_RESUME)
 }
 
+func (workflows) StopWaiting(ctx context.Context, r *api.ControlRequest) (*api.Empty, error) {
+	return control(ctx, r, api.Control_ACTION_STOP_WAITING)
+}
+
 func control(ctx context.Context, r *api.ControlRequest, action api.Control_Action) (*api.Empty, error) {
 	return perform(ctx, &api.Effect{Kind: &api.Effect_Control{Control: &api.Control{RunId: r.RunId, Uid: r.Uid, Action: action, Reason: r.Reason}}})
 }

@@ -22,6 +22,7 @@ type request struct {
 
 	Key, Name, Run, Value, Prefix, After, Cursor, Lease, Once string
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
+	Detached                                                  bool
 	UID, IfRunning, IfEnded                                   string
 	Values                                                    []string
 	Provenance                                                string

@@ -108,6 +108,7 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		}
 		return object{"deadline": deadline, "status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
 			"served": info.Served, "uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
+			"children": append([]string{}, info.UnfinishedChildIDs...), "awaitsChildren": info.AwaitsChildren,
 			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
 		history, err := c.RunHistory(ctx, r.Run, which)
@@ -129,6 +130,8 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return nil, c.PauseRun(ctx, r.Run, "")
 	case "resume":
 		return nil, c.ResumeRun(ctx, r.Run)
+	case "stopWaiting":
+		return nil, c.StopWaiting(ctx, r.Run)
 	case "fork":
 		return nil, c.ForkRun(ctx, r.Run, r.Name, r.Count)
 	case "schedule":
@@ -225,7 +228,7 @@ func (r request) startOptions() keelson.StartOptions {
 	policies := map[string]keelson.IDPolicy{
 		"use_existing": keelson.IDUseExisting, "fail": keelson.IDFail, "replace": keelson.IDReplace, "replace_if_failed": keelson.IDReplaceIfFailed,
 	}
-	return keelson.StartOptions{IfRunning: policies[r.IfRunning], IfEnded: policies[r.IfEnded], IdempotencyKey: r.Once}
+	return keelson.StartOptions{IfRunning: policies[r.IfRunning], IfEnded: policies[r.IfEnded], IdempotencyKey: r.Once, Detached: r.Detached}
 }
 
 func showEntry(entry keelson.Entry[string], err error) (any, error) {

@@ -41,7 +41,7 @@ export {
   type QueueInfo,
   type ReleaseOptions,
 } from "./queue.js";
-export type { CallContext, Child, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
+export type { CallContext, Child, ChildOptions, CodedStepOptions, Deadline, Received, Run, StepOptions } from "./run.js";
 export type {
   ControlOptions,
   History,

@@ -72,6 +72,12 @@ export interface CallContext {
 /** When a wait gives up: after so long, or at a time on the cluster's clock. A signal that came after that time loses. */
 export type Deadline = { timeoutMs: number } | { until: Date };
 
+/** How a child is started. */
+export interface ChildOptions extends StartOptions {
+  /** It outlives its parent, whose cancel, failure or termination does not reach it, and whose compensations do not wait for it. */
+  detached?: boolean;
+}
+
 /** A run that another has started. */
 export interface Child<Out> {
   /** Its run's id. */
@@ -281,15 +287,24 @@ export class Run<In = never> {
     return inputs[0] ? this.#continueWith(inputs[0]) : results;
   }
 
-  /** A step that starts a run in any partition, exactly once. It goes on if its parent ends. If its id is taken, by whatever input, and there is no policy for that, `waitForChild` fails as `"already_exists"`. */
+  /**
+   * A step that starts a run in any partition, exactly once. If its id is taken, by whatever input, and there is no policy for that,
+   * `waitForChild` fails as `"already_exists"`.
+   *
+   * The child is canceled if its parent is canceled or fails, and the parent's compensations wait for its end. It is terminated if its
+   * parent is. It goes on if its parent completes, and passes to the parent's next generation or fork. None of that ties a child
+   * that is `detached`, or an existing run that the start has only used.
+   */
   async startChild<ChildIn, Out>(
     name: string,
     workflow: Workflow<ChildIn, Out>,
     id: string,
     input: ChildIn,
-    options: StartOptions = {},
+    options: ChildOptions = {},
   ): Promise<Child<Out>> {
-    const sent = this.#orBlock(() => [this.#sealer.sealEffect(create(EffectSchema, { kind: workflow.startEffect(id, input, options) }))]);
+    const sent = this.#orBlock(() => [
+      this.#sealer.sealEffect(create(EffectSchema, { kind: workflow.startEffect(id, input, options, options.detached) })),
+    ]);
     const start = sent?.[0]?.kind;
     if (id === this.id && start?.case === "start" && start.value.ifRunning === IdPolicy.USE_EXISTING)
       return this.#branch.run.panic(`the step "${name}" would make the run its own child: give the child another id`);
@@ -299,7 +314,7 @@ export class Run<In = never> {
     return { id: recordedId, uid, step: name, output: workflow.output };
   }
 
-  /** A step that ends with a child's result or failure. If the parent is canceled while it waits here, so is the child. */
+  /** A step that ends with a child's result or failure. */
   async waitForChild<Out>(child: Child<Out>): Promise<Out> {
     const wait = { childRunId: child.id, childUid: child.uid };
     return this.#outcome(await this.#branch.take(StepKind.WAIT, child.step, (step) => step.wait(wait)), child.output);
@@ -339,6 +354,7 @@ export class Run<In = never> {
   /**
    * Registers steps that undo earlier ones. If the workflow throws, as it does when it lets a cancel pass, its compensations run, the
    * last first. A cancel does not stop their steps. One that throws does not stop the others, and its error joins the run's.
+   * Their first step waits until the run's unfinished children have been canceled and have ended.
    *
    * A call that is canceled or gives up may still have had its effect, so register its compensation before it.
    */

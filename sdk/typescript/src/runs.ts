@@ -62,6 +62,12 @@ export interface RunInfo {
   served: boolean;
   /** The run that started it as a child. */
   parentId?: string;
+  /** Counts the children that it has created, has not detached, and has yet to see end. A failed or stopped one counts until its own have ended. */
+  unfinishedChildren: number;
+  /** The ids of the first few. Lists leave them out. */
+  unfinishedChildIds: string[];
+  /** Whether its compensations wait for them. See `Runs.stopWaiting`. */
+  awaitsChildren: boolean;
   /** As it was started. */
   fairnessKey?: string;
   /** The limit that keeps it from beginning. */
@@ -204,12 +210,12 @@ export class Runs {
     for await (const run of all) yield runInfoOf(run, this.#client.sealer);
   }
 
-  /** Makes the run's waits and further steps fail as canceled, so that it can do its compensations. A call finishes its attempt first. */
+  /** Makes the waits and further steps of the run and its children fail as canceled, so that they can compensate. A call finishes its attempt first. */
   cancel(runId: string, options?: ControlOptions): Promise<void> {
     return this.#control(runId, Control_Action.CANCEL, options);
   }
 
-  /** Ends the run without any more of its code, so without its compensations. */
+  /** Ends the run and its children without any more of their code, so without their compensations. */
   terminate(runId: string, options?: ControlOptions): Promise<void> {
     return this.#control(runId, Control_Action.TERMINATE, options);
   }
@@ -225,9 +231,18 @@ export class Runs {
   }
 
   /**
+   * Lets a run's compensations go ahead, though children that they wait for have not ended. Those stay canceled, but what they still
+   * do may come after the compensations. It is refused for a run that does not wait so.
+   */
+  stopWaiting(runId: string, options?: RunOptions): Promise<void> {
+    return this.#control(runId, Control_Action.STOP_WAITING, options);
+  }
+
+  /**
    * Starts a run with the input of a paused or ended one, and its history before a step of the main line, counted from 0. The new
    * id must have the route of the old. The fork's calls get new keys. It takes over the effects of the steps that it copies, and
    * their compensations: if there are any, a paused source is terminated, and no other fork of it may copy one.
+   * It then takes over all of the source's unfinished children as well.
    * If the source may have begun a call that its history does not show, the fork is paused before its first.
    */
   async fork(runId: string, newRunId: string, fromStep: number, options?: RequestOptions): Promise<void> {
@@ -286,6 +301,9 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     worker: run.worker || undefined,
     served: run.served,
     parentId: run.parentRunId || undefined,
+    unfinishedChildren: run.unfinishedChildren,
+    unfinishedChildIds: run.unfinishedChildIds,
+    awaitsChildren: run.awaitsChildren,
     fairnessKey: run.fairnessKey || undefined,
     heldBy: run.heldBy && limitOf(run.heldBy),
   };

@@ -187,8 +187,10 @@ export class Workflow<In, Out> {
   }
 
   /** @internal */
-  startEffect(runId: string, input: In, options: StartOptions): EffectInit {
-    return { case: "start", value: this.#startMessage(runId, input, options) };
+  startEffect(runId: string, input: In, options: StartOptions, detached = false): EffectInit {
+    const start = this.#startMessage(runId, input, options);
+    if (detached) start.detached = true;
+    return { case: "start", value: start };
   }
 
   #startMessage(runId: string, input: In, { delayMs, fairnessKey, ifRunning, ifEnded }: StartOptions): StartInit {

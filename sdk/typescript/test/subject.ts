@@ -37,6 +37,7 @@ interface Request
   values: string[];
   ifRunning?: "use_existing" | "fail" | "replace";
   ifEnded?: IdPolicy;
+  detached?: boolean;
   steps?: Request[];
   old?: Request[];
   branches?: Request[][];
@@ -143,6 +144,8 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
         deadline,
         status,
         open: openSteps.map(showStep),
+        children: run.unfinishedChildIds,
+        awaitsChildren: run.awaitsChildren,
         generation,
         lostLeases,
         served: run.served,
@@ -160,6 +163,8 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
     case "pause":
     case "resume":
       return client.runs[r.op](r.run, { uid: r.uid });
+    case "stopWaiting":
+      return client.runs.stopWaiting(r.run);
     case "fork":
       return client.runs.fork(r.run, r.name, r.count);
     case "schedule":
@@ -329,6 +334,9 @@ class Worker {
       }
       case "child":
         return run.waitForChild(await run.startChild(name, script, step.run.replace("SELF", run.id), step.steps, startOptions(step)));
+      case "spawn":
+        await run.startChild(name, script, step.run, step.steps, { ...startOptions(step), detached: step.detached });
+        return "";
       case "twins": {
         const first = await run.startChild("first", script, step.run, step.steps);
         const second = await run.startChild("second", script, step.run, step.old);

@@ -9,7 +9,7 @@ import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
 import { undeliveredQueue } from "./queues.js";
 import { timeline } from "./timeline.js";
-import { gist, hasEnded, isBlocked, statusBadge, unread, verdict } from "./verdict.js";
+import { gist, hasEnded, isBlocked, statusBadge, unfinishedChildren, unread, verdict } from "./verdict.js";
 
 export function run(page) {
   const { name: runId, uid } = page.params;
@@ -64,6 +64,7 @@ function details(run, { input, incarnation }) {
       ["Lost with its worker", run.lostLeases && plural(run.lostLeases, "time")],
       ["Fairness key", run.fairnessKey],
       ["Parent", run.parentRunId && link("run", run.parentRunId)],
+      ["Unfinished children", run.unfinishedChildren && unfinishedChildren(run)],
       ["Continued as new", run.generation && plural(run.generation, "time")],
       ["Uid", h("code", run.uid)],
       ["Replaces", run.previousUid && h("a", { href: href("run", { name: run.runId, uid: run.previousUid }) }, "an earlier run with this id")],
@@ -79,23 +80,26 @@ function details(run, { input, incarnation }) {
 const controls = {
   Pause: ["admin", "None of its code runs until it is resumed. Signals and timers are kept for it.", "Paused."],
   Resume: ["admin", "It goes on from where it stands.", "Resumed."],
-  Cancel: ["write", "What it waits for fails as canceled, and its compensations run. This cannot be undone.", "Canceled."],
-  Terminate: ["admin", "It ends at once, and its compensations do not run. This cannot be undone.", "Terminated."],
+  StopWaiting: ["admin", "Its compensations go ahead, though a child may then still do work that they have undone.", "It no longer waits."],
+  Cancel: ["write", "What it waits for fails as canceled, its children are canceled, and its compensations run. This cannot be undone.", "Canceled."],
+  Terminate: ["admin", "It ends at once with its children, and their compensations do not run. This cannot be undone.", "Terminated."],
 };
 
 function actions(page, run) {
   const control = (verb) => {
     const [right, text, done] = controls[verb];
-    const final = verb === "Cancel" || verb === "Terminate";
-    return action(verb, right, () => {
+    const final = verb === "Cancel" || verb === "Terminate" || verb === "StopWaiting";
+    const label = verb === "StopWaiting" ? "Compensate" : verb;
+    return action(verb === "StopWaiting" ? "Stop waiting" : verb, right, () => {
       const reason = h("input#reason");
       const act = () => page.call(`Workflows/${verb}`, { runId: run.runId, uid: run.uid, reason: reason.value }).then(() => done);
-      confirmed({ title: `${verb} this run?`, text, verb: `${verb} run`, danger: final, fields: verb !== "Resume" && field("Reason (optional)", reason), act });
+      confirmed({ title: `${label} this run?`, text, verb: `${label} run`, danger: final, fields: !["Resume", "StopWaiting"].includes(verb) && field("Reason (optional)", reason), act });
     });
   };
   const paused = word(run.status) === "paused";
   const blocked = !paused && isBlocked(run);
-  return [action("Signal", "write", () => signal(page, run)), control(paused ? "Resume" : "Pause"), control("Cancel"), control("Terminate"), blocked && control("Resume")];
+  return [action("Signal", "write", () => signal(page, run)), control(paused ? "Resume" : "Pause"), control("Cancel"), control("Terminate"), blocked && control("Resume"),
+    run.awaitsChildren && control("StopWaiting")];
 }
 
 function signal(page, run) {

@@ -42,6 +42,9 @@ export function verdict(run, last) {
     const reason = run.failure?.message;
     return say("warn", reason === "paused" ? "Paused by hand." : ["Paused, because ", quote(reason), "."], "None of its code runs until it is resumed.");
   }
+  if (run.awaitsChildren) {
+    return say("warn", ["Its compensations wait for the end of ", unfinishedChildren(run), "."], "Its children have been canceled. If one cannot end, terminate that one, or stop waiting.");
+  }
   if (run.heldBy) return say("warn", heldBy(run.heldBy), "It begins when the limit lets it through. “keelson limit” shows and changes limits.");
   if (status === "ready" && !run.served) {
     return say("bad", ["No worker serves ", name(run.workflow), ", so nothing can run it."], "It goes on as soon as one connects to this namespace.");
@@ -60,6 +63,12 @@ export function verdict(run, last) {
   if (!run.worker) return say("busy", "Its worker has gone, and another is about to take over.");
   return say("busy", ["Running on the worker ", name(run.worker), "."],
     last && ["Its last step, ", name(last.name), ", was recorded ", ago(last.timeMs), ". A call shows only once it has returned."]);
+}
+
+export function unfinishedChildren(run) {
+  const ids = run.unfinishedChildIds ?? [];
+  const more = run.unfinishedChildren - ids.length;
+  return [ids.map((id, i) => [i > 0 && ", ", link("run", id)]), more > 0 && (ids.length > 0 ? ` and ${count(more)} more` : `${count(more)} of its children`)];
 }
 
 // unread shows up a signal that was sent under the wrong name.

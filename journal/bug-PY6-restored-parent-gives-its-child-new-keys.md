@@ -1,0 +1,26 @@
+# PY6: after a restore, a child's payment got a new key
+
+**Problem.** A booking was restored from before its approval, and took one step more before it started the child that pays. Its
+own calls kept their keys, and the child's did not, so the customer was charged twice.
+
+**Cause.** A run's keys come from the origin of the step that starts it, and that had the step's number in it. The same held for a
+start, a signal with a start, and a push with a run id, from a commit or from its outbox.
+
+**Options.** They were compared by reading, and only the last was built.
+
+| option | why not, or why |
+|---|---|
+| The worker sends the step's name and occurrence, as it computes them for a call | Each SDK needs it, and a run that passes between an older worker and a newer one would give two keys. |
+| The view counts the events of that name | Any remote commit may become a visit and then start a run, so every one would have to read the whole history. |
+| No count, and `unusedOrigin` tells two starts of one id apart | Once the first run's retention is over, the second would get its keys. |
+| A count for each run id that is started | Home does not know which ids a visit will start. It does know a child's, so children have this. |
+| **The view keeps an 8-byte label for each step that has started a run** | No SDK changes. A run that starts none has no labels, and pays three bytes of its row for the flag that chooses the rule. |
+
+A run that began before format 6 keeps the old rule, since a lost history may have used those keys.
+
+**What is left.** Commits of one name are counted as calls are, so if one of them starts a run in only one of the two histories,
+the later ones give other keys. A job without a run id gets another id after a loss, and so other keys, as before. A run that begins
+on one side of the raise in the lost history, and on the other side afterwards, changes its rule.
+
+**Tests.** `origin_test.go` in the view has eight ways to start a run, and compares the old rule with the views of format 5.
+`restore_test.go` in the conformance suite restores a backup under each SDK.
