@@ -10,15 +10,12 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
 )
 
 const (
 	defaultConcurrency = 16
 	// jobsPerPop bounds what one pop asks for. More room than that is filled by pops side by side.
 	jobsPerPop = 128
-	// stopGrace is how long a consumer that was told to stop goes on trying to report what it has done.
-	stopGrace = time.Second
 	// codecPause is how long a consumer keeps a job that its codec cannot open. It would otherwise pop that in a tight loop.
 	codecPause = time.Second
 )
@@ -33,6 +30,9 @@ type ConsumeOptions struct {
 	Concurrency int
 	// Lease is how long a job stays with a consumer that has died. The default is 30 seconds.
 	Lease time.Duration
+	// StopTimeout is how long handlers may go on once the consumer is told to stop, before their contexts
+	// end. The default is 25 seconds, and a negative value is no time at all.
+	StopTimeout time.Duration
 	// Route takes only jobs that live there.
 	Route string
 	// Logger hears of jobs that could not be acked or released. The default is slog.Default().
@@ -41,10 +41,11 @@ type ConsumeOptions struct {
 
 // Consume calls handle for the queue's jobs until ctx ends, then waits for the calls under way and,
 // for at most a second more, for their acks. It then returns nil. It leases only as many jobs as it can start at once, and extends each lease while
-// handle runs. A job is acked if handle returns nil, and released if it fails or panics.
+// the codec and handle run. A job is acked if handle returns nil, and released if it fails or panics.
 // One that the [PayloadCodec] cannot open is given back, and loses no attempt.
 //
-// The context that handle is given ends with ctx, or when the lease is lost. handle may ack the job
+// The context that handle is given ends [ConsumeOptions.StopTimeout] after ctx, or when the lease is lost.
+// A job that is cut short by a stop is given back too, and loses no attempt. handle may ack the job
 // itself, in a Tx with the writes that the job stands for: they then apply exactly once. See [ErrAcked].
 func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, handle func(context.Context, Job[T]) error) error {
 	if opts.Concurrency < 0 {
@@ -55,10 +56,12 @@ func (q Queue[T]) Consume(ctx context.Context, c *Client, opts ConsumeOptions, h
 	opts.Logger = cmp.Or(opts.Logger, slog.Default())
 	k := &consumer[T]{queue: q, client: c, opts: opts, handle: handle, places: make(chan struct{}, opts.Concurrency)}
 
+	handling, cutShort := outlive(ctx, stopTimeoutOf(opts.StopTimeout))
+	defer cutShort(nil)
 	popping, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	for range 1 + (opts.Concurrency-1)/jobsPerPop {
-		k.running.Go(func() { stop(k.feed(popping, ctx)) })
+		k.running.Go(func() { stop(k.feed(ctx, popping, handling)) })
 	}
 	k.running.Wait()
 	if ctx.Err() != nil {
@@ -77,7 +80,7 @@ type consumer[T any] struct {
 }
 
 // feed pops jobs for as many places as are free, and starts them.
-func (k *consumer[T]) feed(popping, handling context.Context) error {
+func (k *consumer[T]) feed(ctx, popping, handling context.Context) error {
 	for {
 		places, err := k.reserve(popping)
 		if err != nil {
@@ -90,7 +93,7 @@ func (k *consumer[T]) feed(popping, handling context.Context) error {
 		}
 		for _, job := range jobs {
 			k.running.Go(func() {
-				k.work(handling, job, asked)
+				k.work(ctx, handling, job, asked)
 				<-k.places
 			})
 		}
@@ -118,24 +121,17 @@ func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 	return places, nil
 }
 
-// work handles one job, and acks or releases it.
-func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
-	// The lease began no earlier than it was asked for, but its answer may have been so long on its way,
-	// or the codec so slow, that another consumer has the job by now.
-	isOurs := func() bool {
-		unready := ctx.Err()
-		if unready == nil && driver.Since(asked) > k.opts.Lease/3 {
-			asked = time.Now()
-			unready = k.extend(ctx, Lease(raw.Lease), asked)
-		}
-		if unready != nil {
-			k.client.driver.GiveBack(k.client.namespace, raw)
-		}
-		return unready == nil
-	}
-	if !isOurs() {
+// work handles one job, and acks or releases it. ctx ends when the consumer is told to stop, and handling when its handlers must.
+func (k *consumer[T]) work(ctx, handling context.Context, raw *api.Job, asked time.Time) {
+	giveBack := func() { k.client.driver.GiveBack(k.client.namespace, raw) }
+	if ctx.Err() != nil {
+		giveBack()
 		return
 	}
+	leased, lose := context.WithCancelCause(handling)
+	defer lose(nil)
+	keeper := keepLease(ctx, k.client, raw, k.opts.Lease, asked, lose)
+	defer keeper.stop()
 	var job Job[T]
 	failure := job.fill(k.client.sealer, raw)
 	if errors.Is(failure, ErrCodec) {
@@ -144,15 +140,27 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 		case <-time.After(min(codecPause, k.opts.Lease/3)):
 		case <-ctx.Done():
 		}
-		k.client.driver.GiveBack(k.client.namespace, raw)
+		giveBack()
 		return
 	}
 	if failure == nil {
-		if !isOurs() {
+		if keeper.confirm(ctx) != nil || ctx.Err() != nil || leased.Err() != nil {
+			giveBack()
 			return
 		}
-		failure = k.handleLeased(ctx, job, asked)
+		failure = k.callHandler(leased, job)
 	}
+	keeper.stop()
+	// A handler may use the consumer's context in place of its own, and is then cut short at once.
+	if failure != nil && !errors.Is(failure, ErrAcked) && (handling.Err() != nil || isEndOf(ctx, failure)) {
+		giveBack()
+		return
+	}
+	k.report(ctx, job, failure)
+}
+
+// report acks or releases a job, by what its handler has returned.
+func (k *consumer[T]) report(ctx context.Context, job Job[T], failure error) {
 	reporting, cancel := withGrace(ctx, time.Now().Add(k.opts.Lease))
 	defer cancel()
 	var err error
@@ -160,8 +168,6 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	case errors.Is(failure, ErrAcked):
 	case failure == nil:
 		err = job.Ack(reporting, k.client)
-	case ctx.Err() != nil:
-		err = job.ReleaseAfter(reporting, k.client, failure, 0)
 	default:
 		err = job.Release(reporting, k.client, failure)
 	}
@@ -171,55 +177,11 @@ func (k *consumer[T]) work(ctx context.Context, raw *api.Job, asked time.Time) {
 	}
 }
 
-// withGrace returns a context for reporting the outcome of work that was done under ctx. The report
-// is worth making even while shutting down, but must not hold the shutdown up while the cluster is
-// away. So the context ends at the deadline, or stopGrace after ctx has ended.
-func withGrace(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
-	graceful, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
-	stopWatching := context.AfterFunc(ctx, func() { time.AfterFunc(stopGrace, cancel) })
-	return graceful, func() {
-		stopWatching()
-		cancel()
-	}
-}
-
-// handleLeased calls handle, and meanwhile keeps the lease, which began no earlier than asked.
-func (k *consumer[T]) handleLeased(ctx context.Context, job Job[T], asked time.Time) (err error) {
-	third := k.opts.Lease / 3
-	handling, lose := context.WithCancelCause(ctx)
-	defer lose(nil)
-	// A handler that winds down slowly after ctx has ended still needs its lease.
-	holding, letGo := context.WithCancel(context.WithoutCancel(ctx))
-	defer letGo()
-	keeper := time.AfterFunc(time.Until(asked.Add(third)), func() { lose(k.keepLease(holding, job.Lease, asked)) })
-	defer keeper.Stop()
+func (k *consumer[T]) callHandler(ctx context.Context, job Job[T]) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)
 		}
 	}()
-	return k.handle(handling, job)
-}
-
-// keepLease extends a lease whenever a third of it has passed, and returns when that fails or ctx ends.
-func (k *consumer[T]) keepLease(ctx context.Context, lease Lease, since time.Time) error {
-	for {
-		sent := time.Now()
-		if err := k.extend(ctx, lease, since); err != nil {
-			return err
-		}
-		since = sent
-		select {
-		case <-time.After(time.Until(sent.Add(k.opts.Lease / 3))):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-// extend gives up once a lease that is counted from since has run out.
-func (k *consumer[T]) extend(ctx context.Context, lease Lease, since time.Time) error {
-	inTime, cancel := context.WithDeadline(ctx, since.Add(k.opts.Lease))
-	defer cancel()
-	return lease.Extend(inTime, k.client, k.opts.Lease)
+	return k.handle(ctx, job)
 }

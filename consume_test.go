@@ -25,7 +25,9 @@ func (s *sluice) Write(p []byte) (int, error) {
 }
 
 // slowClient connects through a proxy whose answers can be held back.
-func (f fixture) slowClient() (*keelson.Client, *sluice) {
+func (f fixture) slowClient() (*keelson.Client, *sluice) { return f.slowClientWith(nil) }
+
+func (f fixture) slowClientWith(codec keelson.PayloadCodec) (*keelson.Client, *sluice) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	f.ok(err)
 	defer listener.Close()
@@ -43,7 +45,7 @@ func (f fixture) slowClient() (*keelson.Client, *sluice) {
 		go func() { _, _ = io.Copy(node, conn) }()
 		_, _ = io.Copy(answers, node)
 	}()
-	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: listener.Addr().String()})
+	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: listener.Addr().String(), Codec: codec})
 	f.ok(err)
 	f.Cleanup(func() { client.Close() })
 	return client, answers
@@ -79,16 +81,50 @@ func (c slowCodec) Decode(encoded []byte) ([]byte, error) {
 	return c.PayloadCodec.Decode(encoded)
 }
 
+func TestAJobKeepsItsLeaseInASlowCodec(t *testing.T) {
+	t.Parallel()
+	const lease = 2 * time.Second
+	pop := keelson.PopOptions{Lease: lease, Route: "home"}
+	for name, take := range map[string]func(f fixture) (keelson.Job[int], error){
+		"Pop":     func(f fixture) (keelson.Job[int], error) { return chores.Pop(f.ctx, f.client, pop) },
+		"PopFrom": func(f fixture) (keelson.Job[int], error) { return chores.PopFrom(f.ctx, f.client, pop) },
+		"Consume": func(f fixture) (keelson.Job[int], error) {
+			handled := make(chan keelson.Job[int], 1)
+			f.background(func(ctx context.Context) error {
+				return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Lease: lease, StopTimeout: -1}, func(_ context.Context, job keelson.Job[int]) error {
+					handled <- job
+					<-ctx.Done()
+					return keelson.ErrAcked
+				})
+			})
+			return received(f, handled), nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}).encoding(keyring(1))
+			f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1, Route: "home"})))
+			job, err := take(f.encoding(slowCodec{keyring(1), func() { time.Sleep(lease * 3 / 2) }}))
+			f.gives(1)(job.Payload, err)
+			f.ok(job.Ack(f.ctx, f.client))
+		})
+	}
+}
+
 func TestConsumeStartsNoJobWhoseLeaseRanOutInItsCodec(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}).encoding(keyring(1))
 	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))
 	dead, goOn := context.WithCancel(f.ctx)
 	defer goOn()
-	slow := f.encoding(slowCodec{keyring(1), func() { <-dead.Done() }})
+	var answers *sluice
+	slow, answers := f.slowClientWith(slowCodec{keyring(1), sync.OnceFunc(func() {
+		answers.Lock() // so that the lease cannot be kept
+		defer answers.Unlock()
+		<-dead.Done()
+	})})
 	handled := make(chan int, 100)
 	f.background(func(ctx context.Context) error {
 		opts := keelson.ConsumeOptions{Concurrency: 1, Lease: 300 * time.Millisecond}
-		return chores.Consume(ctx, slow.client, opts, func(_ context.Context, job keelson.Job[int]) error {
+		return chores.Consume(ctx, slow, opts, func(_ context.Context, job keelson.Job[int]) error {
 			handled <- job.Payload
 			return nil
 		})

@@ -26,6 +26,9 @@ type GroupOptions struct {
 	Streams []string
 	// Lease is how long streams stay with a member that has died. The default is 10 seconds.
 	Lease time.Duration
+	// StopTimeout is how long a handler may go on once the member is told to stop, or its stream is to move, before
+	// its context ends. The default is 25 seconds, and a negative value is no time at all.
+	StopTimeout time.Duration
 	// SkipTruncated goes on at the first record kept if retention has overtaken the group.
 	// Otherwise Consume fails with ErrTruncated.
 	//
@@ -40,7 +43,7 @@ type GroupOptions struct {
 //
 // Every record is handled at least once. Positions are saved every second and when a stream moves,
 // so a member leaves some to be handled again only if it dies or loses its lease. Once ctx has ended, the member
-// keeps each stream until the call of handle that is under way for it has returned. Consume then
+// keeps each stream until the call of handle that is under way for it has returned: see [GroupOptions.StopTimeout]. Consume then
 // waits for at most a second to leave the group, and then goes on trying in the background until the client is closed.
 //
 // A group's name has no prefix, so handles share it. Consume fails with ErrInvalid if the group has a
@@ -114,8 +117,10 @@ type member[T any] struct {
 
 // reader handles one stream. The member holds the stream until the reader has stopped.
 type reader struct {
-	next    atomic.Pointer[streamPlace]
+	next atomic.Pointer[streamPlace]
+	// stop lets the handler finish its record, and abort ends its context at once.
 	stop    context.CancelFunc
+	abort   context.CancelCauseFunc
 	stopped atomic.Bool
 	// begun is set once next is a place that the group has to read from, and saved is closed once the group knows that.
 	begun     atomic.Bool
@@ -150,6 +155,9 @@ func (m *member[T]) serve(ctx context.Context) error {
 		}
 		m.pause(life)
 	}
+	if ctx.Err() == nil {
+		m.abortHandlers(context.Cause(life))
+	}
 	m.windDown(ctx)
 	m.leave(ctx)
 	if ctx.Err() != nil {
@@ -178,6 +186,15 @@ func (m *member[T]) windDown(ctx context.Context) {
 		if time.Now().Before(*m.leaseEnd.Load()) {
 			_, _ = m.renew(reading, &api.SyncGroup{Stopping: true}) // If this fails, the next may not.
 		}
+		if driver.Until(*m.leaseEnd.Load()) <= 0 {
+			m.abortHandlers(errLapsed)
+		}
+	}
+}
+
+func (m *member[T]) abortHandlers(cause error) {
+	for _, r := range m.readers {
+		r.abort(cause)
 	}
 }
 
@@ -248,7 +265,8 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 			continue
 		}
 		ctx, stop := context.WithCancel(life)
-		r := &reader{stop: stop, saved: make(chan struct{})}
+		handling, abort := outlive(ctx, stopTimeoutOf(m.opts.StopTimeout))
+		r := &reader{stop: stop, abort: abort, saved: make(chan struct{})}
 		r.markSaved = sync.OnceFunc(func() { close(r.saved) })
 		r.moveTo(position.Offset, position.GetEpoch(), position.Provenance)
 		if position.Begun || position.Offset > 0 {
@@ -258,7 +276,8 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 		m.readers[position.Stream] = r
 		m.reading.Go(func() {
 			defer r.stopped.Store(true)
-			if err := m.read(ctx, position.Stream, r); ctx.Err() == nil {
+			defer abort(nil)
+			if err := m.read(ctx, handling, position.Stream, r); ctx.Err() == nil {
 				end(err)
 			}
 		})
@@ -270,7 +289,7 @@ func (m *member[T]) follow(life context.Context, end context.CancelCauseFunc, as
 	}
 }
 
-func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
+func (m *member[T]) read(ctx, handling context.Context, stream string, r *reader) error {
 	if err := m.streams.checkPrefix(m.group, stream); err != nil {
 		return err
 	}
@@ -334,7 +353,7 @@ func (m *member[T]) read(ctx context.Context, stream string, r *reader) error {
 				return errLapsed
 			}
 			record.Stream = strings.TrimPrefix(stream, m.streams.prefix)
-			if err := m.handle(ctx, record); err != nil {
+			if err := m.handle(handling, record); err != nil {
 				return err
 			}
 			r.moveTo(record.Offset+1, record.Epoch, record.Provenance)

@@ -29,7 +29,7 @@ func TestAGroupMemberCountsTheTimeOfASuspension(t *testing.T) {
 
 	r := &reader{saved: make(chan struct{})}
 	close(r.saved)
-	if err := m.read(t.Context(), "s", r); !errors.Is(err, errLapsed) {
+	if err := m.read(t.Context(), t.Context(), "s", r); !errors.Is(err, errLapsed) {
 		t.Errorf("after a suspension of an hour, a reader with a lease of a minute ends with: %v", err)
 	}
 	if _, err := m.renew(t.Context(), &api.SyncGroup{AddStreams: []string{"s"}}); !errors.Is(err, errLapsed) {

@@ -3,6 +3,7 @@ package keelson
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -112,11 +113,15 @@ func (q Queue[T]) Pop(ctx context.Context, c *Client, options ...PopOptions) (jo
 	if err != nil {
 		return job, err
 	}
-	jobs, err := q.pop(ctx, c, opts, 1, api.MaxDuration)
-	if err == nil {
-		err = job.fill(c.sealer, jobs[0])
+	for {
+		jobs, err := q.pop(ctx, c, opts, 1, api.MaxDuration)
+		if err != nil {
+			return job, err
+		}
+		if job, err = openPopped[T](ctx, c, jobs[0], opts.Lease); job.Lease != "" || !errors.Is(err, ErrLeaseLost) {
+			return job, err
+		}
 	}
-	return job, err
 }
 
 func (q Queue[T]) pop(ctx context.Context, c *Client, opts PopOptions, limit int, wait time.Duration) ([]*api.Job, error) {
@@ -138,7 +143,10 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 	if err != nil {
 		return job, err
 	}
-	return answerOf[Job[T]](c.sealer, &api.Result{Kind: &api.Result_Pop{Pop: &api.PopResult{Jobs: jobs}}})
+	if len(jobs) == 0 {
+		return job, ErrNoJob
+	}
+	return openPopped[T](ctx, c, jobs[0], opts.Lease)
 }
 
 // PopTx is [Queue.PopFrom] in a transaction. The route may be left out, and is then that of the

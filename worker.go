@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/worker"
@@ -23,6 +24,9 @@ type WorkerOptions struct {
 	// MaxCalls bounds the Calls in progress. Those of one step name get at most half, so a service
 	// that hangs holds up no other. A call that finds no room is put off. The default is 8192.
 	MaxCalls int
+	// StopTimeout is how long steps in progress may go on once the worker is told to stop. After that their contexts
+	// end, and another worker begins them again. The default is 25 seconds, and a negative value is no time at all.
+	StopTimeout time.Duration
 	// Observe, if set, hears of every step, for metrics. It is called from many
 	// goroutines, and the step's run waits for it.
 	//
@@ -57,13 +61,14 @@ func NewWorker(client *Client, options ...WorkerOptions) *Worker {
 	}
 	host, _ := os.Hostname()
 	return &Worker{client: client, sealer: s, err: err, config: worker.Config{
-		Name:     cmp.Or(opts.Name, fmt.Sprintf("%s/%d", host, os.Getpid())),
-		Handlers: map[string]worker.Handler{},
-		MaxRuns:  cmp.Or(opts.MaxRuns, 2048),
-		MaxCalls: cmp.Or(opts.MaxCalls, 8192),
-		Observe:  observer(s, opts.Observe),
-		SealText: s.sealText,
-		Logger:   cmp.Or(opts.Logger, slog.Default()),
+		Name:        cmp.Or(opts.Name, fmt.Sprintf("%s/%d", host, os.Getpid())),
+		Handlers:    map[string]worker.Handler{},
+		MaxRuns:     cmp.Or(opts.MaxRuns, 2048),
+		MaxCalls:    cmp.Or(opts.MaxCalls, 8192),
+		StopTimeout: stopTimeoutOf(opts.StopTimeout),
+		Observe:     observer(s, opts.Observe),
+		SealText:    s.sealText,
+		Logger:      cmp.Or(opts.Logger, slog.Default()),
 	}}
 }
 
@@ -81,8 +86,8 @@ func (w *Worker) handle(workflow, queue string, version uint32, handler worker.H
 	}
 }
 
-// Run executes workflows until ctx ends, and rides out any failure of the cluster. It then gives
-// steps in progress a second to finish, hands its runs to other workers, and returns nil. It returns
+// Run executes workflows until ctx ends, and rides out any failure of the cluster. It then begins no further step, gives
+// those in progress [WorkerOptions.StopTimeout] to finish, hands its runs to other workers, and returns nil. It returns
 // an error if the worker can never work, as with too low a right, or if its Client is closed or its token ends.
 func (w *Worker) Run(ctx context.Context) error {
 	w.started.Store(true)

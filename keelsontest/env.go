@@ -37,7 +37,7 @@ type Options struct {
 	// RunRetention is how long a run is kept after its end, and a signal before its run's start. By default it is a day, as in a
 	// new cluster. Raise it if yours has, or to look at a run long after its end.
 	RunRetention time.Duration
-	// Worker's Logger is by default the test's output.
+	// Worker's Logger is by default the test's output, and its StopTimeout a second, so that a call which hangs does not hold up the test's end.
 	Worker keelson.WorkerOptions
 }
 
@@ -93,6 +93,9 @@ func New(t testing.TB, options ...Options) *Env {
 	})
 	if opts.Worker.Logger == nil {
 		opts.Worker.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	if opts.Worker.StopTimeout == 0 {
+		opts.Worker.StopTimeout = time.Second
 	}
 	env.workerOptions = opts.Worker
 	env.Worker = keelson.NewWorker(env.Client, opts.Worker)

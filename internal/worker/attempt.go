@@ -12,10 +12,12 @@ import (
 
 // Policy says how a step's code is tried. Only MaxAttempts may be 0, for no limit.
 type Policy struct {
-	Timeout     time.Duration
-	MaxAttempts int
-	FirstDelay  time.Duration
-	MaxDelay    time.Duration
+	Timeout time.Duration
+	// TimeoutGrows makes Timeout that of the first attempt only.
+	TimeoutGrows bool
+	MaxAttempts  int
+	FirstDelay   time.Duration
+	MaxDelay     time.Duration
 }
 
 // delay doubles with each failure. Its upper half is random, so that runs that failed together do
@@ -24,6 +26,13 @@ func (p Policy) delay(failures uint32) time.Duration {
 	doubled := float64(p.FirstDelay) * math.Pow(2, float64(failures-1))
 	longest := float64(min(p.MaxDelay, api.MaxDuration))
 	return jitter(time.Duration(min(doubled, longest)))
+}
+
+// timeoutAfter gives the time-out of an attempt at a step that has been due for so long. It doubles while attempts use up their
+// time, and hardly grows while they fail at once. Both inputs are in the log, so the growth carries over to the next worker.
+func (p Policy) timeoutAfter(failures uint32, due time.Duration) time.Duration {
+	doubled := float64(p.Timeout) * math.Pow(2, float64(failures))
+	return time.Duration(min(doubled, float64(p.Timeout)+float64(max(due, 0)), float64(api.MaxDuration)))
 }
 
 // isLast tells whether the attempt after so many failures is the last that is allowed.
@@ -137,6 +146,9 @@ func canceledFailure() *api.Failure {
 
 // execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
 func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
+	if policy.TimeoutGrows && s.failures > 0 {
+		policy.Timeout = policy.timeoutAfter(s.failures, s.dueFor().Round(time.Second))
+	}
 	e := &execution{step: s, policy: policy}
 	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
 	if !s.run.worker.executions.add(e) {

@@ -110,7 +110,7 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 	select {
 	case <-l.ctx.Done():
 	case <-ctx.Done():
-		l.runs.awaitNone(stopGrace)
+		l.drain()
 		l.end(ctx.Err())
 	}
 	if !errors.Is(l.cause(), errSpare) {
@@ -124,6 +124,25 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 		l.runs.awaitNone(stopGrace)
 	}
 	l.dropAnswers()
+}
+
+// drain waits until the runs of a stopping worker have finished their steps and left. It gives up
+// at StopTimeout, or once the worker has been cut off for so long that it has probably lost them.
+func (l *lease) drain() {
+	timeout := time.After(l.StopTimeout)
+	for {
+		select {
+		case <-time.After(holdCheckEvery):
+			if l.timeLeft() >= -cutOffGrace {
+				l.executions.watchAll() // The worker's own tick has ended.
+				continue
+			}
+		case <-l.runs.none():
+		case <-l.ctx.Done():
+		case <-timeout:
+		}
+		return
+	}
 }
 
 // cause is why the lease has ended. A waiting claim may hear that it was spare before the renewal does.

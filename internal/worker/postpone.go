@@ -56,6 +56,11 @@ func (s *step) postponed(awaited, why string) *api.Command {
 
 // longestPostponement is half as long as the step has been due. Without that bound, the pace would hold back a burst that its key could take quickly.
 func (s *step) longestPostponement() time.Duration {
-	due := time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
+	due := s.dueFor()
 	return jitter(min(max(due/2, minPostpone), maxPostpone))
+}
+
+// dueFor is about how long ago the step could first have begun.
+func (s *step) dueFor() time.Duration {
+	return time.Since(time.UnixMilli(max(s.lastMs, s.run.CreatedAtMs, s.run.DueSinceMs)))
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
@@ -100,7 +101,7 @@ func (s *step) endAttempt(refusal *api.Error) {
 	if refusal.GetCode() == api.Code_CODE_CONFLICT {
 		s.span.SetAttributes(attribute.Bool("keelson.conflict", true))
 	} else if refusal != nil {
-		s.span.SetStatus(codes.Error, refusal.Message)
+		markFailed(s.span, refusal.AsFailure())
 	}
 	s.span.End()
 	s.span = nil
@@ -137,5 +138,14 @@ func (r *run) traceOutcome(kind string, failure *api.Failure) {
 func markFailed(span trace.Span, failure *api.Failure) {
 	if failure != nil {
 		span.SetStatus(codes.Error, failure.Message)
+		span.SetAttributes(attribute.String("error.type", errorType(failure)))
 	}
+}
+
+// errorType is what OpenTelemetry groups failures by: the outermost code of the error, or else that of its kind.
+func errorType(failure *api.Failure) string {
+	if len(failure.Causes) > 0 {
+		return failure.Causes[0].Code
+	}
+	return "keelson." + strings.ToLower(strings.TrimPrefix(failure.Kind.String(), "KIND_"))
 }

@@ -64,8 +64,7 @@ const (
 	newsLife = 100 * time.Millisecond
 	// cutOffGrace is how long a call goes on while its worker is unsure of the lease and gets no answer. It outlasts an election.
 	cutOffGrace = 5 * time.Second
-	// stopGrace is how long a stopping worker waits for each of: steps in progress, the cluster to
-	// take its lease back, and code that has been told to stop.
+	// stopGrace is how long a worker waits for code that has been told to stop, and for the cluster to take its lease back.
 	stopGrace = time.Second
 	// lateAnswerTime is how long after the end of a lease the worker still waits to hear whether a call has ended its run.
 	lateAnswerTime = time.Minute
@@ -85,10 +84,12 @@ type Config struct {
 	MaxRuns int
 	// MaxCalls bounds the outside calls in progress.
 	MaxCalls int
-	Observe  func(Observation)
-	Tracer   trace.Tracer
-	Logger   *slog.Logger
-	Harness  *Harness
+	// StopTimeout is how long steps in progress may go on once the worker is stopping.
+	StopTimeout time.Duration
+	Observe     func(Observation)
+	Tracer      trace.Tracer
+	Logger      *slog.Logger
+	Harness     *Harness
 	// SealText puts the reason for which a run is blocked through the client's codec, since it may quote the run's data.
 	SealText func(string) string
 	// EncodeFailure gives the record of an error, as it does for those that steps return.

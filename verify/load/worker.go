@@ -41,7 +41,8 @@ func Work(ctx context.Context, target Target, version uint32, log *record.Log) e
 	}
 	defer client.Close()
 	w := worker{log: log, name: fmt.Sprint("worker", os.Getpid()), version: version}
-	engine := keelson.NewWorker(client, keelson.WorkerOptions{Observe: w.observe, Logger: slog.New(blockNoter{slog.NewTextHandler(os.Stderr, nil), w})})
+	// A short StopTimeout makes stops cut calls short.
+	engine := keelson.NewWorker(client, keelson.WorkerOptions{StopTimeout: time.Second, Observe: w.observe, Logger: slog.New(blockNoter{slog.NewTextHandler(os.Stderr, nil), w})})
 	order.HandleQueue(engine, orders, w.order)
 	child.Handle(engine, func(run *keelson.Run, _ string) (string, error) { return w.commit(run, record.Last, "") })
 	gated.Handle(engine, passTheGate)

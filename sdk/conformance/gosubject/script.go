@@ -34,7 +34,8 @@ func work(ctx context.Context, c *keelson.Client, r request) error {
 	phases := map[keelson.StepPhase]string{
 		keelson.StepStarting: "starting", keelson.StepWaiting: "waiting", keelson.StepAcknowledged: "recorded", keelson.StepFound: "recorded",
 	}
-	engine := keelson.NewWorker(c, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler), Observe: func(e keelson.StepEvent) {
+	stopTimeout := cmp.Or(r.TimeoutMs, 1000).duration() // Most tests stop a worker in a call that hangs.
+	engine := keelson.NewWorker(c, keelson.WorkerOptions{StopTimeout: stopTimeout, Logger: slog.New(slog.DiscardHandler), Observe: func(e keelson.StepEvent) {
 		if phase := phases[e.Phase]; phase != "" {
 			w.pass(phase+" "+e.Name, "")
 		}

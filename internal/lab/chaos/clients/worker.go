@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/examples/tidewell"
@@ -56,7 +57,8 @@ func RunWorker(ctx context.Context, addr, gatewayAddr string, version uint32, fi
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	r := workerRecord{file, fail}
-	w := keelson.NewWorker(client, keelson.WorkerOptions{Observe: r.observe, Logger: slog.New(blockRecorder{slog.Default().Handler(), r})})
+	// A short StopTimeout makes stops cut calls short.
+	w := keelson.NewWorker(client, keelson.WorkerOptions{StopTimeout: time.Second, Observe: r.observe, Logger: slog.New(blockRecorder{slog.Default().Handler(), r})})
 	errand.Handle(w, r.errand)
 	rounds.Handle(w, r.rounds)
 	courier.Handle(w, runCourier)

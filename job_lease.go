@@ -1,0 +1,94 @@
+package keelson
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/driver"
+)
+
+// leaseKeeper extends a job's lease whenever a third of it has passed. Until then it costs no goroutine.
+type leaseKeeper struct {
+	client *Client
+	lease  Lease
+	length time.Duration
+	timer  *time.Timer
+	cancel context.CancelFunc
+
+	mu sync.Mutex
+	// since is when the pop, or the last extension that was granted, was sent.
+	since time.Time
+}
+
+// keepLease keeps a lease that began no earlier than asked, also after ctx has ended. It calls lost if it cannot.
+func keepLease(ctx context.Context, c *Client, job *api.Job, length time.Duration, asked time.Time, lost func(error)) *leaseKeeper {
+	holding, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	k := &leaseKeeper{client: c, lease: Lease(job.Lease), length: length, since: asked, cancel: cancel}
+	k.timer = time.AfterFunc(time.Until(asked.Add(length/3)), func() { lost(k.keep(holding)) })
+	return k
+}
+
+func (k *leaseKeeper) stop() {
+	k.timer.Stop()
+	k.cancel()
+}
+
+func (k *leaseKeeper) age() time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return driver.Since(k.since)
+}
+
+// confirm makes sure that most of the lease is left. The pop's answer may have been long on its way, or the process frozen.
+func (k *leaseKeeper) confirm(ctx context.Context) error {
+	if k.age() <= k.length/3 {
+		return nil
+	}
+	return k.extend(ctx, k.length)
+}
+
+// keep returns when an extension fails, or ctx ends. Each is sent with two thirds of the lease left, and may take that long.
+func (k *leaseKeeper) keep(ctx context.Context) error {
+	for left := k.length * 2 / 3; ; left = k.length - k.age() {
+		if err := k.extend(ctx, left); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(k.length/3 - k.age()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (k *leaseKeeper) extend(ctx context.Context, timeout time.Duration) error {
+	inTime, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sent := time.Now()
+	if err := k.lease.Extend(inTime, k.client, k.length); err != nil {
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if sent.After(k.since) {
+		k.since = sent
+	}
+	return nil
+}
+
+// openPopped decodes a job that has just been popped, and keeps its lease for as long as the payload codec takes.
+func openPopped[T any](ctx context.Context, c *Client, raw *api.Job, length time.Duration) (job Job[T], err error) {
+	if length <= 0 {
+		length = api.DefaultJobLease
+	}
+	keeper := keepLease(ctx, c, raw, length, time.Now(), func(error) {})
+	defer keeper.stop()
+	err = job.fill(c.sealer, raw)
+	if unsure := keeper.confirm(ctx); unsure != nil {
+		c.driver.GiveBack(c.namespace, raw)
+		return Job[T]{}, unsure
+	}
+	return job, err
+}
