@@ -61,7 +61,8 @@ The leap by 10¹² for a wrong clock is gone, with `blindLeapMs` and `earlierMs`
 - It read the time of the last *applied* entry, and not the counter, which a blind leap of format 5 has left days ahead of any stamp.
 - Its error said to try again at the time of the disk's last entry. The lost entries were later than that by the same fast clock, so the advice is to wait for as long as the clocks were ahead.
 
-**Test.** `internal/node/leap_test.go` has whole nodes: a fast clock, clocks at both ends of the tolerance, a wait with the nodes up, and the versions of ZZ1b. `TestARestoreIsRefusedUntilMostClocksAreRight` has the restore.
+**Test.** `internal/node/leap_test.go` has whole nodes: a fast clock, clocks at both ends of the tolerance, and the versions of ZZ1b. `TestARestoreIsRefusedUntilMostClocksAreRight` has the restore.
+`TestLogTimeIsNotAheadOfTheClocksAfterAVouchHasWaitedForThem` has only the clock. A test on whole nodes passed without that fix, probably since a rebooted leader applies its last entry only after the election, and counts from there.
 The two tests that were open, and the other stories of `internal/view/leap_test.go`, now put each leap to the real rule, and mend a clock only when refused. Those marked `!` leap by a fast clock all the same.
 
 **Cost.** Each command takes up to a second longer with right clocks. A wrong clock must be set first, and a partition whose log time ran a day ahead waits for a day.

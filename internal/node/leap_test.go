@@ -141,29 +141,6 @@ func TestClocksWithinTheToleranceGiveOutNoNumberAgain(t *testing.T) {
 	})
 }
 
-// Every clock was fast at the first vouch, the operator's too. The nodes stay up while the second waits for the time to catch up.
-// Its leap must not go beyond the time, since disks from before both go on next.
-func TestAVouchAfterFastClocksWaitsAndThenLeapsOnlyToTheTime(t *testing.T) {
-	t.Parallel()
-	l := newLeaping(t, 2)
-	putBack := l.saveDisks()
-	l.skew.Store(int64(12 * time.Second))
-	l.operatorSkew.Store(l.skew.Load())
-	l.boot()
-	first := l.goOn()
-	l.skew.Store(0)
-	l.operatorSkew.Store(0)
-	l.boot()
-	l.Await("the time to catch up", func() bool { return l.order() == "" })
-	second := l.version()
-	l.cutPower(0, 1)
-	putBack()
-	l.boot()
-	if third := l.goOn(); second <= first || third <= second {
-		t.Errorf("the versions are %d, %d and %d", first, second, third)
-	}
-}
-
 // Every clock was an hour fast at the first vouch. An older copy of the disks from after it goes on, and then a newer one.
 // The operator lets time pass only when told to.
 func TestANewerDiskFromAfterALeapByFastClocksGivesOutNoLowerVersion(t *testing.T) {
