@@ -125,6 +125,9 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 	case "child":
 		child, _ := script.StartChild(run, step.Name, strings.ReplaceAll(step.Run, "SELF", run.ID()), step.Steps, step.startOptions())
 		return child.Wait(run)
+	case "spawn":
+		_, err := script.StartChild(run, step.Name, step.Run, step.Steps, step.startOptions())
+		return "", err
 	case "compensate":
 		run.Compensate(func(run *keelson.Run) error {
 			_, err := w.play(run, step.Steps)

@@ -1,0 +1,45 @@
+package conformance
+
+import (
+	"testing"
+
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/cluster/process"
+)
+
+// Those workers know nothing of the wait, and meet it here in parallel branches.
+func TestTheLastReleasesWorkersCompensateOnlyAfterTheChildrenHaveEnded(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		place := newPlace(c)
+		user := client{startSubject(t, "go"), t, place}
+		worker := client{startReleasedSubject(t, process.LastRelease, sdk), t, place}.begin("work")
+		defer worker.stop()
+		wantRefunds := func(n int) {
+			if keys := worker.keysOf("refund"); len(keys) != n {
+				t.Fatalf("the refund was made under %q, want %d calls", keys, n)
+			}
+		}
+		user.begin(`start {"run": "parent", "steps": [
+			{"op": "compensate", "steps": [{"op": "parallel", "name": "both", "branches": [
+				[{"op": "call", "name": "refund"}], [{"op": "add", "name": "undo", "key": "undone", "by": 1}]]}]},
+			{"op": "child", "name": "pay", "run": "slow", "steps": [{"op": "compensate", "steps": [{"op": "wait"}]}, {"op": "wait"}]}]}`).value()
+		playText(t, `
+describe {"run": "parent"} ~> {"open": ["1 wait pay"]}
+cancel {"run": "parent"}
+describe {"run": "parent"} ~> {"status": "waiting", "awaitsChildren": true}
+add {"key": "undone", "by": 10} -> 10
+`, user, user)
+		wantRefunds(0)
+		awaitStarted(user, "slow")
+		playText(t, `
+terminate {"run": "slow"}
+result {"run": "parent"} -> error {"is": "canceled"}
+get {"key": "undone"} -> "11"
+`, user, user)
+		worker.awaitEvent("called refund")
+		wantRefunds(1)
+	})
+}
