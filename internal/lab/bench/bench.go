@@ -81,6 +81,7 @@ type run struct {
 	inPowerCut func() error
 
 	costs      []figures.Cost
+	stored     []int64
 	footprints []figures.Footprint
 	logs       figures.Logs
 	slow       figures.SlowEntries
@@ -114,7 +115,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {
-	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork()); err != nil {
+	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork(), r.checkMemory()); err != nil {
 		return err
 	}
 	if r.folder, err = os.MkdirTemp(r.Dir, "tidewell-"); err != nil {
@@ -136,6 +137,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if r.crew, err = r.startCrew(ctx); err != nil {
 		return err
 	}
+	if err := r.crew.awaitSleepers(ctx); err != nil {
+		return err
+	}
 	addr, err := r.crew.awaitReady(ctx)
 	r.source.Gateway = gateway.NewClient(addr)
 	return err
@@ -153,7 +157,7 @@ func (r *run) reachCluster(ctx context.Context) (err error) {
 		r.say("Starting %d nodes with %d partitions in %s.", r.Nodes, r.Partitions, r.folder)
 		opts := cluster.Options{Dir: filepath.Join(r.folder, "nodes"), Nodes: r.Nodes, Partitions: r.Partitions, Secure: r.Secure}
 		opts.Faulty, opts.Zones, opts.Network = needsFaultyNodes(r.Workload) || r.PowerCut, Zones, r.network()
-		opts.LeaderZones = r.LeaderZones
+		opts.LeaderZones, opts.MemoryMB = r.LeaderZones, r.Workload.NodeMemoryMB
 		if r.cluster, err = cluster.Start(ctx, opts); err != nil {
 			return err
 		}
@@ -203,6 +207,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 	if err := r.audit.Judge(ctx, r.source, observed); err != nil {
 		return nil, fmt.Errorf("audit: %w", err)
 	}
+	r.auditMemory()
 	took := time.Since(r.drained).Round(100 * time.Millisecond)
 	r.say("\nThe audit of %d bookings took %s:\n%s\n", r.schedule.Len(), took, strings.Join(r.audit.Checklist(), "\n"))
 	result := &figures.Result{Audit: r.audit.Verdict(), Faults: r.faults}
@@ -210,7 +215,7 @@ func (r *run) conclude(ctx context.Context) (*figures.Result, error) {
 		home := func(truck int) uint32 { return r.homes[truck] }
 		result = figures.Compute(figures.Run{
 			Schedule: r.schedule, Timeline: observed.Timeline, Outcome: r.audit.Outcome, Home: home, Faults: r.faults, Workers: r.crew.workerNames(),
-			Costs: r.costs, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
+			Costs: r.costs, Stored: r.stored, Footprints: r.footprints, Replicas: len(r.source.Driver.Layout().DataPartitions()[0].Nodes),
 		})
 	}
 	result.Partitions, result.Logs, result.Slow = len(r.source.Driver.Layout().DataPartitions()), r.logs, r.slow

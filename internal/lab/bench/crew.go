@@ -51,6 +51,7 @@ type seat struct {
 // counts are for watching a run. The figures come from the timeline.
 type counts struct {
 	steps, taken, ended, jobs int
+	asleep                    int // sleepers that have reached their wait
 	lastStep                  time.Time
 }
 

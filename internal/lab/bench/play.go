@@ -30,12 +30,14 @@ func (r *run) play(ctx context.Context) error {
 	defer watchers.Wait()
 	defer stopWatching()
 	watchers.Go(func() { r.showProgress(watching) })
+	watchers.Go(func() { r.keepCold(watching) })
 
 	drained := make(chan struct{})
 	tasks := []func() error{
 		func() error { return r.watchCosts(ctx) },
 		func() error { return r.watchFootprint(ctx) },
 		func() error { return r.watchLogs(ctx) },
+		func() error { return r.watchStored(ctx) },
 		func() error { return r.injectFaults(ctx) },
 		func() error { return r.profile(ctx) },
 		func() error { return r.audit.OutrunRetention(ctx, r.source, drained) },

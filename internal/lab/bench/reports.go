@@ -172,6 +172,10 @@ func (c *crew) count(o timeline.Observation) {
 	if o.Kind == timeline.JobAcked {
 		c.counts.jobs++
 	}
+	sleeper := int(o.Number) < c.run.Workload.Sleeping.Count
+	if o.Kind == timeline.Waiting && sleeper {
+		c.counts.asleep++
+	}
 	if o.Kind != timeline.Acked && o.Kind != timeline.Found {
 		return
 	}
@@ -182,7 +186,7 @@ func (c *crew) count(o timeline.Observation) {
 	case o.Step == timeline.Charge, o.Failed && o.Step != timeline.Wait:
 		c.counts.ended++
 	}
-	if o.Step == timeline.Reserve {
+	if o.Step == timeline.Reserve && !sleeper {
 		c.reserving.Add(time.UnixMicro(o.Micros).Sub(c.observed.Timeline.Start) - c.run.schedule.Arrival(int(o.Number)))
 	}
 }

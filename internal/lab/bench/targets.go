@@ -154,7 +154,7 @@ func (f *injection) busiest() uint32 { return f.byLoad(f.At.Duration())[0] }
 
 // byLoad orders the partitions by how many bookings they are home to around a time, with the most first.
 func (r *run) byLoad(at time.Duration) (partitions []uint32) {
-	end := min(max(r.schedule.ArrivedBy(at), busiestSample), r.schedule.Len())
+	end := min(max(r.schedule.ArrivedBy(at), r.Workload.Sleeping.Count+busiestSample), r.schedule.Len())
 	bookings := map[uint32]int{}
 	for i := max(end-busiestSample, 0); i < end; i++ {
 		b := r.schedule.Booking(i)

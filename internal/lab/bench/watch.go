@@ -9,6 +9,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/part"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // footprintEvery spaces the looks at the nodes' memory and folders.
@@ -16,7 +17,7 @@ const footprintEvery = 10 * time.Second
 
 func (r *run) showProgress(ctx context.Context) {
 	r.say("\n%6s %10s %10s %10s %22s", "second", "steps/s", "in flight", "ended", "time to reserve p50, p99")
-	var before counts
+	before, _ := r.crew.progress()
 	for t := time.Second; r.sleepUntil(ctx, t) == nil; t += time.Second {
 		now, _ := r.crew.progress()
 		reserve := r.crew.takeLatency()
@@ -43,12 +44,34 @@ func (r *run) watchCosts(ctx context.Context) error {
 		}
 		cost := r.crew.cost()
 		cost.Harness += part.OwnCPU()
+		cost.Stolen = process.Stolen()
 		if r.cluster != nil {
 			cost.Nodes = r.cluster.Usage()
 		}
 		r.costs = append(r.costs, cost)
 	}
 	return nil
+}
+
+// watchStored reads the size of the state at the edges of the phases.
+func (r *run) watchStored(ctx context.Context) error {
+	sizes := map[uint32]int64{} // by partition. One that does not answer keeps its last.
+	for phase := range len(r.Workload.Phases) + 1 {
+		copies := map[uint32][]uint64{}
+		for _, replica := range r.replicasAt(ctx, phase) {
+			copies[replica.Partition] = append(copies[replica.Partition], replica.Bytes)
+		}
+		for partition, bytes := range copies {
+			slices.Sort(bytes) // The median leaves out a copy that is being rebuilt.
+			sizes[partition] = int64(bytes[len(bytes)/2])
+		}
+		var sum int64
+		for _, size := range sizes {
+			sum += size
+		}
+		r.stored = append(r.stored, sum)
+	}
+	return context.Cause(ctx)
 }
 
 // watchFootprint looks at the nodes until the last phase ends. It also tells what it sees, since a run

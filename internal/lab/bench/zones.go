@@ -20,7 +20,9 @@ func zoneInTurn(turn int) string { return Zones[turn%len(Zones)] }
 
 func (r *run) network() delay.Network {
 	n := r.Workload.Network
-	return delay.Network{RoundTrip: n.RoundTrip.Duration(), ZoneRoundTrip: n.ZoneRoundTrip.Duration(), Sync: n.Sync.Duration()}
+	return delay.Network{
+		RoundTrip: n.RoundTrip.Duration(), ZoneRoundTrip: n.ZoneRoundTrip.Duration(), Sync: n.Sync.Duration(), Read: n.Read.Duration(),
+	}
 }
 
 func (r *run) checkNetwork() error {

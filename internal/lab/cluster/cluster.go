@@ -55,6 +55,8 @@ type Options struct {
 	// Network adds delays between the nodes, and between them and the clients that AddClient names. It needs
 	// Linux. Unless it is zero, the nodes are faultynode too, but take no orders without Faulty.
 	Network delay.Network
+	// MemoryMB is the memory that each node is told it has. 0 leaves them to find out.
+	MemoryMB int
 	// Secure turns on TLS and tokens.
 	Secure bool
 }

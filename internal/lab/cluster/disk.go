@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/witness"
 )
 
@@ -41,6 +43,19 @@ func (n *Node) FolderBytes() (sum int64) {
 		return nil
 	})
 	return sum
+}
+
+// EvictFiles drops the node's files from the page cache. The node may be running.
+func (n *Node) EvictFiles() error {
+	return filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			err = delay.Evict(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
 }
 
 func (n *Node) checkDown() error {

@@ -94,6 +94,9 @@ func (n *Node) spawn() error {
 		args = append(args, "--join", strings.Join(seeds, ","))
 	}
 	c := n.cluster
+	if c.opts.MemoryMB > 0 {
+		args = append(args, memoryFlags(c.opts.MemoryMB)...)
+	}
 	if !c.opts.needsFaultyNode() {
 		return n.Process.Start(cmp.Or(n.Program, c.program), append([]string{"node"}, args...)...)
 	}

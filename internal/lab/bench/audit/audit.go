@@ -19,7 +19,7 @@ type promise string
 
 const (
 	oneBooking    promise = "each job became exactly one booking"
-	capacityAdds  promise = "each truck's capacity is its start less what paid bookings hold"
+	capacityAdds  promise = "each truck's capacity is its start less what paid and sleeping bookings hold"
 	fullWasFull   promise = "no booking ended full on a truck that had room"
 	eventsOnce    promise = "each stream has each booking's events once, in order, without gaps"
 	readersAgree  promise = "every reader saw the same"
@@ -31,11 +31,13 @@ const (
 	allWasSeen    promise = "workers reported every step, but for those that a killed one took with it"
 	manifestsKeep promise = "each booking's code was given the manifest that was sent"
 	replicasAgree promise = "the replicas of each partition ended with the same state"
+	sleepersStay  promise = "each sleeping booking that got no signal still waits"
+	memoryKept    promise = "no node took more than node_memory_mb"
 )
 
 var promises = []promise{
 	oneBooking, capacityAdds, fullWasFull, eventsOnce, readersAgree, stepsOnce, timersKeep, chargedOnce, leasesKeep, clientsAgree,
-	allWasSeen, manifestsKeep, replicasAgree,
+	allWasSeen, manifestsKeep, replicasAgree, sleepersStay, memoryKept,
 }
 
 // maxExamples is how many breaches of each promise are spelled out.
@@ -98,7 +100,10 @@ func (a *Audit) Verdict() string {
 
 // Checklist has a line for each promise that the workload puts to the test.
 func (a *Audit) Checklist() (lines []string) {
-	untested := map[promise]bool{leasesKeep: a.schedule.LeasedJobs.Count == 0, readersAgree: a.schedule.StreamReaders == 0}
+	untested := map[promise]bool{
+		leasesKeep: a.schedule.LeasedJobs.Count == 0, readersAgree: a.schedule.StreamReaders == 0,
+		sleepersStay: a.schedule.Sleeping.Count == 0, memoryKept: a.schedule.NodeMemoryMB == 0,
+	}
 	for _, p := range promises {
 		if b := a.breaches[p]; b != nil {
 			lines = append(lines, fmt.Sprintf("FAILED  %s. %d against it: %s", p, b.count, strings.Join(b.examples, "; ")))

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -26,6 +27,10 @@ type story struct {
 
 	// One booking that ended in each way.
 	carried, timedOut, declined, full int
+	// One sleeper that got no signal, and how all such are listed.
+	asleep  int
+	listed  api.RunStatus
+	blocked *api.Failure
 }
 
 func (s *story) observe(kind timeline.Kind, step timeline.Step, number int, at time.Duration) {
@@ -51,14 +56,14 @@ func withABitFlipped(data []byte) []byte {
 }
 
 // newStory plays the bookings faultlessly. Every third is declined.
-func newStory(t *testing.T) *story {
-	w, err := workload.Parse([]byte(`{"trucks": 1, "truck_pallets": 40, "shippers": 1, "second_leg_share": 0, "events": [2, 2],
-		"signal_share": 0.5, "signal_after_s": [1, 1], "timeout_s": [2, 2], "stream_readers": 1,
-		"leased_jobs": {"count": 1, "expire_at_s": 5}, "phases": [{"seconds": 40, "bookings_per_s": 1}]}`))
+func newStory(t *testing.T, sleepers int) *story {
+	w, err := workload.Parse(fmt.Appendf(nil, `{"trucks": 1, "truck_pallets": 40, "shippers": 1, "second_leg_share": 0, "events": [2, 2],
+		"signal_share": 0.5, "signal_after_s": [1, 1], "timeout_s": [2, 2], "stream_readers": 1, "sleeping": {"count": %d, "wakes_per_s": %v},
+		"leased_jobs": {"count": 1, "expire_at_s": 5}, "phases": [{"seconds": 40, "bookings_per_s": 1}]}`, sleepers, float64(sleepers)/80))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &story{Schedule: w.Schedule(), free: w.TruckPallets}
+	s := &story{Schedule: w.Schedule(), free: w.TruckPallets, listed: api.RunStatus_RUN_STATUS_WAITING}
 	s.Timeline, s.Readings = timeline.New(s.Schedule), make([]timeline.Reading, 1)
 	s.Timeline.Start = time.UnixMicro(0)
 	for i := range s.Len() {
@@ -80,6 +85,8 @@ func (s *story) play(i int) {
 	switch {
 	case b.Pallets > s.free:
 		receipt, s.full = tidewell.Receipt{Status: tidewell.Full}, i
+	case b.SleepsOn():
+		receipt.Status, s.free, s.asleep = 0, s.free-b.Pallets, i
 	case i%3 == 0:
 		receipt.Status, payment.Outcome, s.declined = tidewell.Declined, gateway.Declined, i
 	case b.Signaled:
@@ -89,7 +96,9 @@ func (s *story) play(i int) {
 	}
 	s.receipts = append(s.receipts, receipt)
 	if receipt.Status != tidewell.Full {
-		s.payments = append(s.payments, payment)
+		if !b.SleepsOn() {
+			s.payments = append(s.payments, payment)
+		}
 		for _, event := range s.EventsOf(i) {
 			s.Readings[0].Add(uint64(len(s.records)), event)
 			s.records = append(s.records, event)
@@ -111,6 +120,10 @@ func (s *story) play(i int) {
 func (s *story) audit() *Audit {
 	a := New(s.Schedule)
 	for i, receipt := range s.receipts {
+		if receipt.Status == 0 {
+			a.noteRun(&api.RunInfo{RunId: a.runID(i), Status: s.listed, Failure: s.blocked})
+			continue
+		}
 		result, _ := json.Marshal(receipt)
 		a.noteRun(&api.RunInfo{RunId: a.runID(i), Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: result})
 	}
@@ -131,7 +144,7 @@ func (s *story) audit() *Audit {
 }
 
 func TestAFaultlessStoryPasses(t *testing.T) {
-	s := newStory(t)
+	s := newStory(t, 0)
 	if min(s.carried, s.timedOut, s.declined, s.full) == 0 {
 		t.Fatal("the story lacks one of the ways to end")
 	}
@@ -205,10 +218,49 @@ func TestEachLieIsCaught(t *testing.T) {
 		}},
 		"a manifest that nobody saw": {manifestsKeep, func(s *story) { s.Timeline.Bookings[s.carried].Inspected = false }},
 	} {
-		s := newStory(t)
+		s := newStory(t, 0)
 		lie.tell(s)
 		if a := s.audit(); a.breaches[lie.promise] == nil {
 			t.Errorf("%s did not break %q. The verdict: %s", name, lie.promise, a.Verdict())
+		}
+	}
+}
+
+func TestEachLieAboutASleeperIsCaught(t *testing.T) {
+	const sleepers = 24 // some find the truck full
+	if s := newStory(t, sleepers); s.asleep == 0 || s.carried == 0 || s.audit().Verdict() != "ok" {
+		t.Fatalf("booking %d sleeps, %d was woken, and the verdict is: %s", s.asleep, s.carried, s.audit().Verdict())
+	}
+	for name, lie := range map[string]struct {
+		promise promise
+		tell    func(s *story)
+	}{
+		"it has failed":               {sleepersStay, func(s *story) { s.listed = api.RunStatus_RUN_STATUS_FAILED }},
+		"it is blocked":               {sleepersStay, func(s *story) { s.blocked = new(api.Failure) }},
+		"it is gone":                  {sleepersStay, func(s *story) { s.receipts = s.receipts[:s.asleep] }},
+		"it has paid":                 {sleepersStay, func(s *story) { s.receipts[s.asleep].Status = tidewell.Paid }},
+		"its wait has ended":          {timersKeep, func(s *story) { s.observe(timeline.Found, timeline.Wait, s.asleep, time.Hour) }},
+		"it holds no room":            {capacityAdds, func(s *story) { s.free += s.Booking(s.asleep).Pallets }},
+		"it slept through its signal": {oneBooking, func(s *story) { s.receipts[s.carried].Status = 0 }},
+		"it has called the gateway": {chargedOnce, func(s *story) {
+			s.payments = append(s.payments, gateway.Entry{Key: "key", Reference: workload.BookingName(s.asleep)})
+		}},
+	} {
+		s := newStory(t, sleepers)
+		lie.tell(s)
+		if a := s.audit(); a.breaches[lie.promise] == nil {
+			t.Errorf("that %s did not break %q. The verdict: %s", name, lie.promise, a.Verdict())
+		}
+	}
+}
+
+func TestANodeMayNotPassItsMemory(t *testing.T) {
+	s := newStory(t, 0)
+	s.NodeMemoryMB = 512
+	for peak, passes := range map[int64]bool{512 << 20: true, 512<<20 + 1: false} {
+		a := s.audit()
+		if a.NoteMemory("node1", peak); (a.Verdict() == "ok") != passes {
+			t.Errorf("with %d bytes: %s", peak, a.Verdict())
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (a *Audit) OutrunRetention(ctx context.Context, src Source, drained <-chan 
 	return errors.Join(err, a.readRuns(ctx, src, 0, api.Consistency_CONSISTENCY_LINEARIZABLE), a.readStreams(ctx, src))
 }
 
-// AwaitEnds returns when every booking has ended and every leased job is gone, or at the deadline.
+// AwaitEnds returns when every booking that should end has, and every leased job is gone, or at the deadline.
 func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) error {
 	if err := a.readRuns(ctx, src, 0, api.Consistency_CONSISTENCY_LINEARIZABLE); err != nil {
 		return err
@@ -80,7 +80,8 @@ func (a *Audit) AwaitEnds(ctx context.Context, src Source, deadline time.Time) e
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	_ = parallel.Count(len(a.bookings), readWidth, func(booking int) error {
-		for ended := a.bookings[booking].status != 0; !ended && ctx.Err() == nil; {
+		b := a.schedule.Booking(booking)
+		for ended := a.bookings[booking].status != 0 || b.SleepsOn() && a.bookings[booking].waiting; !ended && ctx.Err() == nil; {
 			describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: a.runID(booking)}}
 			reply, _ := src.Driver.Ask(ctx, &api.Query{Namespace: src.Namespace, WaitMs: 1000, Kind: describe})
 			ended = reply.GetRun().GetStatus().Ended()

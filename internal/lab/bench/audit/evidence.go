@@ -19,6 +19,7 @@ type evidence struct {
 	status   tidewell.Status // 0 until its run has been seen to end
 	reserved uint8
 	carried  bool // the signal won
+	waiting  bool // when its run was last seen
 
 	events uint8 // seen so far
 
@@ -44,6 +45,7 @@ func (a *Audit) noteRun(run *api.RunInfo) {
 		a.breach(oneBooking, "nobody asked for the run %q", run.RunId)
 		return
 	}
+	a.bookings[booking].waiting = run.Status == api.RunStatus_RUN_STATUS_WAITING && run.Failure == nil
 	var receipt tidewell.Receipt
 	if run.Status == api.RunStatus_RUN_STATUS_COMPLETED && json.Unmarshal(run.Result, &receipt) == nil {
 		e := &a.bookings[booking]
@@ -93,5 +95,12 @@ func (a *Audit) notePayment(entry gateway.Entry) {
 		e.charges++
 	case gateway.Declined:
 		e.declines++
+	}
+}
+
+// NoteMemory takes in the most memory that a node has held, in a workload that limits it.
+func (a *Audit) NoteMemory(node string, peakBytes int64) {
+	if limit := int64(a.schedule.NodeMemoryMB); peakBytes > limit<<20 {
+		a.breach(memoryKept, "%s held %d MB, and has %d", node, (peakBytes-1)>>20+1, limit)
 	}
 }

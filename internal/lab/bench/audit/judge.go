@@ -28,7 +28,13 @@ func (a *Audit) judge(o Observed) {
 	var room [timeline.Steps]timeline.Step
 	for i := range a.bookings {
 		b, e, seen := a.schedule.Booking(i), &a.bookings[i], &o.Timeline.Bookings[i]
-		if legs := len(b.Trucks()); e.status == 0 || int(e.reserved) > legs || (e.status == tidewell.Full) != (int(e.reserved) < legs) {
+		asleep := b.SleepsOn() && e.status == 0 && e.waiting
+		if b.SleepsOn() && !asleep && e.status != tidewell.Full {
+			a.breach(sleepersStay, "booking %d is %s, and its run does not wait", i, e.status)
+		}
+		if legs := len(b.Trucks()); asleep {
+			e.reserved = uint8(legs)
+		} else if e.status == 0 || int(e.reserved) > legs || (e.status == tidewell.Full) != (int(e.reserved) < legs) {
 			a.breach(oneBooking, "booking %d is %s, with %d of %d legs reserved", i, e.status, e.reserved, legs)
 			for _, truck := range b.Trucks() {
 				unsettled[truck] = true
@@ -37,7 +43,7 @@ func (a *Audit) judge(o Observed) {
 			continue
 		}
 		for _, truck := range b.Trucks() {
-			if e.status == tidewell.Paid {
+			if e.status == tidewell.Paid || asleep {
 				held[truck] += b.Pallets
 			}
 		}
@@ -60,7 +66,7 @@ func (a *Audit) judge(o Observed) {
 	a.judgeClients(o)
 }
 
-// judgeTrucks is given what paid bookings hold of each truck. One with a booking that has not ended
+// judgeTrucks is given what paid and sleeping bookings hold of each truck. One with a booking that has not ended
 // properly is unsettled, and can only be held to not being overbooked.
 func (a *Audit) judgeTrucks(held []int64, unsettled map[int]bool) {
 	for truck, free := range a.free {
@@ -103,13 +109,13 @@ func (a *Audit) judgeEffects(booking int, b *workload.Booking, e *evidence) {
 		charges = 1
 	case tidewell.Declined:
 		declines = 1
-	default:
+	case tidewell.Full:
 		events = 0
 	}
 	if int(e.events) != events {
 		a.breach(eventsOnce, "booking %d ended %s, and stream %d has %d of its events, not %d", booking, e.status, b.Shipper, e.events, events)
 	}
-	if e.charges != charges || e.declines != declines || e.status == tidewell.Full && e.key != 0 {
+	if e.charges != charges || e.declines != declines || charges+declines == 0 && e.key != 0 {
 		a.breach(chargedOnce, "booking %d ended %s, and the gateway has %d charges and %d declines for it", booking, e.status, e.charges, e.declines)
 	}
 }

@@ -20,7 +20,7 @@ func TestReplicasAreComparedAtOneIndex(t *testing.T) {
 		"one stays behind":              {[]look{{{6, 60}, {6, 60}, {5, 50}}, {{6, 60}, {6, 60}, {5, 50}}}, false},
 		"one stays down":                {[]look{{{6, 60}, {6, 60}, {}}}, false},
 	} {
-		a, so := New(newStory(t).Schedule), comparison{}
+		a, so := New(newStory(t, 0).Schedule), comparison{}
 		for i, look := range c.looks {
 			status := &api.ClusterStatus{Layout: &api.Layout{Partitions: []*api.Partition{{Id: 1, Nodes: []uint32{1, 2, 3}}}}}
 			for node, r := range look {

@@ -24,6 +24,8 @@ type Run struct {
 	Workers []string
 	// Costs has one reading at the start of each phase, and one at the end of the last.
 	Costs []Cost
+	// Stored has the bytes of one copy of the state at the same times, if they are known.
+	Stored []int64
 	// Faults have their times, and nothing yet of what came of them.
 	Faults     []Fault
 	Footprints []Footprint
@@ -35,6 +37,7 @@ type Run struct {
 type Cost struct {
 	Nodes            process.Usage
 	Workers, Harness time.Duration // CPU
+	Stolen           time.Duration // from the mean core, by the machine's host
 }
 
 // tally files each sample under its second, its phase and, if that is measured, the total.
@@ -115,6 +118,10 @@ func (t *tally) addBooking(i int) {
 	b, seen := t.Schedule.Booking(i), &t.Timeline.Bookings[i]
 	receipt, inGateway := t.Outcome(i)
 	home := t.Home(b.Trucks()[0])
+	if b.Sleeper {
+		t.addSleeper(&b, seen, receipt, inGateway, home)
+		return
+	}
 	payload, events := t.Schedule.PayloadBytes()
 	if receipt.Status != tidewell.Full {
 		payload += events
@@ -129,6 +136,23 @@ func (t *tally) addBooking(i int) {
 	t.acknowledge(link{home, carriers}, b.SignalAt, seen.Signaled)
 	end := t.addSteps(&b, seen, receipt, inGateway, home)
 	t.addInFlight(b.Arrival, seen.Acked[timeline.Take], end)
+	t.at(end, func(w *window) { w.finished++ })
+}
+
+// addSleeper counts only what follows a sleeper's signal, since the rest came before the first phase.
+func (t *tally) addSleeper(b *workload.Booking, seen *timeline.Booking, receipt tidewell.Receipt, inGateway time.Duration, home uint32) {
+	switch {
+	case receipt.Status == tidewell.Full:
+	case b.SleepsOn():
+		t.flow = growTo(t.flow, t.length-grain)
+		t.flow[0]++
+	default:
+		t.at(b.SignalAt, func(w *window) { w.ended[receipt.Status]++ })
+		t.acknowledge(link{home, carriers}, b.SignalAt, seen.Signaled)
+		end := t.addSteps(b, seen, receipt, inGateway, home)
+		t.addInFlight(0, 0, end)
+		t.at(end, func(w *window) { w.finished++ })
+	}
 }
 
 // addSteps returns when the last of a booking's steps was acknowledged.
@@ -137,6 +161,10 @@ func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt ti
 	ready, readyKnown := b.Arrival, true
 	var room [timeline.Steps]timeline.Step
 	for _, step := range timeline.Path(b, receipt, room[:]) {
+		if b.Sleeper && step < timeline.Wait {
+			ready = b.SignalAt
+			continue
+		}
 		acked := seen.Acked[step]
 		if acked == 0 {
 			t.at(ready, func(w *window) { w.unobserved++ })
@@ -165,7 +193,9 @@ func (t *tally) addSteps(b *workload.Booking, seen *timeline.Booking, receipt ti
 			took -= inGateway
 		}
 		if readyKnown {
-			t.latency(measure(min(step, timeline.GiveBack)), ready, took)
+			if !b.Sleeper || step != timeline.Wait { // A sleeper's wait was opened before the first phase.
+				t.latency(measure(min(step, timeline.GiveBack)), ready, took)
+			}
 			t.acknowledgeStep(home, seen, step, waitingSince)
 		}
 		ready, readyKnown = max(ready, acked.Duration()), true
@@ -198,6 +228,9 @@ func (t *tally) result() *Result {
 		for _, w := range windows {
 			w.length += p.Seconds.Duration()
 			w.addCost(t.Costs[i], t.Costs[i+1])
+			if t.Stored != nil {
+				w.stored += t.Stored[i+1] - t.Stored[i]
+			}
 		}
 		start, seconds := t.Schedule.PhaseStart(i).Seconds(), float64(p.Seconds)
 		r.Phases = append(r.Phases, Phase{

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,5 +125,59 @@ func TestAWaveIsCountedFromTheEndOfAnOutage(t *testing.T) {
 	wave := r.Waves[0]
 	if wave.Due != 4 || wave.From != 5 || math.Abs(wave.Drained-float64(wave.Count)/1000) > 0.01 || math.Round(wave.Meanwhile.TimeToReserve.P99) != 3 {
 		t.Errorf("got %+v, and meanwhile %+v", wave, wave.Meanwhile)
+	}
+}
+
+// A made-up cluster wakes a sleeper 7 ms after its signal, and charges 3 ms later.
+func TestSleepersCountFromTheirSignal(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"second_leg_share": 0, "sleeping": {"count": 50000, "wakes_per_s": 5000},
+		"phases": [{"seconds": 2}, {"seconds": 2, "measure": true}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := w.Schedule()
+	seen := timeline.New(s)
+	seen.Start = time.UnixMicro(0)
+	for i := range s.Len() {
+		acks := map[timeline.Step]time.Duration{timeline.Take: -time.Hour, timeline.Reserve: -time.Hour, timeline.Announce: -time.Hour}
+		if b := s.Booking(i); b.Signaled {
+			acks[timeline.Wait], acks[timeline.Charge] = b.SignalAt+7*ms, b.SignalAt+10*ms
+		}
+		for step, at := range acks {
+			_, _ = seen.Add(timeline.Observation{Kind: timeline.Acked, Step: step, Number: uint32(i), Micros: at.Microseconds()})
+		}
+	}
+	r := Compute(Run{
+		Schedule: s, Timeline: seen, Home: func(int) uint32 { return 1 },
+		Costs: []Cost{{}, {Stolen: time.Second}, {Stolen: 1100 * ms}}, Stored: []int64{0, 9e6, 12e6},
+		Outcome: func(i int) (tidewell.Receipt, time.Duration) {
+			if !s.Booking(i).Signaled {
+				return tidewell.Receipt{Reserved: 1}, 0
+			}
+			return tidewell.Receipt{Status: tidewell.Paid, Reserved: 1, Carrier: "swift"}, 0
+		},
+	})
+	for name, figure := range map[string][2]float64{
+		"steps a second": {r.StepsPerS, 10_000}, "in flight": {float64(r.InFlightMax), 40_000}, "paid": {float64(r.Bookings["paid"]), 10_000},
+		"wake lag": {r.WakeLag.P99, 7}, "charge": {r.Step["charge"].P99, 3}, "stolen": {r.StolenShare, 0.05}, "stored": {r.StoredBytesPerBooking, 300},
+		"steps a second at first": {r.Phases[0].StepsPerS, 10_000},
+	} {
+		if got, want := figure[0], figure[1]; math.Abs(got/want-1) > 0.05 {
+			t.Errorf("%s: got %v, want about %v", name, got, want)
+		}
+	}
+	if first := r.Phases[0]; first.TimeToReserve.Samples+first.Step["wait"].Samples > 0 || first.UnobservedSteps > 0 || !first.Healthy {
+		t.Errorf("the placing shows in the first phase: %+v", first.Figures)
+	}
+}
+
+func TestALateGeneratorIsNamed(t *testing.T) {
+	for times, want := range map[[2]time.Duration]bool{{12 * ms, 40 * ms}: true, {3 * ms, 40 * ms}: false, {ms, 2 * ms}: false} {
+		var w window
+		w.latencies[generatorLag].Add(times[0])
+		w.latencies[timeToReserve].Add(times[1])
+		if summary := (&Result{Figures: w.figures()}).Summary(); strings.Contains(summary, "generator_late") != want {
+			t.Errorf("with a lag of %s in %s: %s", times[0], times[1], summary)
+		}
 	}
 }

@@ -55,6 +55,8 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	optional("node_folder_mb_max", f.NodeFolderMax)
 	optional("disk_bytes_per_step", f.DiskBytesPerStep)
 	optional("disk_bytes_per_payload_byte", f.DiskBytesPerPayloadByte)
+	line("stored_bytes_per_booking", f.StoredBytesPerBooking)
+	line("stolen_share", f.StolenShare)
 	line("longest_gap_ms", f.LongestGap)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)
 	if f.GeneratorLate {
@@ -95,6 +97,7 @@ func (r *Result) Summary() string {
 	if nodes := r.CPU.Nodes; nodes != nil {
 		fmt.Fprintf(&line, " cpu_nodes=%.4f cpu_both=%.4f", *nodes, *nodes+r.CPU.Workers)
 	}
+	fmt.Fprintf(&line, " stolen=%.4f", r.StolenShare)
 	if r.GeneratorLate {
 		line.WriteString(" generator_late=true")
 	}

@@ -65,6 +65,10 @@ type Figures struct {
 	DiskBytesPerStep *float64 `json:"disk_bytes_per_step"`
 	// DiskBytesPerPayloadByte is for each replica. Payloads are the random bytes of jobs and events.
 	DiskBytesPerPayloadByte *float64 `json:"disk_bytes_per_payload_byte"`
+	// StoredBytesPerBooking is the growth of one copy of the state on disk, without the log, for each booking that ended.
+	StoredBytesPerBooking float64 `json:"stored_bytes_per_booking"`
+	// StolenShare is the part of the benchmark's machine that its host took.
+	StolenShare float64 `json:"stolen_share"`
 }
 
 // Phase is one of the workload's phases.

@@ -30,11 +30,12 @@ type window struct {
 	unobserved   int
 	payloadBytes float64 // on all replicas together
 	ended        [tidewell.Declined + 1]int
+	finished     int // by when they ended, where ended is by when they were due
 	inFlight     int
 	gap          time.Duration
 
-	nodeCPU, workerCPU, harnessCPU time.Duration
-	nodeRSS, folderMB, written     int64
+	nodeCPU, workerCPU, harnessCPU, stolen time.Duration
+	nodeRSS, folderMB, written, stored     int64
 }
 
 func (w *window) load() Load {
@@ -60,6 +61,7 @@ func (w *window) addCost(from, to Cost) {
 	w.nodeCPU += to.Nodes.CPU - from.Nodes.CPU
 	w.workerCPU += to.Workers - from.Workers
 	w.harnessCPU += to.Harness - from.Harness
+	w.stolen += to.Stolen - from.Stolen
 	w.written += to.Nodes.WrittenBytes - from.Nodes.WrittenBytes
 	w.nodeRSS = max(w.nodeRSS, to.Nodes.PeakRSSBytes)
 }
@@ -70,6 +72,8 @@ func (w *window) figures() *Figures {
 		f.Bookings[status.String()] = w.ended[status]
 	}
 	f.GeneratorLate = f.GeneratorLag.P99 > max(lateMs, lateShare*f.TimeToReserve.P99)
+	f.StolenShare = ratio(w.stolen.Seconds(), w.length.Seconds())
+	f.StoredBytesPerBooking = math.Round(ratio(float64(w.stored), float64(w.finished)))
 	thousands := float64(w.steps) / 1000
 	f.CPU.Workers, f.CPU.Harness = ratio(w.workerCPU.Seconds(), thousands), ratio(w.harnessCPU.Seconds(), thousands)
 	if w.nodeRSS > 0 {

@@ -68,6 +68,9 @@ func (g *generator) prepare(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("set up the trucks: %w", err)
 	}
+	if err := g.placeSleepers(ctx); err != nil {
+		return err
+	}
 	return g.pushLeasedJobs(ctx)
 }
 
@@ -117,7 +120,13 @@ func (g *generator) homeOf(booking int) uint32 {
 }
 
 func (g *generator) pushAll(ctx context.Context) {
-	pace(ctx, g.start, g.Partitions, traffic{count: g.Len(), due: g.Arrival, partition: g.homeOf, send: g.push})
+	first := g.Sleeping.Count
+	pace(ctx, g.start, g.Partitions, traffic{
+		count:     g.Len() - first,
+		due:       func(i int) time.Duration { return g.Arrival(first + i) },
+		partition: func(i int) uint32 { return g.homeOf(first + i) },
+		send:      func(ctx context.Context, i int) { g.push(ctx, first+i) },
+	})
 }
 
 func (g *generator) push(ctx context.Context, booking int) {

@@ -29,11 +29,14 @@ const (
 // StepNames are those in the results and, but for the wait, in the booking's code.
 var StepNames = [Steps]string{"take", "reserve", "second_leg", "announce", "wait", "charge", "give_back_reserve", "give_back_second_leg"}
 
-// Path is the steps that a booking must have taken to end with this receipt.
+// Path is the steps that a booking must have taken to end with this receipt, or to be asleep still.
 func Path(b *workload.Booking, receipt tidewell.Receipt, into []Step) []Step {
 	path := append(into[:0], Take, Reserve)
 	if len(b.Trucks()) == 2 && receipt.Reserved > 0 {
 		path = append(path, SecondLeg)
+	}
+	if receipt.Status != tidewell.Full && b.SleepsOn() {
+		return append(path, Announce)
 	}
 	if receipt.Status != tidewell.Full {
 		path = append(path, Announce, Wait, Charge)
@@ -80,7 +83,7 @@ type Observation struct {
 func ManifestChecksum(manifest []byte) uint32 { return crc32.ChecksumIEEE(manifest) }
 
 // Time counts from the start of the first phase, in units that keep a long run's Timeline small.
-// 0 means that nothing was observed.
+// 0 means that nothing was observed, and 1 stands for any time up to the start.
 type Time uint32
 
 const unit = 10 * time.Microsecond
@@ -121,7 +124,10 @@ func New(s *workload.Schedule) *Timeline {
 
 // Add takes in an Observation, and tells whether it is the first of its kind.
 func (t *Timeline) Add(o Observation) (first bool, err error) {
-	at := Time(max(1, (time.UnixMicro(o.Micros).Sub(t.Start)+unit-1)/unit))
+	at := Time(1)
+	if !t.Start.IsZero() {
+		at = Time(max(1, (time.UnixMicro(o.Micros).Sub(t.Start)+unit-1)/unit))
+	}
 	switch ofJob := o.Kind >= JobPopped; {
 	case ofJob && int(o.Number) < len(t.Jobs):
 		return t.Jobs[o.Number].add(o.Kind, at), nil

@@ -21,6 +21,8 @@ const (
 	maxHelpers    = 10_000 // workers, or stream readers
 	maxDelayMs    = 10_000
 	maxLoss       = 0.9
+	// These are the least that a node accepts, and more than a machine has.
+	minMemoryMB, maxMemoryMB = 512, 1 << 24
 	// maxJobBytes leaves room for the rest of the order.
 	maxJobBytes = api.MaxValueBytes - 1024
 )
@@ -64,7 +66,13 @@ func (w *Workload) Check() error {
 		within("network.round_trip_ms", float64(w.Network.RoundTrip), 0, maxDelayMs),
 		within("network.zone_round_trip_ms", float64(w.Network.ZoneRoundTrip), 0, maxDelayMs),
 		within("network.sync_ms", float64(w.Network.Sync), 0, maxDelayMs),
+		within("network.read_ms", float64(w.Network.Read), 0, maxDelayMs),
+		within("sleeping.count", w.Sleeping.Count, 0, maxBookings),
+		within("sleeping.wakes_per_s times the seconds of all phases", w.Sleeping.WakesPerS*w.Length().Seconds(), 0, float64(w.Sleeping.Count)),
 		within("the seconds of all phases", w.Length().Seconds(), 0.001, longest),
+	}
+	if w.NodeMemoryMB != 0 {
+		errs = append(errs, within("node_memory_mb", w.NodeMemoryMB, minMemoryMB, maxMemoryMB))
 	}
 	for i, p := range w.Phases {
 		bookings += float64(p.Seconds) * p.BookingsPerS

@@ -11,6 +11,9 @@ import (
 // that booking's events.
 const eventHeaderBytes = 5
 
+// sleepersTimeout is the timer of the bookings that are placed before the first phase.
+const sleepersTimeout = 7 * 24 * time.Hour
+
 // Schedule is all that a workload asks for. It is a pure function of the workload, so the
 // generator and the audit each work it out, and share nothing. Times count from the first phase.
 type Schedule struct {
@@ -33,6 +36,7 @@ type Booking struct {
 	Pallets  int64
 	Events   int
 
+	Sleeper      bool // it was placed before the first phase, and its Arrival is 0
 	Signaled     bool
 	RepeatPush   bool
 	RepeatSignal bool
@@ -44,9 +48,12 @@ type Booking struct {
 // Trucks has one truck for each leg. The two may be the same.
 func (b *Booking) Trucks() []int { return b.trucks[:b.legs] }
 
+// SleepsOn tells whether nothing ends the booking's wait during the run.
+func (b *Booking) SleepsOn() bool { return b.Sleeper && !b.Signaled }
+
 // Schedule draws the arrivals.
 func (w *Workload) Schedule() *Schedule {
-	s := &Schedule{Workload: w}
+	s := &Schedule{Workload: w, arrivals: make([]time.Duration, w.Sleeping.Count)}
 	made := map[[2]float64]zipf{}
 	table := func(population int, skew float64) zipf {
 		key := [2]float64{float64(population), skew}
@@ -66,7 +73,7 @@ func (w *Workload) Schedule() *Schedule {
 	return s
 }
 
-// Len is the number of bookings. They count from 0, in the order in which they arrive.
+// Len is the number of bookings. They count from 0, in the order in which they arrive, so the sleepers come first.
 func (s *Schedule) Len() int { return len(s.arrivals) }
 
 // Arrival is when a booking is due.
@@ -110,6 +117,11 @@ func (s *Schedule) Booking(booking int) Booking {
 	b.RepeatPush, b.RepeatSignal = d.chance(s.DuplicateShare), d.chance(s.DuplicateShare)
 	if d.chance(s.SecondLegShare) {
 		b.legs, b.trucks[1] = 2, from.trucks.draw(&d, shift)
+	}
+	if booking < s.Sleeping.Count {
+		b.Sleeper, b.Deadline, b.RepeatPush = true, sleepersTimeout, false
+		length := s.Length().Seconds()
+		b.Signaled, b.SignalAt = d.chance(s.Sleeping.WakesPerS*length/float64(s.Sleeping.Count)), d.seconds(Range{0, length})
 	}
 	events := s.dice(forEvents, booking)
 	b.Events = events.whole(s.Events)

@@ -36,12 +36,17 @@ type Workload struct {
 		Count    int     `json:"count"`
 		ExpireAt Seconds `json:"expire_at_s"`
 	} `json:"leased_jobs"`
-	Workers   int     `json:"workers"`
-	Retention Seconds `json:"retention_s"`
-	Gateway   Gateway `json:"gateway"`
-	Network   Network `json:"network"`
-	Phases    []Phase `json:"phases"`
-	Faults    []Fault `json:"faults"`
+	Sleeping struct {
+		Count     int     `json:"count"`
+		WakesPerS float64 `json:"wakes_per_s"`
+	} `json:"sleeping"`
+	NodeMemoryMB int     `json:"node_memory_mb"`
+	Workers      int     `json:"workers"`
+	Retention    Seconds `json:"retention_s"`
+	Gateway      Gateway `json:"gateway"`
+	Network      Network `json:"network"`
+	Phases       []Phase `json:"phases"`
+	Faults       []Fault `json:"faults"`
 }
 
 // Gateway is how the payment gateway behaves.
@@ -57,6 +62,7 @@ type Network struct {
 	RoundTrip     Milliseconds `json:"round_trip_ms"`
 	ZoneRoundTrip Milliseconds `json:"zone_round_trip_ms"`
 	Sync          Milliseconds `json:"sync_ms"`
+	Read          Milliseconds `json:"read_ms"`
 }
 
 // ParseNetwork reads what a file would have as its network.

@@ -50,7 +50,10 @@ func TestDefaultsAndOverrides(t *testing.T) {
 
 func TestBadFilesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		`{"truks": 1}`: `unknown field "truks"`,
+		`{"sleeping": {"count": 100, "wakes_per_s": 1}}`:           `sleeping.wakes_per_s`,
+		`{"node_memory_mb": 100}`:                                  `node_memory_mb is 100`,
+		`{"network": {"read_ms": -1}}`:                             `network.read_ms is -1`,
+		`{"truks": 1}`:                                             `unknown field "truks"`,
 		`{"phases": [{"seconds": 1, "rate": 1}]}`:                  `unknown field "rate"`,
 		`{"faults": [{"do": "kill", "who": "leader", "by": 1}]}`:   `unknown field "by"`,
 		`{"faults": [{"do": "melt", "who": "leader"}]}`:            `do is "melt"`,

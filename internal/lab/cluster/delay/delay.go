@@ -27,6 +27,7 @@ type Network struct {
 	RoundTrip     time.Duration // between any two nodes or clients
 	ZoneRoundTrip time.Duration // on top of that, between those in different zones
 	Sync          time.Duration // to every sync of a log
+	Read          time.Duration // to every read that reaches a disk
 }
 
 // Host is one node's place in a Network. Zones are numbered from 0.

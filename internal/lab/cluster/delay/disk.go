@@ -4,24 +4,28 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"keelson.dev/keelson/internal/nap"
 )
 
 // logCategory is the one with which package raftlog opens its files.
 const logCategory = "raft-log"
 
-// FS wraps a node's file system, so that each sync of a log's file takes longer by n.Sync.
+// FS wraps a node's file system, so that each sync of a log's file takes longer by n.Sync, and each read
+// that reaches the disk by n.Read.
 func (n Network) FS(inner vfs.FS) vfs.FS {
-	if n.Sync == 0 {
+	if n.Sync == 0 && n.Read == 0 {
 		return inner
 	}
-	return slowFS{inner, n.Sync}
+	return slowFS{inner, n}
 }
 
 type slowFS struct {
 	vfs.FS
-	delay time.Duration
+	delays Network
+}
+
+func (s slowFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := s.FS.Open(name, opts...)
+	return s.wrap(file, vfs.WriteCategoryUnspecified), err
 }
 
 func (s slowFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -35,10 +39,13 @@ func (s slowFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts 
 }
 
 func (s slowFS) wrap(file vfs.File, category vfs.DiskWriteCategory) vfs.File {
-	if file == nil || category != logCategory {
-		return file
+	if file != nil && s.delays.Read > 0 {
+		file = slowReader{file, s.delays.Read}
 	}
-	return slowFile{file, s.delay}
+	if file != nil && s.delays.Sync > 0 && category == logCategory {
+		file = slowFile{file, s.delays.Sync}
+	}
+	return file
 }
 
 type slowFile struct {
@@ -47,19 +54,11 @@ type slowFile struct {
 }
 
 func (f slowFile) Sync() error {
-	f.wait()
+	syncLateness.sleep(f.delay)
 	return f.File.Sync()
 }
 
 func (f slowFile) SyncData() error {
-	f.wait()
+	syncLateness.sleep(f.delay)
 	return f.File.SyncData()
-}
-
-func (f slowFile) wait() {
-	due := syncLateness.due(f.delay)
-	for time.Until(due) > 0 {
-		nap.Sleep(time.Until(due))
-	}
-	syncLateness.observe(due)
 }

@@ -3,6 +3,8 @@ package delay
 import (
 	"sync/atomic"
 	"time"
+
+	"keelson.dev/keelson/internal/nap"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 type lateness struct{ median atomic.Int64 }
 
 // The estimates are the process's, since a single connection may wait too seldom to learn its own.
-var lineLateness, syncLateness lateness
+var lineLateness, syncLateness, readLateness lateness
 
 // due is when a timer must expire for a delay that begins now.
 func (l *lateness) due(delay time.Duration) time.Time {
@@ -33,4 +35,12 @@ func (l *lateness) observe(due time.Time) {
 		median -= latenessStep
 	}
 	l.median.Store(int64(min(max(median, 0), maxLateness)))
+}
+
+func (l *lateness) sleep(delay time.Duration) {
+	due := l.due(delay)
+	for time.Until(due) > 0 {
+		nap.Sleep(time.Until(due))
+	}
+	l.observe(due)
 }

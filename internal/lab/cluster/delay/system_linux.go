@@ -108,3 +108,21 @@ func holdsSocket(pid int, inode uint32) bool {
 	}
 	return false
 }
+
+// cachedBytes is at least length if all of a range is in the page cache. Before Linux 6.5 nothing counts as cached.
+func cachedBytes(fd uintptr, offset, length int64) int64 {
+	var stat unix.Cachestat_t
+	_ = unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &stat, 0)
+	page := int64(os.Getpagesize())
+	return max(int64(stat.Cache)*page-offset%page, 0)
+}
+
+// Evict drops a file's clean pages from the page cache, and begins to write the others.
+func Evict(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}

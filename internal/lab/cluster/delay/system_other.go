@@ -22,3 +22,8 @@ func (*alarm) close()                      {}
 func socketInode(_, _ netip.AddrPort) (uint32, error) { return 0, errNeedsLinux }
 
 func holdsSocket(int, uint32) bool { return false }
+
+func cachedBytes(uintptr, int64, int64) int64 { return 0 }
+
+// Evict fails.
+func Evict(string) error { return errors.New("keeping files out of the page cache needs Linux") }

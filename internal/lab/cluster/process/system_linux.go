@@ -59,3 +59,13 @@ func ProportionalBytes(pid int) int64 {
 	memory, _ := p.ProcSMapsRollup()
 	return int64(memory.Pss)
 }
+
+// Stolen is how long the mean core of this machine has waited for its host.
+func Stolen() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	return time.Duration(stat.CPUTotal.Steal / float64(max(len(stat.CPU), 1)) * float64(time.Second))
+}

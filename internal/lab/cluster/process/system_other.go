@@ -2,7 +2,10 @@
 
 package process
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Only Linux ends a child with its parent, and tells what a running child is doing and has used.
 
@@ -15,3 +18,6 @@ func ReadUsage(int) Usage { return Usage{} }
 
 // ProportionalBytes gives zero.
 func ProportionalBytes(int) int64 { return 0 }
+
+// Stolen gives zero.
+func Stolen() time.Duration { return 0 }
