@@ -2,12 +2,10 @@ package cli
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"io/fs"
 	"iter"
-	"os"
 	"regexp"
 	"strconv"
 	"strings"
@@ -184,13 +182,6 @@ func (s *session) printValue(m proto.Message, value []byte) error {
 	return err
 }
 
-// awaitReader returns once what was printed has left a pipe. A write to one succeeds whether or not it will be read.
-func (s *session) awaitReader(ctx context.Context) error {
-	if file, ok := s.cmd.OutOrStdout().(*os.File); ok && isKind(file, fs.ModeNamedPipe) {
-		return awaitDrained(ctx, file)
-	}
-	return nil
-}
 
 func isTerminal(out io.Writer) bool { return isKind(out, fs.ModeCharDevice) }
 

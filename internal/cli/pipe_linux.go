@@ -15,6 +15,9 @@ const pipePollMs = 100
 // awaitDrained returns once all that was written to a pipe has been read. It gives EPIPE if the reader went before that.
 func awaitDrained(ctx context.Context, pipe *os.File) error {
 	fd := pipe.Fd()
+	if size, err := unix.FcntlInt(fd, unix.F_GETPIPE_SZ, 0); err == nil {
+		defer func() { _, _ = unix.FcntlInt(fd, unix.F_SETPIPE_SZ, size) }() // A pipe that stays small still works.
+	}
 	for {
 		// A pipe of one page can be written only while it is empty, which poll can wait for. If the pipe still holds
 		// too much to shrink, poll only sleeps.

@@ -2,9 +2,14 @@ package cli
 
 import (
 	"bufio"
+	"context"
+	"errors"
+	"io"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson/internal/node/nodetest"
 )
@@ -14,8 +19,11 @@ func TestAGroupGoesOnAfterTheLastLineThatLeftThePipe(t *testing.T) {
 	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
 	records := []string{"first", strings.Repeat("long", 50_000), "third", "fourth", "fifth"}
 	piped(t, addr, "", append([]string{"stream", "append", "events"}, records...)...)
-	for _, want := range records[:3] {
+	for i, want := range records[:4] {
 		consume := exec.CommandContext(t.Context(), "keelson", "stream", "consume", "billing", "events", "--addr", addr)
+		if i == 2 {
+			consume.Args = append(consume.Args, "--limit", "3")
+		}
 		out, err := consume.StdoutPipe()
 		if err == nil {
 			err = consume.Start()
@@ -28,5 +36,29 @@ func TestAGroupGoesOnAfterTheLastLineThatLeftThePipe(t *testing.T) {
 		if err := consume.Wait(); err != nil || !strings.HasSuffix(line, "\t"+want+"\n") {
 			t.Fatalf("the line is %.60q, want the record %.10q: %v", line, want, err)
 		}
+	}
+}
+
+func TestAProgramMayReadItsRecordsAfterTheExit(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	piped(t, addr, "", "stream", "append", "events", "first", strings.Repeat("long", 5000), "third", "fourth")
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	consume := exec.CommandContext(ctx, "keelson", "stream", "consume", "billing", "events", "--limit", "3", "--addr", addr)
+	consume.Stdout = in
+	if err := errors.Join(consume.Run(), in.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if lines, err := io.ReadAll(out); err != nil || strings.Count(string(lines), "\n") != 3 {
+		t.Errorf("the pipe holds %.60q: %v", lines, err)
+	}
+	if next := piped(t, addr, "", "stream", "consume", "billing", "--limit", "1"); !strings.HasSuffix(next, "\tfourth\n") {
+		t.Errorf("the group goes on with %.60q", next)
 	}
 }

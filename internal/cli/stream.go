@@ -124,7 +124,8 @@ func (g *globals) streamConsume() *cobra.Command {
 
 Each line has a stream, an offset, a time and the data. The streams are added to the group if it
 lacks them. The group remembers what was printed, so the next member goes on after it.
-On Linux, a line that goes into a pipe counts only once the other end has read it.`
+On Linux, a line that goes into a pipe counts only once the other end has read it.
+With --limit, a reader that has not begun within ` + firstReadPatience.String() + ` is taken to wait for the exit, and all lines count.`
 	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
 	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
 	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
@@ -142,6 +143,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 	defer stop()
 	signal.Ignore(syscall.SIGPIPE) // It would end the process before the group has heard how far this member got.
 	var printing sync.Mutex
+	reader := readerOf(s.cmd.OutOrStdout(), limit > 0)
 	return keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(_ context.Context, r keelson.Record[[]byte]) error {
 		printing.Lock()
 		defer printing.Unlock()
@@ -150,7 +152,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		}
 		err := s.printConsumed(r)
 		if err == nil {
-			err = s.awaitReader(ctx)
+			err = reader.await(ctx)
 		}
 		if errors.Is(err, syscall.EPIPE) {
 			stop() // The reader has had enough.
