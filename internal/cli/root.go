@@ -60,6 +60,7 @@ type globals struct {
 // Main runs the command that os.Args names, and returns the exit code. The command's context ends
 // at the first Ctrl-C or SIGTERM, and a second ends the process.
 func Main() int {
+	hideToken()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
@@ -117,7 +118,7 @@ It is also 3 if a command fails after it has made a change, or stops waiting for
 	flags.StringVar(&g.addr, "addr", cmp.Or(os.Getenv("KEELSON_ADDR"), api.DefaultAddr), "nodes to connect to, with commas between them ($KEELSON_ADDR)")
 	flags.StringVarP(&g.namespace, "namespace", "n", cmp.Or(os.Getenv("KEELSON_NAMESPACE"), api.DefaultNamespace), "the namespace of all names ($KEELSON_NAMESPACE)")
 	// The variable is not the flag's default, which the help would print.
-	flags.StringVar(&g.token, "token", "", "what gives you rights in a secured cluster; other users can see a flag, so prefer $KEELSON_TOKEN")
+	flags.StringVar(&g.token, "token", "", "what gives you rights in a secured cluster; other users can see a flag while the command starts, so prefer $KEELSON_TOKEN")
 	flags.StringVar(&g.ca, "ca", "", "a secured cluster's ca.crt, which turns TLS on ($KEELSON_CA)")
 	flags.StringVar(&g.certs, "certs", "", "an operator's folder of certificates, in place of --token and --ca ($KEELSON_CERTS)")
 	flags.BoolVar(&g.json, "json", false, "print JSON as the HTTP API does, one object on each line; an error goes to standard error")
