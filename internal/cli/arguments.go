@@ -114,3 +114,14 @@ func (d decimal) Set(text string) error {
 	}
 	return d.Value.Set(n.String())
 }
+
+// ttlFlag adds --ttl. The cluster takes 0 for never, which is the opposite of what a script means that has worked out that no time is left.
+func ttlFlag(cmd *cobra.Command, ttl *time.Duration, usage string) {
+	cmd.Flags().DurationVar(ttl, "ttl", 0, usage)
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *ttl == 0 && cmd.Flags().Changed("ttl") {
+			return errors.New("--ttl is 0: give a time above that, or leave the flag out for no expiry")
+		}
+		return nil
+	}
+}

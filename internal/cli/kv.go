@@ -54,7 +54,7 @@ func (g *globals) putVerb(use, short, example string, guard func(*session, *api.
 		}
 		return s.print(result.GetPut(), "version %d", result.GetPut().GetVersion())
 	})
-	cmd.Flags().DurationVar(&ttl, "ttl", 0, "remove the key after this long")
+	ttlFlag(cmd, &ttl, "remove the key after this long")
 	return withIdempotencyKey(cmd)
 }
 
@@ -104,7 +104,7 @@ func (g *globals) kvAdd() *cobra.Command {
 		})
 	cmd.Flags().Int64Var(&least, "min", 0, "fail if the sum would be below this")
 	cmd.Flags().Int64Var(&most, "max", 0, "fail if the sum would be above this")
-	cmd.Flags().DurationVar(&ttl, "ttl", 0, "remove the key this long after the add (default: it keeps the expiry that it has)")
+	ttlFlag(cmd, &ttl, "remove the key this long after the add (default: it keeps the expiry that it has)")
 	return withIdempotencyKey(cmd)
 }
 

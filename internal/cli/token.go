@@ -49,7 +49,7 @@ func (g *globals) tokenCreate() *cobra.Command {
            With --all-namespaces, also the cluster and its tokens`
 	cmd.Flags().StringVar(&right, "right", "", "monitor, read, write, worker or admin")
 	cmd.Flags().BoolVar(&all, "all-namespaces", false, "make it good in every namespace, and for the cluster itself")
-	cmd.Flags().DurationVar(&ttl, "ttl", 0, "how long until it expires (default: never)")
+	ttlFlag(cmd, &ttl, "how long until it expires (default: never)")
 	_ = cmd.MarkFlagRequired("right") // fails only for an unknown flag
 	return cmd
 }
