@@ -189,3 +189,17 @@ func TestAStepOnABusyKeyElsewhereEndsWithoutLuck(t *testing.T) {
 		})
 	}
 }
+
+func TestALookupOfAQuietKeyLeavesTheBusyOneItsTurn(t *testing.T) {
+	f, _ := newBusyFixture(t, false)
+	attempts := 0
+	f.ok(f.client.Transact(f.ctx, func(tx *keelson.Tx) error {
+		if attempts++; attempts > 20 {
+			t.Fatal("the transaction starves")
+		}
+		_, quiet := keelson.NewCounters("stock/").LookupTx(tx, busyTruck)
+		load, err := busyLoads.GetTx(tx, busyTruck)
+		time.Sleep(30 * time.Millisecond) // That leaves no chance to an attempt without a turn.
+		return errors.Join(quiet, err, busyLoads.PutTx(tx, busyTruck, load+1))
+	}))
+}

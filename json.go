@@ -123,62 +123,71 @@ func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool
 
 // droppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.
 func droppedPart[T any](data []byte, decoded T) string {
-	var before, after any
 	again, err := encodeForRun(decoded)
-	if err != nil || bytes.Equal(data, again) || json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
+	if err != nil || bytes.Equal(data, again) {
 		return ""
 	}
+	return lostPart(reflect.TypeFor[T](), "input", data, again, fieldSet{})
+}
+
+// lostPart names a field that has a value in data, and is missing from again, which a t has made of it.
+func lostPart(t reflect.Type, root string, data, again []byte, dropping fieldSet) string {
+	var before, after any
+	if json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
+		return ""
+	}
+	dropping.removeFrom(root, before)
+	before, after = withoutKnown(t, before), withoutKnown(t, after)
 	// A set may be written in another order each time, so a value that has only moved to another element is not missing.
 	lost := map[jsonPart]int{}
-	countParts(lost, "input", before, 1)
-	countParts(lost, "input", after, -1)
-	// The names of a map are data, whatever its values are. But code that knows the field has only left out a zero struct.
-	for {
-		path := missingPart("input", before, after, lost)
-		if names := (jsonPart{path, someNames{}}); lost[names] > 0 && readsObjectAt[T](data, path) {
-			delete(lost, names)
-			continue
-		}
-		return path
-	}
+	countParts(lost, root, before, 1)
+	countParts(lost, root, after, -1)
+	return missingPart(root, before, after, lost)
 }
 
-// readsObjectAt tells whether a type knows a field that holds an object. It does if it refuses something else in that place.
-// An option of the decoder would not do, since it reaches neither an UnmarshalJSON nor a CustomEncoding.
-func readsObjectAt[T any](data []byte, path string) bool {
-	var whole any
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	if decoder.Decode(&whole) != nil {
-		return false
+// withoutKnown takes out of decoded JSON all that t is declared to hold, and gives nil if nothing is left. Such a field is not lost,
+// even if it is left out for being zero, or is written in another case. Nothing is known of a type that encodes itself.
+func withoutKnown(t reflect.Type, value any) any {
+	t, plain := plainType(t)
+	if !plain {
+		return value
 	}
-	decodes := func(value any) bool {
-		text, err := json.Marshal(value)
-		if err == nil {
-			_, err = decodePlain[T](text)
-		}
-		return err == nil
-	}
-	// A type that refuses any other spelling of its input, as by a checksum, shows nothing by refusing this one.
-	return decodes(whole) && !decodes(spoilObjects("input", whole, path))
-}
-
-// spoilObjects puts true in place of the objects at a path.
-func spoilObjects(path string, value any, at string) any {
 	switch value := value.(type) {
 	case map[string]any:
-		if path == at {
-			return true
+		if t.Kind() != reflect.Struct && t.Kind() != reflect.Map {
+			return nil
 		}
 		for name, field := range value {
-			value[name] = spoilObjects(path+"."+name, field, at)
+			if inner, _ := memberOf(t, name); inner != nil {
+				if value[name] = withoutKnown(inner, field); value[name] == nil {
+					delete(value, name)
+				}
+			}
+		}
+		if len(value) > 0 {
+			return value
 		}
 	case []any:
+		if t.Kind() != reflect.Slice && t.Kind() != reflect.Array {
+			return nil
+		}
 		for i, element := range value {
-			value[i] = spoilObjects(path+"[]", element, at)
+			value[i] = withoutKnown(t.Elem(), element)
+		}
+		if slices.ContainsFunc(value, func(element any) bool { return element != nil }) {
+			return value
 		}
 	}
-	return value
+	return nil
+}
+
+// plainType follows pointers, and tells whether the type's declaration alone decides its JSON.
+func plainType(t reflect.Type) (_ reflect.Type, plain bool) {
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	pointer := reflect.PointerTo(t)
+	return t, !hasOwnJSON(pointer) && !decodesItself(t) && !customForm.has(pointer)
 }
 
 // someNames stands for the value of an object that is not empty.

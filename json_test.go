@@ -464,11 +464,11 @@ func (e *enveloped) DecodeKeelson(data []byte) error {
 	return json.Unmarshal(data, &struct{ Data *enveloped }{e})
 }
 
-func TestADroppedMapIsJudgedByTheTypesOwnDecoding(t *testing.T) {
+func TestATypeThatDecodesItselfKnowsOnlyTheMapsThatItWritesBack(t *testing.T) {
 	if got := droppedPart([]byte(`{"ID":1,"Paid":{"inv-1":{}}}`), withDefaults{1}); got != "input.Paid" {
 		t.Errorf("with an UnmarshalJSON, got %q", got)
 	}
-	if got := droppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "" {
+	if got := droppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "input.Data.Home" {
 		t.Errorf("with an envelope, got %q", got)
 	}
 }

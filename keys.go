@@ -19,6 +19,8 @@ type Keys[T any] struct {
 	prefix string
 	ttl    time.Duration
 	plain  bool // is set for Counters
+	// dropping has the fields that writes may remove.
+	dropping fieldSet
 }
 
 // NewKeys declares keys whose full names are prefix followed by the name that each method is given.
@@ -98,14 +100,14 @@ func (k Keys[T]) readTx(tx *Tx, key string, withVersion bool) (Entry[T], error) 
 	return entry, err
 }
 
-// Put sets a key.
+// Put sets a key, whatever that holds. To change a value, use a transaction or [Keys.Swap].
 func (k Keys[T]) Put(ctx context.Context, c *Client, key string, value T, options ...WriteOptions) error {
 	return c.apply(ctx, k.put(&api.Put{}, key, value), options...)
 }
 
-// PutTx is [Keys.Put] in a transaction or an outbox.
+// PutTx is [Keys.Put] in a transaction or an outbox. If the transaction has read the key, it erases no field that T lacks: see [Keys.Dropping].
 func (k Keys[T]) PutTx(w Writer, key string, value T) error {
-	return w.add(k.put(&api.Put{}, key, value))
+	return w.add(k.keepingInTx(w, k.put(&api.Put{}, key, value)))
 }
 
 // Create sets a key that is absent, or fails with ErrConflict.
@@ -117,15 +119,16 @@ func (k Keys[T]) Create(ctx context.Context, c *Client, key string, value T, opt
 func (k Keys[T]) CreateTx(tx *Tx, key string, value T) error { return tx.add(k.swap(key, 0, value)) }
 
 // Swap sets a key that has the given version, or fails with ErrConflict. It returns the new version.
+// It erases no field that T lacks, which for a struct, a map or a list costs a read: see [Keys.Dropping].
 func (k Keys[T]) Swap(ctx context.Context, c *Client, key string, version uint64, value T, options ...WriteOptions) (uint64, error) {
-	result, err := c.write(ctx, k.swap(key, version, value), options...)
+	result, err := c.write(ctx, k.keepingInSwap(ctx, c, k.swap(key, version, value), options), options...)
 	return result.GetPut().GetVersion(), err
 }
 
 // SwapTx is [Keys.Swap] in a transaction. It is for a version that was read elsewhere: what the
 // transaction has read itself is a condition of its commit already, so [Keys.PutTx] is enough.
 func (k Keys[T]) SwapTx(tx *Tx, key string, version uint64, value T) (Pending[uint64], error) {
-	return pendingOf[uint64](tx, k.swap(key, version, value))
+	return pendingOf[uint64](tx, k.keepingInTx(tx, k.swap(key, version, value)))
 }
 
 // SwapValue is Swap for a key whose value has the same encoding as old.

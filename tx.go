@@ -66,6 +66,8 @@ type Tx struct {
 	unreadable error    // the first value that was read and could not be decoded
 	// readBusyKey is set by a read for which the step could take no turn.
 	readBusyKey bool
+	// choseTurn is set once a read has been picked for the turn.
+	choseTurn bool
 	// readLargeValue is set by a read that no claim would bring.
 	readLargeValue bool
 
@@ -98,11 +100,13 @@ func (k *readKeys) put(kv *api.KeyValue) {
 
 // rerunState is what each attempt at a transaction passes on to the next.
 type rerunState struct {
-	contended     string // the key of the last conflict
-	needsVersions bool
-	losses        int
-	pause         driver.Backoff
-	retryRight    *driver.RetryRight
+	contended string // the key of the last conflict that a turn could have avoided
+	// needsVersions is set if some key must be read without a turn: those in versioned, or with noTurns all.
+	needsVersions, noTurns bool
+	versioned              map[string]bool
+	losses                 int
+	pause                  driver.Backoff
+	retryRight             *driver.RetryRight
 }
 
 // Transact runs fn, and commits what it did unless it returns an error. After a conflict it runs fn
@@ -256,12 +260,16 @@ func (tx *Tx) run(fn func(*Tx) error) (sendable bool, failure error) {
 // awaitRerun returns when it is time for another run, or ctx has ended. Every conflict calls for one, since
 // a Tx has no conditions but its reads.
 func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
-	tx.contended = conflict.Current.GetKey()
-	tx.needsVersions = tx.needsVersions || conflict == driver.TurnTooLarge
-	if tx.needsVersions && tx.contended != "" && !tx.retryRight.IsFor(tx.contended) {
+	lostOn := conflict.Current.GetKey()
+	if conflict == driver.TurnTooLarge {
+		tx.needsVersions, tx.noTurns = true, true
+	}
+	if !tx.needsVersion(lostOn) {
+		tx.contended = lostOn
+	} else if lostOn != "" && !tx.retryRight.IsFor(lostOn) {
 		c := tx.client
 		tx.retryRight.Release()
-		tx.retryRight = c.driver.AwaitRetryRight(ctx, c.namespace, tx.contended)
+		tx.retryRight = c.driver.AwaitRetryRight(ctx, c.namespace, lostOn)
 	}
 	tx.losses++
 	if tx.losses > eagerReruns {
@@ -298,15 +306,19 @@ func (tx *Tx) readKey(key string, withVersion bool) (*api.KeyValue, error) {
 	if err := tx.fail(nil); err != nil {
 		return nil, err
 	}
-	if withVersion && !tx.needsVersions && tx.keys.first != nil && key != tx.keys.first.Key && key != tx.contended {
-		// The version of another key must not cost the busy one its turn, or the function might never win.
-		if kv, err := tx.keyAfter(key, tx.effects); err != nil || tx.keys.get(key).GetVersion() != api.Uncommitted {
-			return kv, err
+	if withVersion {
+		if tx.versioned == nil {
+			tx.versioned = map[string]bool{}
+		}
+		tx.needsVersions, tx.versioned[key] = true, true
+		if key == tx.contended {
+			tx.contended = ""
 		}
 	}
-	tx.needsVersions = tx.needsVersions || withVersion
 	return tx.keyAfter(key, tx.effects)
 }
+
+func (tx *Tx) needsVersion(key string) bool { return tx.noTurns || tx.versioned[key] }
 
 // keyAfter is the key as the effects will leave it. It reads the key only if they don't decide that.
 func (tx *Tx) keyAfter(key string, effects []*api.Effect) (*api.KeyValue, error) {
@@ -344,7 +356,7 @@ func expiry(ttlMs, withoutTTL int64) int64 {
 
 func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 	kv = tx.keys.get(key)
-	if kv != nil && (kv.Version != api.Uncommitted || !tx.needsVersions) {
+	if kv != nil && (kv.Version != api.Uncommitted || !tx.needsVersion(key)) {
 		return kv, nil
 	}
 	if kv, err = tx.fetch(key); err != nil {
@@ -357,17 +369,18 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 }
 
 // fetch reads a key, unless a claim has brought it. It takes a turn on one key of each run: the one that it last lost on, or else its first.
-// It takes none if the function looks at versions, which swaps on their way don't have yet. If the
+// It passes over keys whose versions the function looks at, which swaps on their way don't have yet. If the
 // command would reach the key only through the relay, it only finds out whether the key is busy.
 func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
-	kv, turn, err := tx.firstReads.Read(tx.ctx, key, tx.turn == nil && !tx.needsVersions)
+	wantsTurn := !tx.choseTurn && !tx.needsVersion(key) && (key == tx.contended || tx.contended == "")
+	tx.choseTurn = tx.choseTurn || wantsTurn
+	kv, turn, err := tx.firstReads.Read(tx.ctx, key, tx.turn == nil && !tx.needsVersion(key))
 	if kv != nil || err != nil {
 		tx.turn = cmp.Or(tx.turn, turn)
 		return kv, publicError(err)
 	}
 	c := tx.client
-	wantsTurn := key == tx.contended || tx.contended == "" && tx.keys.first == nil
-	if !wantsTurn || tx.needsVersions {
+	if !wantsTurn {
 		return c.readKey(tx.ctx, key, hint)
 	}
 	if layout := c.driver.Layout(); tx.inStep() && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {

@@ -5,6 +5,7 @@ import { partOf } from "./driver/driver.js";
 import { UNCOMMITTED } from "./driver/guess.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { Watcher } from "./driver/watch.js";
+import { droppedPart, keepsAll, mayDropParts } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
@@ -38,6 +39,11 @@ export interface PutOptions<T> extends WriteOptions {
    * what `get` gives for an absent key, means only if the key is absent. For a put without a condition, leave both options out.
    */
   ifValue?: T;
+  /**
+   * A put with `ifVersion`, or of a key that the Tx has read, fails with `"invalid"` if the key has a field that the codec strips. In a
+   * step that blocks the run. These fields may go, such as `"frozen"`, `"address.zip"` or `"legs[].toll"`. A `*` stands for any one name.
+   */
+  dropping?: readonly string[];
 }
 
 /** Options of `Counters.add`. If the sum would leave these bounds, the add fails with `"out_of_bounds"`, and in a Tx the commit does. */
@@ -125,7 +131,27 @@ export class Keys<T> {
       ifVersion: versionOf(options),
       ifValue: options.ifValue === undefined ? undefined : encode(this.#codec, options.ifValue),
     });
-    return write<S, number>(scope, () => ({ case: "put", value: put() }), options);
+    const make = () => ({ case: "put", value: put() }) as const;
+    if (keepsAll(this.#codec) || options.plain) return write<S, number>(scope, make, options);
+    const check = (old: KeyValue): void => {
+      const part = droppedPart(this.#codec, (scope as ReadScope).sealer.open(old.value), options.dropping);
+      if (part === undefined) return;
+      const advice = 'deploy code that has that field, or if it is no longer wanted, name it in the option "dropping"';
+      throw invalid(`writing the key "${old.key}" would erase its field "${part}": ${advice}`);
+    };
+    if ("replace" in scope) return scope.replace(make, options, check) as Promise<Answer<S, number>>;
+    if (!("readKey" in scope) || !options.ifVersion) return write<S, number>(scope, make, options);
+    // The version may have been looked up by another process, so only a read tells what the swap replaces.
+    const swap = async (): Promise<Answer<S, number>> => {
+      enclosing.getStore()?.check("write");
+      const effect = make();
+      if (mayDropParts(this.#codec, effect.value.value)) {
+        const old = await scope.readKey(effect.value.key, true, { signal: options.signal });
+        if (old.version === effect.value.ifVersion) check(old);
+      }
+      return write<S, number>(scope, () => effect, options);
+    };
+    return swap();
   }
 
   /** Removes a key, if it is there. With `ifVersion` it fails with `"conflict"` unless the key has that version, as in `PutOptions`. */

@@ -23,16 +23,32 @@ const EAGER_RERUNS = 4;
 
 /** @internal What one execution of a Tx's function knows of those before it. */
 export class Contention {
-  /** The key of the last conflict. */
+  /** The key of the last conflict that a turn could have avoided. */
   key?: string;
-  needsVersions = false;
+  /** The keys whose versions the function has asked for. They are read without a turn. */
+  #versioned?: Set<string>;
+  #noTurns = false;
   #losses = 0;
   #pause?: Backoff;
 
+  get needsVersions(): boolean {
+    return this.#noTurns || !!this.#versioned;
+  }
+
+  needsVersion(key: string): boolean {
+    return this.#noTurns || !!this.#versioned?.has(key);
+  }
+
+  askVersion(key: string): void {
+    (this.#versioned ??= new Set()).add(key);
+    if (key === this.key) this.key = undefined;
+  }
+
   /** Resolves when it is time for another execution. */
   async lost(conflict: Refusal, signal?: AbortSignal): Promise<void> {
-    this.key = conflict.current?.key;
-    this.needsVersions ||= conflict === TURN_TOO_LARGE;
+    const key = conflict.current?.key;
+    this.#noTurns ||= conflict === TURN_TOO_LARGE;
+    if (!key || !this.needsVersion(key)) this.key = key;
     if (++this.#losses > EAGER_RERUNS) await (this.#pause ??= new Backoff()).wait(signal);
   }
 }
@@ -92,6 +108,8 @@ export class Tx {
   readonly #commit: Commit;
   #turn?: Turn;
   #readBusyKey = false;
+  /** A read has been picked for the turn. */
+  #choseTurn = false;
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
   /** The first write that failed, or the first value that could not be decoded. */
@@ -288,14 +306,8 @@ export class Tx {
     return Promise.resolve(this.#inOrder(() => (withVersion ? this.#keyWithVersion(key) : this.#keyAfter(key, this.#effects.length))));
   }
 
-  /** The version of another key must not cost the busy one its turn, or the function might never win. */
-  async #keyWithVersion(key: string): Promise<KeyValue> {
-    const [first] = this.#keys.keys();
-    if (first !== undefined && key !== first && key !== this.#contention.key) {
-      const found = await this.#keyAfter(key, this.#effects.length);
-      if (this.#keys.get(key)?.version !== UNCOMMITTED) return found;
-    }
-    this.#contention.needsVersions = true;
+  #keyWithVersion(key: string): Promise<KeyValue> {
+    this.#contention.askVersion(key);
     return this.#keyAfter(key, this.#effects.length);
   }
 
@@ -315,9 +327,23 @@ export class Tx {
     return Promise.resolve(this.#inOrder(() => this.#end(stream)));
   }
 
+  /** @internal A put that `check` may refuse. That is given the value which the put replaces, if the Tx has read the key. */
+  replace(make: () => EffectInit, options: WriteOptions, check: (old: KeyValue) => void): Promise<Pending<unknown>> {
+    return this.#collect(make, options, async (effect) => {
+      if (hasCondition(effect)) await this.#judge(effect);
+      const { kind } = effect;
+      if (kind.case === "put" && this.#keys.has(kind.value.key)) check(await this.#keyAfter(kind.value.key, this.#effects.length));
+      return this.#add(effect, options);
+    });
+  }
+
+  #add(effect: Effect, options?: WriteOptions): Pending<unknown> {
+    return new Pending(this.#effects.push(this.#sealed(effect, options)) - 1, this.#commit);
+  }
+
   /** @internal */
   write(make: () => EffectInit, options?: WriteOptions): Promise<Pending<unknown>> {
-    const add = (effect: Effect) => new Pending(this.#effects.push(this.#sealed(effect, options)) - 1, this.#commit);
+    const add = (effect: Effect) => this.#add(effect, options);
     return this.#collect(make, options, (effect) => (hasCondition(effect) ? this.#judge(effect).then(() => add(effect)) : add(effect)));
   }
 
@@ -396,7 +422,7 @@ export class Tx {
       }
     }
     const known = this.#keys.get(key);
-    if (known && (known.version !== UNCOMMITTED || !this.#contention.needsVersions)) return known;
+    if (known && (known.version !== UNCOMMITTED || !this.#contention.needsVersion(key))) return known;
     let read;
     try {
       read = this.#fetch(key);
@@ -414,17 +440,17 @@ export class Tx {
 
   /**
    * Reads are only hints from the leader, which a claim may have brought, and the log judges them. One of them takes a turn: that of the key which was last lost
-   * on, or else the first. None does if the function looks at versions, which swaps on their way don't have yet. If the command
+   * on, or else the first. It passes over keys whose versions the function looks at, which swaps on their way don't have yet. If the command
    * would reach the key only through another partition, the read only finds out whether the key is busy.
    */
   #fetch(key: string): Read | Promise<Read> {
     const { driver } = this.#client;
-    const { key: contended, needsVersions } = this.#contention;
-    const mayTakeTurn = !needsVersions && !this.#turn;
+    const { key: contended } = this.#contention;
+    const mayTakeTurn = !this.#contention.needsVersion(key) && !this.#turn;
+    const wantsTurn = mayTakeTurn && !this.#choseTurn && (!contended || key === contended);
+    this.#choseTurn ||= wantsTurn;
     const prefetched = this.#step?.firstReads?.read(key, mayTakeTurn, this.#signal);
     if (prefetched) return prefetched;
-    const chosen = contended ? key === contended : this.#keys.size === 0;
-    const wantsTurn = chosen && mayTakeTurn;
     if (wantsTurn && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key))) {
       return driver.turns.take(key, contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
     }

@@ -1,0 +1,51 @@
+// A schema may strip the fields that it does not know, so code that reads a value and stores it again would erase what newer code has
+// put there. A stripped field looks just like one that the schema has renamed, so it is not put back: the write is refused.
+
+import { bytes, json, text, type Codec } from "./codec.js";
+
+/** @internal Whether a codec is known to write back all that it reads. */
+export function keepsAll(codec: Codec<unknown>): boolean {
+  return codec === json || codec === text || codec === bytes;
+}
+
+/** @internal Whether a codec could drop a part of some data, which takes an object or an array in JSON. */
+export function mayDropParts(codec: Codec<unknown>, data: Uint8Array): boolean {
+  if (keepsAll(codec)) return false;
+  const first = data.find((byte) => byte > 0x20);
+  return first === 0x7b || first === 0x5b;
+}
+
+/** @internal Names a field that has a value in some JSON, and that would be gone if the codec read that and wrote it again. */
+export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: readonly string[] = []): string | undefined {
+  if (!mayDropParts(codec, data)) return undefined;
+  let before: unknown, after: unknown;
+  try {
+    const again = codec.encode(codec.decode(data));
+    if (Buffer.compare(data, again) === 0) return undefined;
+    [before, after] = [data, again].map((written): unknown => JSON.parse(Buffer.from(written).toString()));
+  } catch {
+    return undefined; // It is not JSON, or is not of this codec's kind.
+  }
+  // Fields are counted without the indexes of arrays, since a codec may write a set in another order.
+  const lost = new Map<string, number>();
+  const unwanted = dropping.map((field) => field.split("."));
+  const isUnwanted = (names: string[]): boolean =>
+    unwanted.some((field) => field.length === names.length && field.every((name, i) => matches(name, names[i]!)));
+  const count = (path: string, value: unknown, by: number): void => {
+    if (Array.isArray(value)) return value.forEach((element) => count(`${path}[]`, element, by));
+    if (typeof value !== "object" || value === null) return;
+    for (const [name, field] of Object.entries(value)) {
+      const at = path ? `${path}.${name}` : name;
+      if (field === null || isUnwanted(at.split("."))) continue;
+      lost.set(at, (lost.get(at) ?? 0) + by);
+      count(at, field, by);
+    }
+  };
+  count("", before, 1);
+  count("", after, -1);
+  return [...lost].find(([, times]) => times > 0)?.[0];
+}
+
+function matches(pattern: string, name: string): boolean {
+  return pattern.startsWith("*") ? name.endsWith(pattern.slice(1)) : pattern === name;
+}
