@@ -137,7 +137,7 @@ func lostPart(t reflect.Type, root string, data, again []byte, dropping fieldSet
 		return ""
 	}
 	dropping.removeFrom(root, before)
-	before, after = withoutKnown(t, before), withoutKnown(t, after)
+	before = withoutKnown(t, before)
 	// A set may be written in another order each time, so a value that has only moved to another element is not missing.
 	lost := map[jsonPart]int{}
 	countParts(lost, root, before, 1)
@@ -187,7 +187,7 @@ func plainType(t reflect.Type) (_ reflect.Type, plain bool) {
 		t = t.Elem()
 	}
 	pointer := reflect.PointerTo(t)
-	return t, !hasOwnJSON(pointer) && !decodesItself(t) && !customForm.has(pointer)
+	return t, t.Kind() != reflect.Interface && !hasOwnJSON(pointer) && !decodesItself(t) && !customForm.has(pointer)
 }
 
 // someNames stands for the value of an object that is not empty.

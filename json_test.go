@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"keelson.dev/keelson/api"
 )
 
 func TestTextThatIsNotUTF8IsNeverChanged(t *testing.T) {
@@ -492,4 +494,26 @@ func TestATypeThatRefusesAnotherSpellingDropsNoMap(t *testing.T) {
 	if got := droppedPart([]byte(`{"v":1,"data":{"ID":1,"Paid":{"inv-1":{}}}}`), prefixed{1}); got != "input.data.Paid" {
 		t.Errorf("got %q", got)
 	}
+}
+
+func FuzzKeepUnknown(f *testing.F) {
+	type account struct {
+		Points int
+		Home   struct{ City string }
+	}
+	f.Add([]byte(`{"Points":1,"Home":{"City":"a\\\":{","Zip":7},"Frozen":true}`))
+	f.Fuzz(func(t *testing.T, stored []byte) {
+		decoded, err := decodePlain[account](stored)
+		written, _ := encode(decoded)
+		kept, refusal := Keys[account]{}.keepUnknown(sealer{}, &api.KeyValue{Value: stored}, written)
+		if err != nil || refusal != nil {
+			return
+		}
+		if back, err := decodePlain[account](kept); err != nil || back != decoded {
+			t.Errorf("%s has become %s: %v", stored, kept, err)
+		}
+		if part := lostPart(reflect.TypeFor[account](), valueRoot, stored, kept, fieldSet{}); part != "" {
+			t.Errorf("%s has lost %s", stored, part)
+		}
+	})
 }

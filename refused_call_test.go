@@ -3,7 +3,6 @@ package keelson_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -16,9 +15,8 @@ import (
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
-// A batch charges one order after another. When its history is full, it does as the error says, and continues as new with the
-// order whose step was refused, since "none of its effects applied".
-func TestACallThatIsSaidToBeRefusedHasNotBeenMade(t *testing.T) {
+// A batch charges one order after another, and continues as new whenever it is advised to.
+func TestABatchThatContinuesAsNewInTimeMakesEachCallOnce(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	batch := keelson.NewWorkflow[int, string]("batch")
 	var mu sync.Mutex
@@ -26,6 +24,9 @@ func TestACallThatIsSaidToBeRefusedHasNotBeenMade(t *testing.T) {
 	worker := keelson.NewWorker(f.client)
 	batch.Handle(worker, func(run *keelson.Run, first int) (string, error) {
 		for order := first; order < 100; order++ {
+			if run.ShouldContinueAsNew() {
+				return "", batch.ContinueAsNew(order)
+			}
 			_, err := keelson.Call(run, "charge", func(_ context.Context, key string) (receipt []byte, _ error) {
 				mu.Lock()
 				defer mu.Unlock()
@@ -35,9 +36,7 @@ func TestACallThatIsSaidToBeRefusedHasNotBeenMade(t *testing.T) {
 				charges[order][key] = true
 				return make([]byte, 100_000), nil
 			})
-			if errors.Is(err, keelson.ErrRefused) {
-				return "", batch.ContinueAsNew(order)
-			} else if err != nil {
+			if err != nil {
 				return "", err
 			}
 		}

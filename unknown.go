@@ -159,10 +159,18 @@ func (dropping fieldSet) carry(t reflect.Type, path string, stored, written []by
 	for _, member := range before {
 		inner, _ := memberOf(t, member.name)
 		at := path + "." + member.name
-		if i, found := index[member.name]; found && inner != nil {
+		i, found := index[member.name]
+		switch {
+		case inner == nil:
+			if !found && !dropping.has(at) {
+				after = append(after, member)
+			}
+		case found:
 			after[i].value = dropping.carry(inner, at, member.value, after[i].value)
-		} else if !found && inner == nil && !dropping.has(at) {
-			after = append(after, member)
+		case t.Kind() == reflect.Struct && inner.Kind() == reflect.Struct: // It was not removed, but only left out for being zero.
+			if rest := dropping.carry(inner, at, member.value, []byte(nothing)); string(rest) != nothing {
+				after = append(after, rawMember{member.name, rest})
+			}
 		}
 	}
 	return joinObject(after)

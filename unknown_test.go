@@ -11,6 +11,7 @@ import (
 
 type olderAccount struct {
 	Points int
+	Debt   struct{ Cents int }            `json:",omitzero"`
 	Note   string                         `json:",omitempty"`
 	Cards  map[string]struct{ Limit int } `json:",omitempty"`
 	Legs   []struct{ To string }          `json:",omitempty"`
@@ -19,7 +20,7 @@ type olderAccount struct {
 var olderAccounts, accountTexts = keelson.NewKeys[olderAccount]("accounts/"), keelson.NewKeys[string]("accounts/")
 
 func (a olderAccount) rewarded() olderAccount {
-	a.Points, a.Note = a.Points+1, ""
+	a.Points, a.Note, a.Debt.Cents = a.Points+1, "", 0
 	delete(a.Cards, "expired")
 	return a
 }
@@ -32,7 +33,6 @@ func rewardAccount(accounts keelson.Keys[olderAccount]) func(*keelson.Tx) error 
 }
 
 func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
-	t.Parallel()
 	f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory})
 	for _, c := range []struct {
 		stored, want string // A write that is refused has no want.
@@ -42,6 +42,7 @@ func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
 		{` { "points": 1, "Note": "a \" : b", "Active": false }`, `{"Points":2,"Active":false}`, nil},
 		{`{"Points":1,"Cards":{"expired":{"Pin":1},"x":{"Pin":2}}}`, `{"Points":2,"Cards":{"x":{"Limit":0,"Pin":2}}}`, nil},
 		{`{"Points":1,"Cards":{"x":{"Pin":2}}}`, `{"Points":2,"Cards":{"x":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
+		{`{"Points":1,"Debt":{"Cents":5,"Since":3}}`, `{"Points":2,"Debt":{"Since":3}}`, nil},
 		{`{"Points":1,"Legs":[{"To":"x","Toll":5}]}`, "", nil},
 		{`{"Points":1,"A":1,"B":2,"Legs":[{"To":"x","Toll":5}]}`, `{"Points":2,"Legs":[{"To":"x"}],"B":2}`, []string{"A", "Legs[].Toll"}},
 	} {
@@ -71,7 +72,6 @@ func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
 }
 
 func TestAStepThatWouldEraseAFieldBlocksItsRun(t *testing.T) {
-	t.Parallel()
 	f, reward := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[int, int]("reward")
 	serve := func(accounts keelson.Keys[olderAccount]) (stop func()) {
 		worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})

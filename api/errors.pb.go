@@ -159,9 +159,11 @@ type Error struct {
 	// UNAVAILABLE: the partition serves, but a key has expired by one node's clock and not by another's. No other link would do better.
 	ClocksDisagree bool `protobuf:"varint,50,opt,name=clocks_disagree,json=clocksDisagree,proto3" json:"clocks_disagree,omitempty"`
 	// INVALID: the command uses something of this format, to which the cluster has not been raised as far as the leader knows.
-	NeedsFormat   uint32 `protobuf:"varint,60,opt,name=needs_format,json=needsFormat,proto3" json:"needs_format,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsFormat uint32 `protobuf:"varint,60,opt,name=needs_format,json=needsFormat,proto3" json:"needs_format,omitempty"`
+	// TOO_LARGE: the step's conditions were judged before it was refused, and held. So its reads need no confirming.
+	ConditionsHeld bool `protobuf:"varint,70,opt,name=conditions_held,json=conditionsHeld,proto3" json:"conditions_held,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -264,12 +266,19 @@ func (x *Error) GetNeedsFormat() uint32 {
 	return 0
 }
 
+func (x *Error) GetConditionsHeld() bool {
+	if x != nil {
+		return x.ConditionsHeld
+	}
+	return false
+}
+
 var File_api_errors_proto protoreflect.FileDescriptor
 
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xd8\x02\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\x81\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -280,7 +289,8 @@ const file_api_errors_proto_rawDesc = "" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\x12#\n" +
 	"\rvalue_omitted\x18) \x01(\bR\fvalueOmitted\x12'\n" +
 	"\x0fclocks_disagree\x182 \x01(\bR\x0eclocksDisagree\x12!\n" +
-	"\fneeds_format\x18< \x01(\rR\vneedsFormat*\xae\x03\n" +
+	"\fneeds_format\x18< \x01(\rR\vneedsFormat\x12'\n" +
+	"\x0fconditions_held\x18F \x01(\bR\x0econditionsHeld*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x12\n" +

@@ -655,7 +655,9 @@ type Activation struct {
 	// So a worker must refuse even the first call of a branch, unless that is open or compensates.
 	RefuseNewCalls bool `protobuf:"varint,76,opt,name=refuse_new_calls,json=refuseNewCalls,proto3" json:"refuse_new_calls,omitempty"`
 	// Those keys of Claim.prefetch that the leader could send. They are not stored, so a repeated claim has none.
-	Prefetched    []*Prefetched `protobuf:"bytes,80,rep,name=prefetched,proto3" json:"prefetched,omitempty"`
+	Prefetched []*Prefetched `protobuf:"bytes,80,rep,name=prefetched,proto3" json:"prefetched,omitempty"`
+	// No earlier holder can have begun a call that is neither recorded nor open. It is left out while the history is empty.
+	Settled       bool `protobuf:"varint,110,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +851,13 @@ func (x *Activation) GetPrefetched() []*Prefetched {
 		return x.Prefetched
 	}
 	return nil
+}
+
+func (x *Activation) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
 }
 
 // ProbationTerms say how a worker must begin a run whose code may be what killed its last worker.
@@ -2220,7 +2229,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x91\a\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xab\a\n" +
 	"\n" +
 	"Activation\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12\x1a\n" +
@@ -2250,7 +2259,8 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x10refuse_new_calls\x18L \x01(\bR\x0erefuseNewCalls\x126\n" +
 	"\n" +
 	"prefetched\x18P \x03(\v2\x16.keelson.v1.PrefetchedR\n" +
-	"prefetchedB\x10\n" +
+	"prefetched\x12\x18\n" +
+	"\asettled\x18n \x01(\bR\asettledB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_version\"\xba\x01\n" +
 	"\x0eProbationTerms\x12B\n" +

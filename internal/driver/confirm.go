@@ -56,7 +56,7 @@ func OverflowsByTurn(cmd *api.Command, refusal *api.Error) bool {
 func SkipsConditions(refusal *api.Error) bool {
 	switch refusal.GetCode() {
 	case api.Code_CODE_INVALID, api.Code_CODE_TOO_LARGE, api.Code_CODE_CROSS_ROUTE, api.Code_CODE_DENIED:
-		return true
+		return !refusal.ConditionsHeld
 	}
 	return false
 }

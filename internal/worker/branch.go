@@ -36,6 +36,7 @@ type Branch struct {
 	advanced bool
 	// lastMs is the time of the latest event.
 	lastMs int64
+	used   usage
 	// answeredBySite is the place of the last step, if the answer came from its site and nothing has come from home since.
 	answeredBySite *api.Place
 	// heard is when home last said that the run was held, and whether it was canceled.
@@ -156,6 +157,7 @@ func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
 	}
 	event := do()
 	b.lastMs = max(b.lastMs, event.TimeMs)
+	b.count(event)
 	b.swapBusy(free, true)
 	return outcomeOf(event)
 }

@@ -98,12 +98,14 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 
 	siblings := &arms{running: n}
 	siblings.all.Add(n)
+	all := make([]*Branch, n)
 	for i := range n {
 		path := armPath(&s.place, i)
 		arm := &Branch{
-			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs,
+			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs, used: b.used,
 			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i),
 		}
+		all[i] = arm
 		go func() {
 			defer func() { arm.unwound(recover()) }()
 			arm.runCode(func() { code(i, arm) })
@@ -112,4 +114,10 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 	}
 	siblings.all.Wait()
 	r.leaveIfStopped()
+	before := b.used
+	for _, arm := range all {
+		b.used.steps += arm.used.steps - before.steps
+		b.used.bytes += arm.used.bytes - before.bytes
+		b.used.warned = b.used.warned || arm.used.warned
+	}
 }

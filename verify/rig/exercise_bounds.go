@@ -47,7 +47,9 @@ func atTheLimits(s *script) {
 	})
 	counted := func(wf keelson.Workflow[int, string]) func(string, int) error {
 		return func(name string, n int) error {
-			if _, err := wf.Execute(s.ctx, client, name, n); err != nil {
+			if _, err := wf.Start(s.ctx, client, name, n); err != nil {
+				return err
+			} else if err := s.endOrBlock(client, name, wf == steps); err != nil {
 				return err
 			} else if sum, err := bait.Get(s.soon(), client, name); err != nil || sum != int64(n) {
 				return fmt.Errorf("the steps have counted to %d: %w", sum, err)
@@ -93,6 +95,21 @@ func atTheLimits(s *script) {
 	limit("steps", api.MaxHistorySteps, counted(steps))
 	limit("branches", api.MaxBranches, counted(branches))
 	s.must(all.Wait())
+}
+
+// endOrBlock gives the error with which a run has stopped. It must have been blocked by that if blocks is set, and otherwise have failed.
+func (s *script) endOrBlock(client *keelson.Client, id string, blocks bool) error {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		info, err := client.DescribeRun(s.ctx, id)
+		switch ended := !info.EndedAt.IsZero(); {
+		case err != nil:
+			return err
+		case blocks && ended && info.Err != nil:
+			return errors.New("the run has failed: " + info.Err.Error())
+		case ended, blocks && errors.Is(info.Err, keelson.ErrTooLarge):
+			return info.Err
+		}
+	}
 }
 
 // methods lists those of the public API that are answered once, by the service's name.

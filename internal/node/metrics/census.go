@@ -63,7 +63,8 @@ func (s series) workflow(shares []view.WorkflowCensus) {
 		s.with("status", status).gauge("runs", float64(runs), "Runs that have not ended.")
 	}
 	s.gauge("runs_failing", float64(sum.Failing), "Those that are blocked by a panic or a mismatch, or repeating a step that has failed.")
-	s.gauge("runs_stuck", float64(sum.Stuck), "Those of them that have failed five times in a row.")
+	s.gauge("runs_filling", float64(sum.Filling), "Runs whose histories are at least half full.")
+	s.gauge("runs_stuck", float64(sum.Stuck), "Failing runs that have failed five times in a row.")
 }
 
 func (s series) queue(shares []view.QueueCensus) {

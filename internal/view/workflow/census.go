@@ -11,6 +11,7 @@ import (
 // Until it ends, a run is in the census column that has the number of its status, and may be in these too.
 const (
 	failingColumn = 0
+	fillingColumn = 6
 	stuckColumn   = 7
 )
 
@@ -26,6 +27,9 @@ func (r *run) columns() state.Columns {
 		return 0
 	}
 	columns := state.Columns(1) << r.status()
+	if r.Filling {
+		columns |= 1 << fillingColumn
+	}
 	if r.failing() {
 		columns |= 1 << failingColumn
 		if r.stuck() {
@@ -40,6 +44,8 @@ type Population struct {
 	Ready, Running, Waiting, Paused int64
 	// Failing are those of them that are blocked, or repeating a step that has failed. Stuck ones have failed again and again.
 	Failing, Stuck int64
+	// Filling are those whose histories are at least half full.
+	Filling int64
 }
 
 // Add adds another partition's share.
@@ -50,6 +56,7 @@ func (p *Population) Add(q Population) {
 	p.Paused += q.Paused
 	p.Failing += q.Failing
 	p.Stuck += q.Stuck
+	p.Filling += q.Filling
 }
 
 // PopulationOf reads a workflow's row in the census.
@@ -57,7 +64,7 @@ func PopulationOf(c state.Counts) Population {
 	return Population{
 		Ready: c[api.RunStatus_RUN_STATUS_READY], Running: c[api.RunStatus_RUN_STATUS_RUNNING],
 		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED],
-		Failing: c[failingColumn], Stuck: c[stuckColumn],
+		Failing: c[failingColumn], Stuck: c[stuckColumn], Filling: c[fillingColumn],
 	}
 }
 

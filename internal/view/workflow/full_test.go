@@ -8,8 +8,8 @@ import (
 	"keelson.dev/keelson/api"
 )
 
-// fitting is how many values of the largest size a history has room for.
-const fitting = api.MaxHistoryBytes/api.MaxValueBytes - 1
+// fitting is how many values of the largest size a history has room for, if their waits began before it was full.
+const fitting = (api.MaxHistoryBytes+api.ReserveHistoryBytes/2)/api.MaxValueBytes - 1
 
 var largest = strings.Repeat("x", api.MaxValueBytes)
 

@@ -34,6 +34,7 @@ func (r *run) record(event *api.Event) {
 		r.UnheldSteps++
 	}
 	r.Steps++
+	r.Filling = r.isHalfFull()
 	r.tx.Tally.Steps++
 	if event.Kind == api.StepKind_STEP_KIND_CALL && event.Failure == nil {
 		r.noteSuccess(event.Name)

@@ -69,6 +69,7 @@ func (r *run) withResult(event *api.Event) *api.Event {
 
 // eraseHistory empties the history, with all that is kept apart, and returns how many rows that had.
 func (r *run) eraseHistory() (rows int) {
+	r.Filling = false
 	if r.Overflow != nil {
 		rows, r.Overflow, r.EarlierOverflowBytes = r.eraseTape(r.Overflow), nil, 0
 	}

@@ -67,7 +67,7 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 		if _, err := execute(tx, api.EntryItem_KIND_EFFECTS, cmd.Conditions, nil); err.GetCode() == api.Code_CODE_CONFLICT {
 			return nil, err
 		}
-		outcome = &pb.Outcome{Step: visit.Step, Request: visit.Request, Refusal: errHistoryFull(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
+		outcome = &pb.Outcome{Step: visit.Step, Request: visit.Request, Refusal: errFullAtSite(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
 	} else {
 		outcome = attemptRequest(tx, &pb.Request{Step: step, Number: visit.Request, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
 	}

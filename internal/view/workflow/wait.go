@@ -150,7 +150,8 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 	}
 	step := &api.Step{Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating}
 	needed := eventBytes(step) + size
-	step.Result = outcome.Result // Its size decides which reserves it may use.
+	step.Kind = api.StepKind_STEP_KIND_CALL // Like a call, it has begun while there was room. The next step blocks the run.
+	step.Result = outcome.Result            // Its size decides which reserves it may use.
 	return needed <= r.room(step)
 }
 

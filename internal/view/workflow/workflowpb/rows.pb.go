@@ -174,7 +174,9 @@ type Run struct {
 	// Its steps' origins come from their names, and not from their places. See origin.go.
 	NamedOrigins bool `protobuf:"varint,205,opt,name=named_origins,json=namedOrigins,proto3" json:"named_origins,omitempty"`
 	// With that: the label of each step in its history that may have started a run.
-	StartLabels   *Tape `protobuf:"bytes,206,opt,name=start_labels,json=startLabels,proto3" json:"start_labels,omitempty"`
+	StartLabels *Tape `protobuf:"bytes,206,opt,name=start_labels,json=startLabels,proto3" json:"start_labels,omitempty"`
+	// The history is half full, and the run is counted so in the census.
+	Filling       bool `protobuf:"varint,230,opt,name=filling,proto3" json:"filling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +797,13 @@ func (x *Run) GetStartLabels() *Tape {
 		return x.StartLabels
 	}
 	return nil
+}
+
+func (x *Run) GetFilling() bool {
+	if x != nil {
+		return x.Filling
+	}
+	return false
 }
 
 type RefusedPlace struct {
@@ -2574,7 +2583,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xdf\x1a\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xfa\x1a\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2669,7 +2678,8 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0fawaits_children\x18\xcb\x01 \x01(\bR\x0eawaitsChildren\x12(\n" +
 	"\x0fstopped_waiting\x18\xcc\x01 \x01(\bR\x0estoppedWaiting\x12$\n" +
 	"\rnamed_origins\x18\xcd\x01 \x01(\bR\fnamedOrigins\x12?\n" +
-	"\fstart_labels\x18\xce\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\vstartLabelsB\x10\n" +
+	"\fstart_labels\x18\xce\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\vstartLabels\x12\x19\n" +
+	"\afilling\x18\xe6\x01 \x01(\bR\afillingB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"k\n" +
 	"\fRefusedPlace\x12'\n" +

@@ -11,6 +11,10 @@ import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName, type Track } from "./history.js";
 import type { FirstReads } from "./prefetch.js";
 import { Step } from "./step.js";
+import { Usage } from "./usage.js";
+
+/** The shares of a history at which code is advised to continue as new, and at which the worker warns. */
+const [ADVISE_AT, WARN_AT] = [0.4, 0.5];
 
 /**
  * One line of a run's steps: the main line, or one arm of a parallel step. Its steps follow one another, so their numbers are the
@@ -27,6 +31,7 @@ export class Branch {
   heardMs: number;
   /** This activation has recorded a step before this point, so no former holder has come as far. */
   advanced: boolean;
+  readonly used: Usage;
   readonly #track: Track;
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
@@ -48,6 +53,7 @@ export class Branch {
     this.compensating = parent?.compensating ?? false;
     this.answeredBySite = parent?.answeredBySite;
     this.heardMs = parent?.heardMs ?? run.claimedMs;
+    this.used = new Usage(parent?.used.steps, parent?.used.bytes, parent?.used.warned);
     this.advanced = parent?.advanced ?? false;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }
@@ -130,6 +136,28 @@ export class Branch {
       if (--running > 0) this.run.branched(-1); // The last arm passes its life back to the branch that forked.
     };
     await Promise.all(arms.map(play));
+    const { steps, bytes } = this.used;
+    for (const { used } of arms) {
+      this.used.steps += used.steps - steps;
+      this.used.bytes += used.bytes - bytes;
+      this.used.warned ||= used.warned;
+    }
+  }
+
+  /** It is false all through a replay, as it was for the code that went on. So new code can take over a run that older code has filled. */
+  shouldContinueAsNew(): boolean {
+    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating || this.used.share < ADVISE_AT || this.passed) return false;
+    // A former holder may have begun a call here, which the next generation would make again under another key.
+    return this.advanced || this.run.activation.settled;
+  }
+
+  #count(event: Event): void {
+    const { used, run } = this;
+    used.add(event);
+    if (used.warned || used.share < WARN_AT) return;
+    used.warned = true;
+    const advice = "and the run will be blocked when it is full: continue as new before that";
+    if (!this.passed) run.lease?.config.warn(`the history of the run ${run.activation.workflow}/${run.id} is half full, ${advice}`);
   }
 
   /** Whether the run takes the path that a version of the code has introduced here. */
@@ -189,6 +217,7 @@ export class Branch {
   #complete(event: Event): Event | Promise<never> {
     if (this.run.stopped) return never();
     if (event.timeMs > this.lastMs) this.lastMs = event.timeMs;
+    this.#count(event);
     this.#busy = undefined;
     this.run.moved(1);
     return event;

@@ -200,10 +200,13 @@ export class Step {
         ? this.#postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
         : await attempt(outcome?.refusal);
       outcome = "code" in command ? create(StepOutcomeSchema, { refusal: command }) : await this.#send(command);
-      if (skipsConditions(outcome.refusal?.code) && this.#reads) {
+      if (skipsConditions(outcome.refusal?.code) && !outcome.refusal?.conditionsHeld && this.#reads) {
         const byTurn = !("code" in command) && overflowsByTurn(outcome.refusal?.code, command);
         const refusal = byTurn ? TURN_TOO_LARGE : await this.#confirm(this.#reads);
-        if (refusal) outcome = create(StepOutcomeSchema, { refusal });
+        // Home has no room to keep for this attempt. That counts only once the reads are confirmed, which takes a turn at the site.
+        const reserved = !("code" in command) && command.step!.openAt && command.step!.reserveBytes;
+        if (refusal && reserved) outcome = await this.#send(this.#openingFor(this.#command({}, this.#reads)));
+        else if (refusal) outcome = create(StepOutcomeSchema, { refusal });
       }
       this.#reads = undefined;
     }
