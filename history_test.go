@@ -60,6 +60,10 @@ func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 			f.gives(int32(0))(refunds.Load(), nil)
 			f.ok(f.client.CancelRun(f.ctx, "canceled", ""))
 			f.fails(errorOf(shipment.Await(f.ctx, f.client, "canceled")), keelson.ErrCanceled)
+			f.gives(int32(1))(refunds.Load(), nil)
+			if name == "branches" { // Code cannot leave a parallel step that may have begun.
+				return
+			}
 			stop()
 			serve(1)
 			f.gives("delivered")(shipment.Await(f.ctx, f.client, "mended"))

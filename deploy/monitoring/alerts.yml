@@ -250,6 +250,14 @@ groups:
           summary: "{{ $value }} runs of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.workflow }} keep failing"
           runbook: docs/monitoring.md#keelsonrunsstuck
 
+      - alert: KeelsonHistoriesFilling
+        expr: sum by (job, namespace, exported_namespace, workflow) (keelson_runs_filling) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} runs of {{ or $labels.exported_namespace $labels.namespace }}/{{ $labels.workflow }} have filled half of their histories"
+          runbook: docs/monitoring.md#keelsonhistoriesfilling
+
       - alert: KeelsonCallsFailing
         expr: max by (job, namespace, exported_namespace, workflow, step) (keelson_retries_overdue_seconds) > 10
         for: 2m

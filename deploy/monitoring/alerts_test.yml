@@ -334,6 +334,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelson_runs_filling{workflow="bad"}', values: 3x30}
+      - {series: 'keelson_runs_filling{workflow="good"}', values: 3x15 0 3x13}
+    promql_expr_test:
+      - expr: count by (alertname, workflow) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="KeelsonHistoriesFilling",workflow="bad"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'keelson_runs_stuck{workflow="bad"}', values: 3x30}
       - {series: 'keelson_runs_stuck{workflow="good"}', values: 3x15 0 3x13}
     promql_expr_test:

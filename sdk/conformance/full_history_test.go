@@ -28,10 +28,10 @@ func TestAWorkerFollowsWhatAnActivationSaysOfAFullHistory(t *testing.T) {
 	eachSDK(t, func(t *testing.T, sdk string) {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		worker := withActivations(t, c, user, func(a *api.Activation) { a.RefuseNewCalls = true }).begin("work")
-		got := user.begin(`execute {"run": "refused", "steps": [{"op": "echo", "name": "charge", "value": "made", "catch": true}]}`).value()
-		if got != "caught:too_large" {
-			t.Errorf("the first call of a full history gives %v", got)
-		}
+		user.begin(`start {"run": "refused", "steps": [{"op": "echo", "name": "charge", "value": "made"}]}`).value()
+		awaitBlocked(user, "refused", "too_large")
+		user.begin(`cancel {"run": "refused"}`).value()
+		user.begin(`result {"run": "refused"}`).want(`error {"is": "canceled"}`)
 		worker.stop()
 
 		// The bug has the run replayed by the next edition, which gets the failure only if it asks for it.
@@ -47,7 +47,7 @@ func TestAWorkerFollowsWhatAnActivationSaysOfAFullHistory(t *testing.T) {
 				}
 			}
 		}).begin(`work {"edition": 1}`)
-		got = user.begin(`result {"run": "apart"}`).value()
+		got := user.begin(`result {"run": "apart"}`).value()
 		worker.stop()
 		worker = user.begin(`work {"edition": 1}`)
 		if whole := user.begin(`execute {"run": "whole", "steps": %s}`, steps).value(); got != whole {

@@ -37,8 +37,12 @@ func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 			c, w, h := story(t)
 			const children = 20
 			kid := func(i int) string { return in(site, fmt.Sprint("kid", i)) }
+			waits := children
+			if order == "the children end first" {
+				waits = fitting - 1 // No wait begins once the history is full.
+			}
 			waitForAll := func() {
-				for i := range children {
+				for i := range waits {
 					h.step(fmt.Sprintf("0.%d/1", i), awaitChild(kid(i)))
 				}
 			}
@@ -54,10 +58,13 @@ func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 			}
 			c.settle()
 			waitForAll()
+			if waits < children {
+				c.refused(h.try(fmt.Sprintf("0.%d/1", waits), awaitChild(kid(waits))), api.Code_CODE_TOO_LARGE)
+			}
 			c.ok(h.handBack())
 
 			h = w.take()
-			wantRefusedWaits(t, h.History, children)
+			wantRefusedWaits(t, h.History, waits)
 			h.step("0", join())
 			h.step("1", compensating(call("undo", "")))
 		})
@@ -78,7 +85,7 @@ func TestASignalThatDoesNotFitInTheHistoryIsKeptForTheNextGeneration(t *testing.
 	h = w.take()
 	wantRefusedWaits(t, h.History, waits)
 	h.step("0", join())
-	want(t, "a later wait", h.step("1", signalOr("s", minute)).Event.Failure.GetKind(), api.Failure_KIND_REFUSED)
+	c.refused(h.try("1", signalOr("s", minute)), api.Code_CODE_TOO_LARGE)
 
 	h.continueAsNew("")
 	want(t, "the signal", w.take().step("0", signalOr("s", minute)).Event.Result[0], 'y')

@@ -352,6 +352,23 @@ export class Run<In = never> {
   }
 
   /**
+   * How full the run's history is, by steps or by bytes, whichever is fuller. At about 1 the run is blocked. It is no step, and is the
+   * same at every replay: it counts the steps before this point, without those of branches that run beside it.
+   */
+  get historyUsed(): number {
+    return this.#branch.used.share;
+  }
+
+  /**
+   * Tells a loop when to `continueAsNew`, which it must then do without a further step. It turns true when `historyUsed` reaches 0.4,
+   * but never in a branch of `parallel` or in a compensation. It is false wherever the run has already gone on. So it can be added under
+   * live runs, without `versionAtLeast`, and also frees a run that a full history has blocked just after this point.
+   */
+  shouldContinueAsNew(): boolean {
+    return this.#branch.shouldContinueAsNew();
+  }
+
+  /**
    * Registers steps that undo earlier ones. If the workflow throws, as it does when it lets a cancel pass, its compensations run, the
    * last first. A cancel does not stop their steps. One that throws does not stop the others, and its error joins the run's.
    * Their first step waits until the run's unfinished children have been canceled and have ended.

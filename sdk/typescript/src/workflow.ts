@@ -1,6 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
+import { droppedPart } from "./dropped.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { MAX_WAIT_MS } from "./driver/limits.js";
 import type { Branch } from "./engine/branch.js";
@@ -222,11 +223,19 @@ export class Implementation<In, Out> extends Workflow<In, Out> {
 
   /** @internal */
   play(client: Client | undefined, sealer: Sealer, main: Branch, input: Uint8Array): Promise<Finish["outcome"]> {
-    let decoded: In;
+    let data: Uint8Array, decoded: In;
     try {
-      decoded = this.input.decode(sealer.open(input));
+      data = sealer.open(input);
+      decoded = this.input.decode(data);
     } catch (error) {
       return main.run.mismatch(`its input does not fit the code: ${messageOf(error)}`);
+    }
+    // With the same version, nothing tells a field that newer code has added from one that this code has given up.
+    const { inputVersion } = main.run.activation;
+    const part = inputVersion !== undefined && inputVersion >= this.version ? droppedPart(this.input, data) : undefined;
+    if (part !== undefined) {
+      const advice = "deploy code that has it, or if it is no longer wanted, code with a higher version";
+      return main.run.mismatch(`version ${inputVersion} has made its input, of which this code would drop "${part}": ${advice}`);
     }
     return Run.play(client, sealer, main, this.input, async (run) => encode(this.output, await this.#code(run, decoded)));
   }

@@ -1,24 +1,17 @@
-// A batch charges one order after another. When its history is full, it does as the error says, and continues as new with the
-// order whose step was refused, since "none of its writes applied".
-
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Failure, workflow, type Run } from "keelson";
+import { workflow, type Run } from "keelson";
 import { serve, until } from "./fixture.js";
 
-test("a call that is said to be refused has not been made", async (t) => {
+test("a batch that continues as new in time makes each call once", async (t) => {
   const charges = new Map<number, Set<string>>(); // each order's idempotency keys
   const batch = workflow<number>("batch", async (run, first) => {
     for (let order = first; order < 100; order++) {
-      try {
-        await run.call("charge", ({ idempotencyKey }) => {
-          charges.set(order, (charges.get(order) ?? new Set<string>()).add(idempotencyKey));
-          return "r".repeat(100_000);
-        });
-      } catch (error) {
-        if (error instanceof Failure && error.kind === "refused") await run.continueAsNew(order);
-        throw error;
-      }
+      if (run.shouldContinueAsNew()) await run.continueAsNew(order);
+      await run.call("charge", ({ idempotencyKey }) => {
+        charges.set(order, (charges.get(order) ?? new Set<string>()).add(idempotencyKey));
+        return "r".repeat(100_000);
+      });
     }
   });
   const client = await serve(t, [batch]);

@@ -146,7 +146,8 @@ export class Branch {
 
   /** It is false all through a replay, as it was for the code that went on. So new code can take over a run that older code has filled. */
   shouldContinueAsNew(): boolean {
-    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating || this.used.share < ADVISE_AT || this.passed) return false;
+    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating || this.used.share < ADVISE_AT || this.passed)
+      return false;
     // A former holder may have begun a call here, which the next generation would make again under another key.
     return this.advanced || this.run.activation.settled;
   }
