@@ -48,6 +48,8 @@ type Options struct {
 	Listen string
 	// GeneratorZone is one of Zones, or AwayFromLeader. Without it, the generator has the zone after the last worker's.
 	GeneratorZone string
+	// GeneratorCores is how many cores the generator has to itself. The calling process gives them up for good.
+	GeneratorCores int
 	// LeaderZones are preferred for the leaders of a cluster that the benchmark founds.
 	LeaderZones []string
 	// WorkerCommand starts a worker in place of `tidewell worker`, and is given the same flags.
@@ -76,6 +78,8 @@ type run struct {
 	homes       []uint32 // each truck's partition
 	crew        *crew
 	audit       *audit.Audit
+
+	generatorCores []int // none if it shares all
 
 	// inPowerCut lets a test change the nodes' disks while their power is off.
 	inPowerCut func() error
@@ -115,7 +119,7 @@ func Run(ctx context.Context, opts Options) (result *figures.Result, err error) 
 }
 
 func (r *run) setUp(ctx context.Context) (err error) {
-	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork(), r.checkMemory()); err != nil {
+	if err := errors.Join(r.checkFaults(), r.checkPowerCut(), r.checkNetwork(), r.checkMemory(), r.divideCores()); err != nil {
 		return err
 	}
 	if r.folder, err = os.MkdirTemp(r.Dir, "tidewell-"); err != nil {

@@ -57,6 +57,7 @@ func (c *crew) startLocals() (err error) {
 		return &local{Process: p, zone: zone, args: append([]string{string(role), "--bench", c.listener.Addr().String()}, args...)}
 	}
 	c.generator = newLocal(part.Generator, "generator", r.GeneratorZone)
+	c.generator.Cores = r.generatorCores
 	c.gateway = newLocal(part.Gateway, "gateway", "", "--listen", c.gatewayPort.Addr, "--ledger", r.ledger())
 	for i := range r.Workload.Workers {
 		name := "worker" + strconv.Itoa(i+1)

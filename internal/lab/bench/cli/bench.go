@@ -45,6 +45,9 @@ func benchCommand() *cobra.Command {
 				return err
 			}
 			opts.Progress, opts.WorkerCommand = cmd.OutOrStdout(), strings.Fields(command)
+			if !cmd.Flags().Changed("generator-cores") && opts.Listen == "" {
+				opts.GeneratorCores = bench.GeneratorCoresFor(opts.Workload)
+			}
 			result, err := bench.Run(cmd.Context(), opts)
 			if err != nil {
 				return err
@@ -81,6 +84,8 @@ func benchCommand() *cobra.Command {
 	flags.StringSliceVar(&opts.LeaderZones, "leader-zones", nil, "the zones in which partitions are led, of a, b and c (default: all alike)")
 	flags.StringVar(&opts.GeneratorZone, "generator-zone", "",
 		`"a", "b" or "c"; or "away", for one that the busiest partition's leader is not in (default: the next after the last worker's)`)
+	flags.IntVar(&opts.GeneratorCores, "generator-cores", 0,
+		"cores that the generator has to itself, or 0 to share all (default: what the load needs, if the machine can spare that)")
 	flags.StringVar(&command, "worker-command", "", "start each worker with these words, such as \"node sdk/typescript/dist/test/bench-worker.js\"")
 	cmd.MarkFlagsMutuallyExclusive("addr", "nodes")
 	cmd.MarkFlagsMutuallyExclusive("addr", "secure")

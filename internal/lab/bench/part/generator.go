@@ -123,6 +123,7 @@ func (g *generator) pushAll(ctx context.Context) {
 	first := g.Sleeping.Count
 	pace(ctx, g.start, g.Partitions, traffic{
 		count:     g.Len() - first,
+		tick:      pushTick,
 		due:       func(i int) time.Duration { return g.Arrival(first + i) },
 		partition: func(i int) uint32 { return g.homeOf(first + i) },
 		send:      func(ctx context.Context, i int) { g.push(ctx, first+i) },
@@ -164,6 +165,7 @@ func (s signal) booking() int { return int(uint32(s)) }
 func (g *generator) signalAll(ctx context.Context) {
 	pace(ctx, g.start, g.Partitions, traffic{
 		count:     len(g.signals),
+		tick:      otherTick,
 		due:       func(i int) time.Duration { return g.signals[i].due() },
 		partition: func(i int) uint32 { return g.homeOf(g.signals[i].booking()) },
 		send:      func(ctx context.Context, i int) { g.signal(ctx, g.signals[i].booking()) },

@@ -8,14 +8,17 @@ import (
 )
 
 const (
-	// Requests that are due within minSleep of each other leave together.
-	minSleep = 100 * time.Microsecond
-	maxSleep = 50 * time.Millisecond
+	// Requests that are due within a tick of each other leave together, which saves wake-ups and system calls.
+	// Pushes have a short one, since it adds to the time to reserve.
+	pushTick  = 250 * time.Microsecond
+	otherTick = time.Millisecond
+	maxSleep  = 50 * time.Millisecond
 )
 
 // traffic is one kind of request. They are numbered in the order in which they are due.
 type traffic struct {
 	count     int
+	tick      time.Duration
 	due       func(i int) time.Duration
 	partition func(i int) uint32
 	send      func(ctx context.Context, i int)
@@ -26,7 +29,7 @@ func pace(ctx context.Context, start time.Time, partitions int, t traffic) {
 	pool := newSenderPool(ctx, partitions, t.send)
 	defer pool.close()
 	for i := range t.count {
-		if !sleepUntil(ctx, start.Add(t.due(i))) {
+		if !sleepUntil(ctx, start.Add(t.due(i)), t.tick) {
 			return
 		}
 		pool.submit(t.partition(i), i)
@@ -34,9 +37,9 @@ func pace(ctx context.Context, start time.Time, partitions int, t traffic) {
 }
 
 // sleepUntil tells whether ctx is still live.
-func sleepUntil(ctx context.Context, t time.Time) bool {
+func sleepUntil(ctx context.Context, t time.Time, tick time.Duration) bool {
 	for left := time.Until(t); left > 0 && ctx.Err() == nil; left = time.Until(t) {
-		nap.Sleep(min(max(left, minSleep), maxSleep))
+		nap.Sleep(min(max(left, tick), maxSleep))
 	}
 	return ctx.Err() == nil
 }

@@ -76,5 +76,5 @@ func (g *generator) readStale(ctx context.Context) {
 		mu.Unlock()
 	}
 	count := int(math.Ceil(g.Length().Seconds() * g.StaleReadsPerS))
-	pace(ctx, g.start, g.Partitions, traffic{count: count, due: due, partition: partition, send: send})
+	pace(ctx, g.start, g.Partitions, traffic{count: count, tick: otherTick, due: due, partition: partition, send: send})
 }

@@ -42,6 +42,8 @@ type Process struct {
 	Name string
 	Env  []string // nil for that of this process
 	Log  string   // the file that all lives append their output to
+	// Cores are those that it may run on, on Linux. None means those of this process.
+	Cores []int
 	// MayEnd makes it no crash if the program ends by itself with status 0. Since it may do so at any
 	// moment, orders then do nothing, and are no error.
 	MayEnd bool
@@ -81,7 +83,10 @@ func (p *Process) Start(program string, args ...string) error {
 	go func() {
 		// The child dies with the thread that started it, so that thread must stay.
 		runtime.LockOSThread()
-		err := cmd.Start()
+		err := confineThread(0, p.Cores)
+		if err == nil {
+			err = cmd.Start()
+		}
 		started <- err
 		if err == nil {
 			_ = cmd.Wait()

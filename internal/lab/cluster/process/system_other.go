@@ -3,6 +3,7 @@
 package process
 
 import (
+	"errors"
 	"syscall"
 	"time"
 )
@@ -21,3 +22,11 @@ func ProportionalBytes(int) int64 { return 0 }
 
 // Stolen gives zero.
 func Stolen() time.Duration { return 0 }
+
+// OwnCores gives none.
+func OwnCores() []int { return nil }
+
+// Confine fails.
+func Confine([]int) error { return errors.ErrUnsupported }
+
+func confineThread(int, []int) error { return nil }

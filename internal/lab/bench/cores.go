@@ -1,0 +1,51 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"keelson.dev/keelson/internal/lab/bench/workload"
+	"keelson.dev/keelson/internal/lab/cluster/process"
+)
+
+const (
+	// The generator keeps time with spareCores, and one more for each requestsPerCore in a second.
+	spareCores, requestsPerCore = 0.5, 20_000
+	// A stream's reader makes about readsPerS requests, and the leased jobs come back within about leasedSeconds.
+	readsPerS, leasedSeconds = 50, 10
+	// It gets no cores of its own on a machine with fewer than minCores, or if it would need over maxShare of them.
+	minCores, maxShare = 8, 0.25
+)
+
+// GeneratorCoresFor is the Options.GeneratorCores that suit a workload on this machine.
+func GeneratorCoresFor(w *workload.Workload) int {
+	bookings := 0.0
+	for _, p := range w.Phases {
+		bookings = max(bookings, p.BookingsPerS)
+	}
+	requests := (bookings*(1+w.SignalShare)+w.Sleeping.WakesPerS)*(1+w.DuplicateShare) +
+		w.StaleReadsPerS + float64(w.StreamReaders*readsPerS+w.LeasedJobs.Count/leasedSeconds)
+	need, have := math.Ceil(spareCores+requests/requestsPerCore), float64(len(process.OwnCores()))
+	if have < minCores || need > maxShare*have {
+		return 0
+	}
+	return int(need)
+}
+
+// divideCores takes the generator's cores from this process, and so from all others that it will start.
+func (r *run) divideCores() error {
+	all := process.OwnCores()
+	rest := len(all) - r.GeneratorCores
+	switch {
+	case r.GeneratorCores == 0:
+		return nil
+	case r.Listen != "":
+		return errors.New("the benchmark can give cores only to a generator that it starts itself")
+	case r.GeneratorCores < 0 || rest < 1:
+		return fmt.Errorf("the generator is to have %d cores of its own, and can have from 0 to %d", r.GeneratorCores, max(len(all)-1, 0))
+	}
+	r.generatorCores = all[rest:]
+	r.say("The generator has %d of the %d cores to itself.", r.GeneratorCores, len(all))
+	return process.Confine(all[:rest])
+}
