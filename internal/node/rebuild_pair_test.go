@@ -1,9 +1,10 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,14 +42,22 @@ func TestAScrubDoesNotCostAGroupOfTwoItsMajority(t *testing.T) {
 
 	// Nothing reads this file while the replica is open, so only a scrub finds the damage.
 	manifests, _ := filepath.Glob(filepath.Join(c.Dir(1), fmt.Sprint("partition-", pair.Id), "member-*", "log", "manifest"))
-	data, err := os.ReadFile(manifests[0])
-	data[20] ^= 1
-	if err := errors.Join(err, os.WriteFile(manifests[0], data, 0)); err != nil {
-		t.Fatal(err)
+	var damaged []byte
+	keepDamaged := func() { // The log may replace the file before a scrub has read it.
+		file := sure(os.OpenFile(manifests[0], os.O_RDWR, 0))
+		defer file.Close()
+		if data := sure(io.ReadAll(file)); !bytes.Equal(data, damaged) {
+			data[20] ^= 1
+			sure(file.WriteAt(data, 0))
+			damaged = data
+		}
 	}
 	// The leader scrubs all the time, so the damaged replica finds it whole at every look from its second on.
 	var found time.Time
 	c.Await("the damage to be known for three looks", func() bool {
+		if found.IsZero() {
+			keepDamaged()
+		}
 		status, _ := admin(1).LocalStatus(t.Context(), &api.Empty{})
 		noticed := func(r *api.ReplicaStatus) bool {
 			return r.Partition == pair.Id && (r.Damage != "" || r.Role == "joining")
