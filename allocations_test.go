@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/keelsontest"
 )
 
@@ -32,9 +33,13 @@ func TestARunAllocatesLittle(t *testing.T) {
 		notices  = keelson.NewStreams[string]("notices/")
 		accepted = keelson.NewSignal[string]("accepted")
 	)
-	env := keelsontest.New(t, keelsontest.Options{})
+	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: nodetest.Start(t, nodetest.Options{}).Addrs[0]}) // keelsontest would add replays.
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
 	reached := make(chan struct{})
-	worker := keelson.NewWorker(env.Client, keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
+	worker := keelson.NewWorker(client, keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
 		if e.Phase == keelson.StepWaiting || e.Phase == keelson.StepAcknowledged && e.Name == "charge" {
 			reached <- struct{}{}
 		}
@@ -53,7 +58,7 @@ func TestARunAllocatesLittle(t *testing.T) {
 		})
 		return carrier, cmp.Or(reserved, announced, err, charged)
 	})
-	if err := free.Put(t.Context(), env.Client, "{truck}", 1000); err != nil {
+	if err := free.Put(t.Context(), client, "{truck}", 1000); err != nil {
 		t.Fatal(err)
 	}
 	stopped := make(chan error, 1)
@@ -66,11 +71,11 @@ func TestARunAllocatesLittle(t *testing.T) {
 
 	checkAllocations(t, allocations{objects: 175, bytes: 12500}, func(i int) error {
 		id := "{truck}/" + strconv.Itoa(i)
-		if _, err := orders.Push(t.Context(), env.Client, order{"{truck}", "{truck}"}, keelson.PushOptions{RunID: id}); err != nil {
+		if _, err := orders.Push(t.Context(), client, order{"{truck}", "{truck}"}, keelson.PushOptions{RunID: id}); err != nil {
 			return err
 		}
 		<-reached
-		if _, err := accepted.Send(t.Context(), env.Client, id, "swift"); err != nil {
+		if _, err := accepted.Send(t.Context(), client, id, "swift"); err != nil {
 			return err
 		}
 		<-reached

@@ -30,9 +30,9 @@ type Options struct {
 	// run but before it is recorded, and again just after. So each Commit and Call is executed at
 	// least twice, and the workflow is replayed at every point in its history.
 	//
-	// It finds code that is not deterministic, and calls that are not safe to repeat. How much more it finds was not measured.
+	// Beyond the replays that every Env makes, it finds calls that are not safe to repeat.
 	// It is off because a test that counts calls would then count more. Turn it on in at least one test of each workflow.
-	// journal/worker.md is about this package, but has no word of this option.
+	// See journal/defaults-from-reading.md.
 	CrashAtEveryStep bool
 	// RunRetention is how long a run is kept after its end, and a signal before its run's start. By default it is a day, as in a
 	// new cluster. Raise it if yours has, or to look at a run long after its end.
@@ -42,6 +42,9 @@ type Options struct {
 }
 
 // Env is a node, a client and a worker, which all stop when the test ends.
+//
+// A run is replayed from its history after each of its first 100 steps, or for parallel steps after their join. So code that would go wrong
+// after a worker's restart, as by using a variable that a step's code has set, goes wrong in the test. No step is repeated for that.
 //
 // The clock runs at its usual pace, and skips only while the test is blocked in Sleep, or in a
 // workflow's Execute or Await. It then jumps to the next timer whenever all runs are waiting. So no

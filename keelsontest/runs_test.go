@@ -137,12 +137,8 @@ func TestObserverHearsEachStepOnceAsNews(t *testing.T) {
 		keelson.StepStarting: "start", keelson.StepAcknowledged: "ack", keelson.StepFound: "found", keelson.StepReplayed: "replay",
 		keelson.StepWaiting: "begin",
 	}
-	lastAck := make(chan struct{}, 8)
 	env := keelsontest.New(t, keelsontest.Options{Worker: keelson.WorkerOptions{Observe: func(e keelson.StepEvent) {
-		event := fmt.Sprintf("%s %s %s %d", phases[e.Phase], e.Kind, e.Place, e.Attempts)
-		if events.add(event); strings.HasPrefix(event, "ack call") {
-			lastAck <- struct{}{}
-		}
+		events.add(fmt.Sprintf("%s %s %s %d", phases[e.Phase], e.Kind, e.Place, e.Attempts))
 	}}})
 	var attempts seen
 	_, err := execute(t, env, func(run *keelson.Run) (string, error) {
@@ -158,11 +154,12 @@ func TestObserverHearsEachStepOnceAsNews(t *testing.T) {
 		})
 	})
 	check(t, err)
-	<-lastAck // The last call and the run's end are one command, whose answer may reach the worker after the result has reached us.
 	want(t, "events", events.all(), []string{
-		"ack take  1", "start commit 0 1", "ack commit 0 1", "begin wait 1 1",
+		"ack take  1", "start commit 0 1", "ack commit 0 1",
+		"replay take  1", "found commit 0 1", "begin wait 1 1",
 		"replay take  1", "replay commit 0 1", "found wait 1 1", "start call 2 1",
 		"replay take  1", "replay commit 0 1", "replay wait 1 1", "start call 2 2", "ack call 2 2",
+		"replay take  1", "replay commit 0 1", "replay wait 1 1", "found call 2 1",
 	})
 }
 

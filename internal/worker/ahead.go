@@ -22,7 +22,7 @@ type pendingCall struct {
 // It gives nil for any other command, and if the call has outlasted what is known of the lease.
 func (s *step) runAhead(cmd *api.Command) *api.Event {
 	endsMainLineCall := s.kind == api.StepKind_STEP_KIND_CALL && cmd.Step.Retry == nil && s.path == ""
-	if !endsMainLineCall || s.run.lease.timeLeft() <= 0 || s.run.crashes() {
+	if !endsMainLineCall || s.run.lease.timeLeft() <= 0 || s.run.worker.Harness.drops(s, afterRecord) {
 		return nil
 	}
 	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be a Codec's own memory, which the code can reach.

@@ -41,10 +41,17 @@ const (
 	afterRecord  moment = true
 )
 
-func (r *run) crashes() bool { return r.worker.Harness != nil && r.worker.Harness.CrashAtEveryStep }
+// replayedSteps bounds the steps after which any harness replays a run, since the cost grows with their square.
+const replayedSteps = 100
+
+// drops tells whether the run is lost at a moment of a step. Any harness has it replayed after each step of its main line, which
+// repeats no step's code. In a branch it would, since another may be in the middle of a call.
+func (h *Harness) drops(s *step, when moment) bool {
+	return h != nil && (h.CrashAtEveryStep || when == afterRecord && s.path == "" && s.place.Number < replayedSteps)
+}
 
 func (r *run) crashPoint(s *step, when moment) {
-	if r.crashes() {
+	if r.worker.Harness.drops(s, when) {
 		point := [...]any{r.Hold.RunId, string(r.Incarnation), PlaceName(&s.place), when}
 		if _, again := r.worker.Harness.crashed.LoadOrStore(point, nil); !again {
 			r.leave(r.handBack())
