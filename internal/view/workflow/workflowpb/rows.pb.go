@@ -176,7 +176,11 @@ type Run struct {
 	// With that: the label of each step in its history that may have started a run.
 	StartLabels *Tape `protobuf:"bytes,206,opt,name=start_labels,json=startLabels,proto3" json:"start_labels,omitempty"`
 	// The history is half full, and the run is counted so in the census.
-	Filling       bool `protobuf:"varint,230,opt,name=filling,proto3" json:"filling,omitempty"`
+	Filling bool `protobuf:"varint,230,opt,name=filling,proto3" json:"filling,omitempty"`
+	// It has started a child that needs room under one of its own limits.
+	SharesLimit bool `protobuf:"varint,260,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
+	// With that: it has given up its permits to wait for children, and needs them again before it is claimed.
+	StandsAside   bool `protobuf:"varint,261,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +806,20 @@ func (x *Run) GetStartLabels() *Tape {
 func (x *Run) GetFilling() bool {
 	if x != nil {
 		return x.Filling
+	}
+	return false
+}
+
+func (x *Run) GetSharesLimit() bool {
+	if x != nil {
+		return x.SharesLimit
+	}
+	return false
+}
+
+func (x *Run) GetStandsAside() bool {
+	if x != nil {
+		return x.StandsAside
 	}
 	return false
 }
@@ -2583,7 +2601,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xfa\x1a\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xc2\x1b\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2679,7 +2697,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x0fstopped_waiting\x18\xcc\x01 \x01(\bR\x0estoppedWaiting\x12$\n" +
 	"\rnamed_origins\x18\xcd\x01 \x01(\bR\fnamedOrigins\x12?\n" +
 	"\fstart_labels\x18\xce\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\vstartLabels\x12\x19\n" +
-	"\afilling\x18\xe6\x01 \x01(\bR\afillingB\x10\n" +
+	"\afilling\x18\xe6\x01 \x01(\bR\afilling\x12\"\n" +
+	"\fshares_limit\x18\x84\x02 \x01(\bR\vsharesLimit\x12\"\n" +
+	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAsideB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
 	"\x0e_input_versionJ\x04\b}\x10~\"k\n" +
 	"\fRefusedPlace\x12'\n" +
