@@ -294,8 +294,8 @@ func (k Keys[T]) Watch(ctx context.Context, c *Client, options ...WatchOptions) 
 }
 
 // Changes yields each change once, in order for each key, until ctx ends or another error is
-// yielded. Called again, it goes on after the last change that it yielded. A change that failed with [ErrCodec] then
-// comes again. One whose value is not a T never will be, so it is passed over after its error.
+// yielded. Called again, it goes on after the last change that it yielded. A change that could not be decoded then
+// comes again, unless [Watch.Skip] has passed over it.
 func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 	return func(yield func(Change[T], error) bool) {
 		for raw, err := range w.watch.Changes(ctx) {
@@ -307,10 +307,9 @@ func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 				change.Key = strings.TrimPrefix(raw.Key.Key, w.keys.prefix)
 				change.Version = raw.Key.Version
 			} else if err == nil {
-				change.Entry, err = w.keys.entry(w.client.sealer, raw.Key)
-			}
-			if errors.Is(err, ErrCodec) {
-				w.watch.Unread()
+				if change.Entry, err = w.keys.entry(w.client.sealer, raw.Key); err != nil {
+					w.watch.Unread()
+				}
 			}
 			if !yield(change, publicError(err)) || err != nil {
 				return
@@ -318,6 +317,9 @@ func (w *Watch[T]) Changes(ctx context.Context) iter.Seq2[Change[T], error] {
 		}
 	}
 }
+
+// Skip passes over the change that Changes has just failed to decode. After any other end of Changes it does nothing.
+func (w *Watch[T]) Skip() { w.watch.Skip() }
 
 // Cursor lets another Watch, in any process, go on after the last change that was yielded.
 func (w *Watch[T]) Cursor() string { return w.watch.Cursor() }

@@ -50,6 +50,31 @@ func TestAWatchLosesNoChangeWhenItsCodecFailsForAMoment(t *testing.T) {
 	}
 }
 
+func TestAWatchStaysBeforeAChangeThatDoesNotDecodeUntilThatIsSkipped(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	prices := keelson.NewKeys[int]("{shop}/")
+	watch, err := prices.Watch(f.ctx, f.client)
+	f.ok(err)
+	f.ok(keelson.NewKeys[string]("{shop}/").Put(f.ctx, f.client, "lamp", "ten"))
+	f.ok(prices.Put(f.ctx, f.client, "sofa", 20))
+	first := func() (string, error) {
+		for change, err := range watch.Changes(f.ctx) {
+			return change.Key, err
+		}
+		return "", nil
+	}
+	for range 2 {
+		watch, err = prices.Watch(f.ctx, f.client, keelson.WatchOptions{Cursor: watch.Cursor()})
+		f.ok(err)
+		watch.Skip() // This one has met nothing yet.
+		if key, err := first(); key != "lamp" || err == nil {
+			t.Fatalf("the watch gives %q and %v, want the lamp's error", key, err)
+		}
+	}
+	watch.Skip()
+	f.gives("sofa")(first())
+}
+
 func TestAJobLosesNoAttemptWhileItsConsumersCodecFails(t *testing.T) {
 	f := newFixture(t, nodetest.Options{})
 	codec := new(remoteKeyCodec)

@@ -29,6 +29,8 @@ type Watch struct {
 	// last is the span of the change that Changes has yielded last, and beforeLast its position until then.
 	last       span
 	beforeLast uint64
+	// unread is that change's position if Unread has taken it back, and otherwise 0.
+	unread uint64
 }
 
 // batch is one span's next changes.
@@ -146,6 +148,7 @@ func (w *Watch) split(s span) []span {
 // Changes yields changes until ctx ends or another error is yielded. Cursor covers all that it has yielded.
 func (w *Watch) Changes(ctx context.Context) iter.Seq2[*api.Change, error] {
 	return func(yield func(*api.Change, error) bool) {
+		w.unread = 0
 		for b := range w.batches(ctx) {
 			if b.err != nil {
 				yield(nil, b.err)
@@ -164,7 +167,14 @@ func (w *Watch) Changes(ctx context.Context) iter.Seq2[*api.Change, error] {
 }
 
 // Unread makes the change that Changes has just yielded come again. The loop over Changes must end after it.
-func (w *Watch) Unread() { w.positions[w.last] = w.beforeLast }
+func (w *Watch) Unread() { w.unread, w.positions[w.last] = w.positions[w.last], w.beforeLast }
+
+// Skip undoes Unread, if that has ended the last loop over Changes.
+func (w *Watch) Skip() {
+	if w.unread != 0 {
+		w.positions[w.last], w.unread = w.unread, 0
+	}
+}
 
 // Batches is Changes, several at a time. An empty batch means that only the cursor has moved.
 func (w *Watch) Batches(ctx context.Context) iter.Seq2[[]*api.Change, error] {

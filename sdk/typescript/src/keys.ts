@@ -9,7 +9,7 @@ import { droppedPart, keepsAll, mayDropParts } from "./dropped.js";
 import { enclosing } from "./enclosing.js";
 import { invalid } from "./errors.js";
 import type { KeyValue } from "./gen/api/keys_pb.js";
-import { CodecError, type Sealer } from "./payload.js";
+import type { Sealer } from "./payload.js";
 import { consistencyOf, write } from "./scope.js";
 import type { Answer, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 
@@ -76,11 +76,13 @@ export interface WatchOptions extends RequestOptions {
 
 /**
  * Yields each change once, in order for each key, until its signal aborts. A second loop goes on where the first has ended. A change
- * that threw a `CodecError` then comes again. One whose value is not a T never will be, so it is passed over after its error.
+ * that could not be decoded then comes again, unless `skip` has passed over it.
  */
 export interface Watch<T> extends AsyncIterable<Change<T>> {
   /** Lets another watch, in any process, go on after the last change that was yielded. */
   readonly cursor: string;
+  /** Passes over the change that the last loop failed to decode. After any other end of a loop it does nothing. */
+  skip(): void;
 }
 
 /** Declares the keys whose full names are `prefix` followed by the name that each method is given. Values are JSON by default. */
@@ -185,6 +187,7 @@ export class Keys<T> {
       get cursor() {
         return watcher.cursor;
       },
+      skip: () => watcher.skip?.(),
       [Symbol.asyncIterator]: () => this.#changes(watcher, client, signal),
     };
   }
@@ -197,7 +200,7 @@ export class Keys<T> {
         if (deleted) change = { key: stored!.key.slice(this.#prefix.length), version: Number(stored!.version), deleted };
         else change = { ...this.#entry(stored!, sealer), deleted };
       } catch (error) {
-        if (error instanceof CodecError) watcher.unread();
+        watcher.unread();
         throw error;
       }
       yield change;

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CodecError, keys, queue, type PayloadCodec } from "keelson";
+import { CodecError, keys, queue, text, type PayloadCodec } from "keelson";
 import { open } from "./fixture.js";
 
 function failingOnce(): PayloadCodec {
@@ -30,4 +30,20 @@ test("a job loses no attempt while its consumer's codec fails", async (t) => {
   const logger = { warn() {}, error() {} };
   const attempt = await new Promise((resolve) => void chores.consume(client, (job) => resolve(job.attempt), { logger }));
   assert.equal(attempt, 1);
+});
+
+test("a watch stays before a change that does not decode until that is skipped", async (t) => {
+  const [client, prices] = [await open(t), keys<number>("{shop}/")];
+  const watch = await prices.watch(client);
+  await keys("{shop}/", text).put(client, "lamp", "ten");
+  await prices.put(client, "sofa", 20);
+  const first = async () => {
+    for await (const change of watch) return change.key;
+    return undefined;
+  };
+  watch.skip();
+  await assert.rejects(first(), /lamp/);
+  await assert.rejects(first(), /lamp/);
+  watch.skip();
+  assert.equal(await first(), "sofa");
 });

@@ -33,6 +33,8 @@ export class Watcher {
   #marks: Mark[] = [];
   /** Makes the change that `changes` has just yielded come again. The loop must end after it. */
   unread = (): void => {};
+  /** Undoes `unread`. It is set only if that has ended the last loop. */
+  skip: (() => void) | undefined;
 
   /** Begins at a cursor from an earlier watch of the same keys, or else at the present. */
   static async open(driver: Driver, key: string, prefix: boolean, cursor?: string, signal?: AbortSignal): Promise<Watcher> {
@@ -55,6 +57,7 @@ export class Watcher {
 
   /** Follows every span, each at most one page ahead of the loop. */
   async *changes(signal?: AbortSignal): AsyncGenerator<Change, never> {
+    this.skip = undefined;
     const [following, arrived] = [childOf(signal), new Bell()];
     const arrivals: { mark: Mark; page?: ChangesResult; error?: unknown }[] = [];
     const follow = (mark: Mark) =>
@@ -76,7 +79,10 @@ export class Watcher {
         for (const change of page.changes) {
           for (let turn; (turn = turnDue());) await turn;
           const before = mark.position;
-          this.unread = () => void (mark.position = before);
+          this.unread = () => {
+            mark.position = before;
+            this.skip = () => void (mark.position = change.key!.version);
+          };
           mark.position = change.key!.version;
           yield change;
         }
