@@ -339,7 +339,7 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		}
 		a.InputVersion = r.InputVersion
 		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts()
-		a.RefuseNewCalls = r.isFull() && r.isSettled()
+		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
 		a.Settled = r.Steps > 0 && r.isSettled()
 		a.OpenCommitsFirst = r.mustShowAttempts()
 		a.CreatedAtMs = r.CreatedAtMs

@@ -51,9 +51,10 @@ func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 	return outcome
 }
 
-// isSettled tells whether every call that an earlier holder has begun is surely recorded or open.
+// isSettled tells whether every call that an earlier holder has begun is surely recorded or open. The calls of a lost
+// history, or of a fork's source, do not count: the doubt over those passes to the next generation.
 func (r *run) isSettled() bool {
-	return !r.Unsettled && !r.repeatsLostSteps() && !r.CallInDoubt && !r.mustShowAttempts() && (r.Blocks == 0 || saysFull(r.Trouble))
+	return !r.Unsettled && !r.mustShowAttempts() && (r.Blocks == 0 || saysFull(r.Trouble))
 }
 
 // errFullAtSite refuses a step whose conditions have held. On a busy key, a second look at them would come too late.

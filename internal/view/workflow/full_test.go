@@ -141,3 +141,67 @@ func TestARunThatFillsItsReserveWithFailuresEndsOnlyIfItHasNothingToUndo(t *test
 		})
 	}
 }
+
+// A loop that asks after its sleep whether to continue as new goes by this alone. Only a call ends these doubts, and it may never make one.
+func TestADoubtDoesNotKeepASleepingLoopFromContinuingAsNew(t *testing.T) {
+	for name, doubt := range map[string]func(c *cluster, w *worker, h *held){
+		"a recovery": func(c *cluster, _ *worker, h *held) {
+			h.step("1", yielding(sleep(second)))
+			c.survivor(home)()
+		},
+		"a fork of a held run": func(_ *cluster, w *worker, h *held) { w.forkOf(h, 1).step("1", yielding(sleep(second))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w, h := story(t)
+			h.step("0", commit("poll", add(in(home, "polls"))))
+			doubt(c, w, h)
+			c.pass(second + 1)
+			w = c.worker(home, longLease)
+			h = w.take()
+			want(t, "settled", h.Settled, true)
+
+			h.continueAsNew("")
+			h = w.take()
+			h.step("0", commit("poll", add(in(home, "polls"))))
+			h.step("1", opening("charge"))
+			c.wantStatus(h.id(), paused)
+		})
+	}
+}
+
+func TestAFullParentAndItsFullChildCompensateInTurn(t *testing.T) {
+	family(t, func(c *cluster, w *worker, parent *held, _ *worker, id string) {
+		poll := func() *api.Command {
+			cmd := commit("poll")
+			cmd.Step.Result = []byte(largest)
+			return cmd
+		}
+		refuse := func(h *held) *api.StepOutcome {
+			cmd := commit("poll")
+			cmd.Step.Failure = h.try("8", poll()).Error.AsFailure()
+			return h.step("8", cmd)
+		}
+		kid := c.startAndTake(parent, "0", id)
+		kid.step("0", commit("first"))
+		for _, h := range []*held{parent, kid} {
+			for i := 1; i < 8; i++ {
+				h.step(fmt.Sprint(i), poll())
+			}
+			want(c.t, "blocked", refuse(h).Yielded, true)
+		}
+		c.control(parent.id(), cancel)
+		c.settle()
+		c.control(id, pause)
+		parent = w.take()
+		want(c.t, "the parent's step", show(refuse(parent).Event), "8:poll!canceled")
+		parent.step("9", refund())
+		c.wantAwaitedChildren(parent.id(), id)
+
+		c.control(id, resume)
+		kid = c.takeAt(id)
+		want(c.t, "the child's step", show(refuse(kid).Event), "8:poll!canceled")
+		kid.fail()
+		c.settle()
+		want(c.t, "the compensation", show(w.take().step("9", refund()).Event), "9:refund")
+	})
+}
