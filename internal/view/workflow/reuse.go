@@ -246,7 +246,7 @@ func removePast(tx *state.Tx, row state.Key) (rows int) {
 	parts := row.Parts()
 	r := borrowRun(tx, parts.Name())
 	tx.Load(row, &r.Run)
-	if until := tx.KeptUntil(r.KeptSinceMs, tx.Settings().RunRetentionMs); until != 0 {
+	if until := r.keptUntil(); until != 0 {
 		tx.Reschedule(state.Chores, row, 0, until)
 		return 1
 	}
@@ -266,11 +266,8 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 	parent, latest := notice.Follower, r.latest()
 	if latest.isStartedAgain(parent, start) {
 		latest.Followers[0] = parent // The parent has a new ticket, by which it takes the end and sends a cancel.
-		latest.Membership = notice.Membership
+		latest.rejoin(notice.Membership)
 		latest.addFollower(parent)
-		if latest.ended() {
-			declineMembership(r.tx, notice)
-		}
 		return false
 	}
 	created, err := latest.judgeStart(start, parent != nil)

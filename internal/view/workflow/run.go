@@ -151,7 +151,7 @@ func (r *run) indexState() indexState {
 	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
-		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 &&
+		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 && r.Scope == 0 &&
 			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartLabels.GetNumber() == 0
 	}
 	return s
@@ -300,9 +300,19 @@ func (r *run) beginRetention() {
 	r.KeptSinceMs, r.ExpiresAtMs = r.tx.Aging(), r.tx.Aged(r.tx.Settings().RunRetentionMs)
 }
 
-// expire removes a run whose chore has come, or puts that off if the retention has been raised.
-func (r *run) expire() (rows int) {
+// keptUntil gives 0 if a run whose chore has come may go. It may not if the retention has been raised, or while it is in a scope.
+func (r *run) keptUntil() int64 {
+	const lookAgainMs = 60_000
 	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.Settings().RunRetentionMs)
+	if until == 0 && r.membership() != nil {
+		return r.tx.Aged(lookAgainMs)
+	}
+	return until
+}
+
+// expire removes a run whose chore has come, or puts that off.
+func (r *run) expire() (rows int) {
+	until := r.keptUntil()
 	if until == 0 {
 		return r.remove()
 	}

@@ -15,8 +15,8 @@ import (
 //     the start, and so cannot overtake it.
 //   - Only the run that the start has created holds the membership, and obeys an order. It tells the scope when it has ended.
 //     Whatever finds no such run says the same: a start that is refused or uses an existing run, and any order.
-//   - A member that does not complete stays until the members that it has stopped have left its own scope. So compensations wait
-//     for the whole tree below them, and no run's end has to.
+//   - A member that has stopped its own members stays until those have left. So compensations wait for the whole tree
+//     below them, and no run's end has to. Its row is kept for as long, since an order must find it.
 //
 // A scope is named by a number, and its rows go as its members do. So it stays with a run that continues as new, passes to a
 // fork at once whatever its size, and goes on stopping its members after its run has been replaced or removed.
@@ -112,7 +112,7 @@ func (s *scope) orders(more *pb.MoreOrders) (messages []*pb.Message) {
 	_, more.From = tx.Batch(more.From, s.members().Uint(more.End), func(key state.Key) {
 		member := new(pb.Member)
 		tx.Load(key, member)
-		if more.Order == api.Failure_KIND_CANCELED && (member.Compensating || member.Order != 0) {
+		if member.Order == more.Order || more.Order == api.Failure_KIND_CANCELED && (member.Compensating || member.Order != 0) {
 			return
 		}
 		member.Order = more.Order
@@ -145,6 +145,9 @@ func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*
 	switch {
 	case r == nil:
 		return []*pb.Message{leftMessage(notice.Membership)}
+	case r.ended() && order.Kind == api.Failure_KIND_TERMINATED:
+		r.stopChildren(order.Kind, order.Message)
+		return r.outbox
 	case r.endDecided():
 		return nil
 	case order.Kind == api.Failure_KIND_CANCELED:
@@ -173,13 +176,26 @@ func findMember(tx *state.Tx, notice *pb.Notice) *run {
 	return nil
 }
 
-func (r *run) holds(m *pb.Membership) bool {
-	own := r.Membership
-	if own == nil {
+// membership gives nil if the run is in no scope. After the run's end, its own scope keeps that.
+func (r *run) membership() *pb.Membership {
+	if r.Membership == nil {
 		if s := r.scope(); s != nil {
-			own = s.Membership
+			return s.Membership
 		}
 	}
+	return r.Membership
+}
+
+// rejoin is for a child whose start is repeated. The caller saves one that has not ended.
+func (r *run) rejoin(m *pb.Membership) {
+	if r.Membership = m; r.ended() {
+		r.leaveParent()
+		sendNotice(r.tx, r.outbox...)
+	}
+}
+
+func (r *run) holds(m *pb.Membership) bool {
+	own := r.membership()
 	return own != nil && own.Slot == m.Slot && own.Scope == m.Scope && own.Number == m.Number
 }
 
@@ -188,7 +204,7 @@ func (r *run) leaveParent() {
 	if r.Membership == nil {
 		return
 	}
-	if s := r.scope(); s.hasAwaited() && r.Ending.Status != api.RunStatus_RUN_STATUS_COMPLETED {
+	if s := r.scope(); s.hasAwaited() && (r.Cancel != nil || r.Ending.Status != api.RunStatus_RUN_STATUS_COMPLETED) {
 		s.Membership = r.Membership
 		s.save()
 	} else {

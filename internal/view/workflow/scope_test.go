@@ -383,3 +383,71 @@ func TestAChildFromFormat5IsCanceledOnlyWhileItIsWaitedFor(t *testing.T) {
 		c.wantFate(newer, "terminate")
 	}
 }
+
+func TestCompensationsWaitForTheCanceledChildrenOfAChildThatHasEnded(t *testing.T) {
+	for name, end := range map[string]func(c *cluster, parent, kid *held){
+		"it completes in spite of the cancel": func(c *cluster, parent, kid *held) {
+			c.control(parent.id(), cancel)
+			c.settle()
+			kid.finish("0 of 1 paid")
+		},
+		"its retention is over": func(c *cluster, _, kid *held) { kid.fail() },
+		"it was replaced, and its retention is over": func(c *cluster, _, kid *held) {
+			kid.fail()
+			c.do(&api.Start{RunId: kid.id(), Workflow: "other", IfEnded: replace})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+				kid := c.startAndTake(parent, "0", id)
+				grandchild := c.startAndTake(kid, "0", in(third, "grandchild"))
+				end(c, parent, kid)
+				c.settle()
+				c.pass(retention + 1)
+				c.takeAt(parent.id()).step("1", refund())
+				c.wantAwaitedChildren(parent.id(), id)
+
+				c.takeAt(grandchild.id()).finish("paid after all")
+				c.wantAwaitedChildren(parent.id())
+				c.takeAt(parent.id()).fail()
+				c.tryEffect(&api.Control{RunId: id, Action: terminate})
+				c.pass(retention + 1)
+				c.settle()
+				c.wantNoRows()
+			})
+		})
+	}
+}
+
+func TestATerminateReachesTheChildrenThatKeepAnEndedChildUnfinished(t *testing.T) {
+	family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+		kid := c.startAndTake(parent, "0", id)
+		grandchild := c.startAndTake(kid, "0", in(third, "grandchild"))
+		c.control(parent.id(), cancel)
+		c.settle()
+		kid.fail()
+		c.control(parent.id(), terminate)
+		c.wantFate(grandchild.id(), "terminate")
+		c.wantStatus(id, failed)
+		c.wantAwaitedChildren(parent.id())
+	})
+}
+
+func TestARepeatedStartOfAFailedChildWaitsForItsCanceledChildren(t *testing.T) {
+	c, w, parent := story(t)
+	id := in(site, "child")
+	c.ok(parent.handBack())
+	recoverHome := c.survivor(home)
+	kid := c.startAndTake(w.take(), "0", id)
+	grandchild := c.startAndTake(kid, "0", in(third, "grandchild"))
+	kid.fail()
+	c.settle()
+	recoverHome()
+	parent = c.takeAt(parent.id())
+	parent.step("0", child(id))
+	c.settle()
+	parent.step("1", refund())
+	c.wantAwaitedChildren(parent.id(), id)
+	grandchild.fail()
+	c.wantAwaitedChildren(parent.id())
+}
