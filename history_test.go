@@ -71,3 +71,33 @@ func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 		})
 	}
 }
+
+func TestTheAdviceToContinueAsNewIsReplayedBeforeCompensations(t *testing.T) {
+	f, batch := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[int, int]("batch")
+	var undos atomic.Int32
+	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+	batch.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+		run.Compensate(func(run *keelson.Run) error {
+			return run.Call("undo", func(context.Context, string) error {
+				if undos.Add(1) == 1 {
+					panic("a bug, after which the run is replayed")
+				}
+				return nil
+			})
+		})
+		for page := 1; !run.ShouldContinueAsNew(); page++ {
+			if _, err := keelson.Call(run, "fetch", func(ctx context.Context, _ string) (_ []byte, err error) {
+				if page == 4 {
+					err = f.client.CancelRun(ctx, "r", "")
+				}
+				return make([]byte, 1_000_000), err
+			}); err != nil {
+				return 0, err
+			}
+		}
+		return 0, batch.ContinueAsNew(0)
+	})
+	f.background(worker.Run)
+	f.fails(errorOf(batch.Execute(f.ctx, f.client, "r", 0)), keelson.ErrCanceled)
+	f.gives(int32(2))(undos.Load(), nil)
+}

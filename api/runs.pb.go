@@ -1355,7 +1355,9 @@ type OpenStep struct {
 	// As in an Event.
 	Version uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
 	// As in its Wait.
-	ChildUid      string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
+	ChildUid string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
+	// The step is a compensation.
+	Compensating  bool `protobuf:"varint,110,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1467,13 @@ func (x *OpenStep) GetChildUid() string {
 		return x.ChildUid
 	}
 	return ""
+}
+
+func (x *OpenStep) GetCompensating() bool {
+	if x != nil {
+		return x.Compensating
+	}
+	return false
 }
 
 type RunInfo struct {
@@ -2366,7 +2375,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xd3\x02\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xf7\x02\n" +
 	"\bOpenStep\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2381,7 +2390,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x16\n" +
 	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
-	"\tchild_uid\x182 \x01(\tR\bchildUid\"\xb9\b\n" +
+	"\tchild_uid\x182 \x01(\tR\bchildUid\x12\"\n" +
+	"\fcompensating\x18n \x01(\bR\fcompensating\"\xb9\b\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +

@@ -12,6 +12,7 @@ A blocked run used to be allowed its first call, so a loop of calls would have c
 
 `HistoryUsed` counts the steps before a point in the code, so it replays alike. But a new test of it would end the code in the middle
 of an old history. `ShouldContinueAsNew` is therefore true only past the history's end, and only if no lost holder can have begun a call there.
+The first draft forgot that a cancel turns a continue-as-new into compensations, whose replay needs a yes too.
 The census goes by a stored flag, since rows of format 5 were never counted in the new column.
 
 Left: new code cannot free a run that is blocked inside a parallel step, and that block cuts off the calls of other branches, which are

@@ -48,8 +48,12 @@ func (b *Branch) count(event *api.Event) {
 // through a replay, as it was for the code that went on, and new code can take over a run that older code has filled.
 func (b *Branch) ShouldContinueAsNew() bool {
 	const adviseAt = 0.4 // That comes before the warning.
-	if b.Misuse("ShouldContinueAsNew") != nil || b.path != "" || b.compensating || b.used.share() < adviseAt || b.passedBefore() {
+	if b.Misuse("ShouldContinueAsNew") != nil || b.path != "" || b.compensating || b.used.share() < adviseAt {
 		return false
+	}
+	if b.passedBefore() { // A cancel turns a continue-as-new into compensations, whose replay needs the same answer.
+		next, ok := b.track.next().(interface{ GetCompensating() bool })
+		return ok && next.GetCompensating() && b.Canceled()
 	}
 	// A former holder may have begun a call here, which the next generation would make again under another key.
 	return b.advanced || b.pending.Load() != nil || b.run.Settled

@@ -146,8 +146,9 @@ export class Branch {
 
   /** It is false all through a replay, as it was for the code that went on. So new code can take over a run that older code has filled. */
   shouldContinueAsNew(): boolean {
-    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating || this.used.share < ADVISE_AT || this.passed)
-      return false;
+    if (!this.isFreeFor("shouldContinueAsNew") || this.path || this.compensating || this.used.share < ADVISE_AT) return false;
+    // A cancel turns a continue-as-new into compensations, whose replay needs the same answer.
+    if (this.passed) return !!this.#track.next?.compensating && this.run.canceled;
     // A former holder may have begun a call here, which the next generation would make again under another key.
     return this.advanced || this.run.activation.settled;
   }
