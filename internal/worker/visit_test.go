@@ -68,7 +68,7 @@ func TestVisitsAtTheSameTimeLeaveRoomForCompensations(t *testing.T) {
 	})
 	id := s.name("run", 0)
 	s.start(id, "")
-	s.Cluster.Await("the full history to block the run", func() bool {
+	s.Await("the full history to block the run", func() bool {
 		info, _ := s.client.DescribeRun(t.Context(), id)
 		return errors.Is(info.Err, keelson.ErrTooLarge)
 	})
