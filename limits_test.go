@@ -2,8 +2,10 @@ package keelson_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,4 +78,62 @@ func TestARunSaysWhichLimitHoldsItAndOtherKeysGoAhead(t *testing.T) {
 
 	f.ok(errand.SetLimit(f.ctx, f.client, keelson.Limit{Key: "acme", Rate: 1000}))
 	f.gives(7)(errand.Await(f.ctx, f.client, "second"))
+}
+
+func TestParentsMakeRoomForTheirChildrenUnderALimitOfOne(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	tree := keelson.NewWorkflow[int, int]("tree")
+	f.ok(tree.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	var working atomic.Int32
+	work := func(context.Context, string) error {
+		defer working.Add(-1)
+		if working.Add(1) > 1 {
+			t.Error("two runs work at once")
+		}
+		time.Sleep(5 * time.Millisecond)
+		return nil
+	}
+	worker := keelson.NewWorker(f.client)
+	tree.Handle(worker, func(run *keelson.Run, depth int) (runs int, err error) {
+		children := make([]keelson.Child[int], 2*min(depth, 1))
+		for i := range children {
+			if children[i], err = tree.StartChild(run, "branch", fmt.Sprint(run.ID(), "/", i), depth-1); err != nil {
+				return 0, err
+			}
+		}
+		for _, child := range children {
+			n, err := child.Wait(run)
+			if runs += n; err != nil {
+				return 0, err
+			}
+			if err := run.Call("gather", work); err != nil {
+				return 0, err
+			}
+		}
+		return runs + 1, run.Call("work", work)
+	})
+	f.background(worker.Run)
+	f.gives(7)(tree.Execute(f.ctx, f.client, "root", 2))
+}
+
+func TestAParentMakesRoomForTheChildrenThatItsCompensationsWaitFor(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	tree := keelson.NewWorkflow[bool, int]("tree")
+	f.ok(tree.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	var undone atomic.Bool
+	worker := keelson.NewWorker(f.client)
+	tree.Handle(worker, func(run *keelson.Run, isParent bool) (int, error) {
+		if !isParent {
+			return 0, keelson.Sleep(run, "nap", time.Hour)
+		}
+		run.Compensate(func(run *keelson.Run) error {
+			return run.Call("undo", func(context.Context, string) error { undone.Store(true); return nil })
+		})
+		_, err := tree.StartChild(run, "branch", "leaf", false)
+		return 0, errors.Join(err, errors.New("no stock"))
+	})
+	f.background(worker.Run)
+	if _, err := tree.Execute(f.ctx, f.client, "root", true); err == nil || !undone.Load() {
+		t.Errorf("the run ended with %v, and compensated is %v", err, undone.Load())
+	}
 }

@@ -54,6 +54,13 @@ func Ask(tx *state.Tx, permits []*viewpb.Permit, w Work) []*viewpb.Permit {
 	return permits
 }
 
+// TakesRoomOf tells whether one of the permits counts toward a concurrency that a run with this workflow and key must pass.
+func TakesRoomOf(tx *state.Tx, permits []*viewpb.Permit, workflow, key string) bool {
+	return slices.ContainsFunc(permits, func(p *viewpb.Permit) bool {
+		return p.Scope.Workflow == workflow && (p.Scope.Key == "" || p.Scope.Key == key) && ruleFor(tx, p.Scope).Limit.GetConcurrency() > 0
+	})
+}
+
 // Asking tells whether the work waits for a grant.
 func Asking(permits []*viewpb.Permit) bool {
 	return len(permits) > 0 && permits[len(permits)-1].Ask != 0

@@ -326,6 +326,7 @@ func (r *run) unfollowMessage(id string, child *pb.Child) *pb.Message {
 
 func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
 	notice, uid := r.childStart(start), uidFor(origin, start.RunId)
+	r.noteSharedLimit(start)
 	if !start.Detached {
 		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating})
 	}

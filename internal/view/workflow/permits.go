@@ -3,6 +3,7 @@ package workflow
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/view/limit"
@@ -16,20 +17,32 @@ import (
 // A run needs its permits before it is first claimed, and keeps them until it ends, however it
 // waits meanwhile. So what a limit counts does not depend on whether a worker keeps the run in memory.
 // It keeps its job's place among those with the same order key for as long.
+//
+// The exception is a parent that has started a child under one of its own limits. Such parents could fill the limit, and wait for
+// ever. So one stands aside while it waits for children: it gives up its permits, and asks again when it can go on.
 
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
+	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForChildren())
 	switch {
 	case r.ended():
 		r.Permits = limit.Return(r.tx, r.Permits)
 		vacate(r.tx, r.OrderPlace)
 		r.OrderPlace = nil
-	case r.Begun:
+	case r.Begun && !r.StandsAside:
 	case r.needsWorker(), r.Blocks > 0 && r.wantsWorker(): // Other code may take a blocked run at any moment.
 		r.Permits = limit.Ask(r.tx, r.Permits, limit.Work{Workflow: r.Workflow, RunID: r.id, Key: r.FairnessKey, Slot: r.slot})
 	default:
 		r.Permits = limit.Withdraw(r.tx, r.Permits)
 	}
+}
+
+func (r *run) waitsForChildren() bool {
+	return r.AwaitsChildren || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.ChildRunId != "" })
+}
+
+func (r *run) noteSharedLimit(child *api.Start) {
+	r.SharesLimit = r.SharesLimit || limit.TakesRoomOf(r.tx, r.Permits, child.Workflow, child.FairnessKey)
 }
 
 // vacate lets the next job with an order key go ahead, if there is a place. That lies in the run's own slot.
