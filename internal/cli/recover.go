@@ -43,14 +43,15 @@ An heir cannot tell whether its unconfirmed entries were acknowledged, or replac
 Keeping these entries can bring back a refused write. Dropping them can lose an acknowledged one.
 `
 
-const unconfirmedKept = `They are kept, unless another partition has heard from such a leader. If a step's home has lost that too,
-the step can have the effects of two attempts. To drop them in any case, add --drop-unconfirmed.
+const unconfirmedKept = `They are kept, unless another partition has heard from such a leader. If one is a workflow's step, and its run's
+partition has lost that news too, the step can have the effects of two attempts.
+To drop them in any case, add --drop-unconfirmed.
 `
 
 const unconfirmedDropped = "They are dropped, as --drop-unconfirmed asks.\n"
 
 // clockRisk is what no comparison of clocks can rule out.
-const clockRisk = `Versions and tokens leap by the nodes' clocks, which must be within a second of this machine's.
+const clockRisk = `Versions and fencing tokens go on from the time on the nodes' clocks, which must be within a second of this machine's.
 If all clocks were fast at an earlier recovery, vouch or restore, or most nodes' have been since, first wait for as
 long as they were ahead. Disks from before then cannot know of it, and would give out the same numbers again.`
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -59,9 +60,11 @@ func unreached(err error) error {
 	return fmt.Errorf("%w\nStart a node with `keelson dev`, or name one with --addr or KEELSON_ADDR", err)
 }
 
+var errTimedOut = errors.New("--timeout has passed, and `keelson cluster status` shows what the cluster waits for")
+
 // bounded is the context for a request that itself waits for up to wait.
 func (s *session) bounded(wait time.Duration) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(s.ctx, wait+s.timeout)
+	return context.WithTimeoutCause(s.ctx, wait+s.timeout, errTimedOut)
 }
 
 // paced makes the time-out apply to each wait for the next item, and not to the whole of a long answer,

@@ -19,18 +19,22 @@ Every acknowledged write was synced by a majority of its group, and so by at lea
   - If one of those disks is an old copy (a restored snapshot or image), or has dropped or damaged its last writes, then what
     only it and the silent nodes had acknowledged is lost for good, in the groups above and in any that were split from
     them since the copy and have stayed on their nodes. The cluster cannot tell: only the silent nodes could.
-The silent nodes stay in the cluster. If they come back, their replicas of those groups are rebuilt. Otherwise they are replaced as usual.
+
+The silent nodes stay in the cluster. If they come back, their replicas of those groups are rebuilt.
+Otherwise they are replaced as usual, which takes a spare node.
+
 `
 
 // oldDiskRisk is what neither the other partitions nor the clocks can rule out.
-const oldDiskRisk = `A vouch keeps unconfirmed entries, so beside an old disk it can bring back a write that was refused.
-If a step's home has lost that refusal too, the step can have the effects of two attempts.
+const oldDiskRisk = `If a disk is old, a vouch can bring back a write that was refused. If that is a workflow's step, and its run's
+partition has lost the refusal too, the step can have the effects of two attempts.
+
 ` + clockRisk
 
 // afterVouch is true even of a vouch that has lost nothing, since no replica can tell.
-const afterVouch = `Nothing shows whether a vouch has lost writes, so the partitions go on as after a recovery. Runs that were under way are
-paused before a call whose idempotency key is in doubt. If the disks were current, run "keelson workflow release" in each
-namespace. Otherwise read its help first. A read of a stream from an offset may now need the epoch that goes with it.`
+const afterVouch = `After a vouch, run "keelson workflow release" in each namespace, even if no run is paused yet. If a disk was old,
+read its help first. Nothing shows whether a vouch has lost writes, so until then runs that were under way are paused
+before a call whose idempotency key is in doubt. A read of a stream from an offset may need the epoch that goes with it.`
 
 // describeStandstill says in one sentence what is awaited.
 func describeStandstill(w *api.Standstill) string {
@@ -131,7 +135,7 @@ func (s *session) vouchAll(without []uint, force bool) error {
 		}
 		vouched.Groups = append(vouched.Groups, slices.DeleteFunc(more.Groups, isLeftOut)...)
 	}
-	if err := s.print(vouched, "%s went on, each with a leader.\n%s", counted(len(vouched.Groups), "group"), afterVouch); err != nil || leftOut == "" {
+	if err := s.print(vouched, "%s went on, each with a leader.\n\n%s", counted(len(vouched.Groups), "group"), afterVouch); err != nil || leftOut == "" {
 		return err
 	}
 	return api.Errorf(api.Code_CODE_CONFLICT, "some groups were left out:%s", leftOut)
@@ -161,5 +165,5 @@ func (s *session) explainVouchAll() error {
 		fmt.Fprintf(&text, "\nSome of them would be left out:%s\n", leftOut)
 	}
 	return s.print(w, "%s%s\nNothing has been changed. To go on, run:\n  keelson cluster vouch --all --without %s --force",
-		text.String(), vouchRisk+oldDiskRisk+"\n"+afterVouch+"\n", joinIDs(w.Silent, ","))
+		text.String(), vouchRisk+oldDiskRisk+"\n\n"+afterVouch+"\n", joinIDs(w.Silent, ","))
 }
