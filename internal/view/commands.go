@@ -42,7 +42,7 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 	origin := tx.Origin
 	err := tx.Atomically(func() *api.Error {
 		for i, effect := range effects {
-			tx.Origin = workflow.OriginOf(origin, effects, i)
+			tx.Origin = workflow.OriginOf(origin, tx.StartedBefore, effects, i)
 			if err := tx.CheckBudget(); err != nil {
 				return err
 			}

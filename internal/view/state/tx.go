@@ -26,6 +26,8 @@ type Tx struct {
 	// Origin names the request being applied, and is the same in a cluster restored from a backup.
 	// It is valid until the next Enter.
 	Origin []byte
+	// StartedBefore is set while a step's effects are applied. It has the hashes of the run ids that earlier steps with its Origin may have started.
+	StartedBefore []uint32
 	// Repetition goes with Origin, and is valid as long.
 	Repetition *viewpb.Repetition
 	// Trace is the span that the request was sent for, or nil. It is valid as long.
@@ -144,7 +146,7 @@ func (tx *Tx) End() []Topic {
 func (tx *Tx) Enter(namespace string) {
 	tx.Namespace, tx.Origin, tx.Trace, tx.Awaited = namespace, nil, nil, 0
 	tx.Room, tx.Lone = NewPage(api.MaxPage), false
-	tx.Repetition = nil
+	tx.Repetition, tx.StartedBefore = nil, nil
 	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()

@@ -133,3 +133,35 @@ func TestARunFromFormat5GivesTheKeysThatItGaveThen(t *testing.T) {
 		})
 	}
 }
+
+// A loop pays whoever is due. After a loss, someone else has paid the first of them.
+func TestARunHasTheSameKeysWhicheverOtherIDsItsStepHasStartedBefore(t *testing.T) {
+	for name, start := range waysToStart {
+		for _, p := range []int{home, site} {
+			t.Run(fmt.Sprint(name, " in partition ", p), func(t *testing.T) {
+				t.Parallel()
+				history := func(first string) []string {
+					c := newCluster(t)
+					c.do(startOf(in(home, "b1")))
+					c.startedAt(start, in(p, "ada"), first)
+					return c.startedAt(start, in(p, "bob"), "1", "2")
+				}
+				want(t, "incarnations", fmt.Sprint(history("other 0")), fmt.Sprint(history("0")))
+			})
+		}
+	}
+}
+
+func TestAnIDThatIsStartedAgainAmongThousandsGetsNewKeys(t *testing.T) {
+	c, id := newCluster(t), in(site, "payment")
+	c.do(startOf(in(home, "b1")))
+	among := func(h *held, at, id string) {
+		cmd := commit("pay", startOf(id))
+		for i := range api.MaxOperations - 1 {
+			cmd.Effects = append(cmd.Effects, effects(&api.Start{RunId: in(site, fmt.Sprint(at, "/", i)), Workflow: "other"})...)
+		}
+		h.step(at, cmd)
+	}
+	places := times(2+2000/api.MaxOperations, func(i int) string { return fmt.Sprint(i) })
+	want(t, "distinct incarnations", len(slices.Compact(slices.Sorted(slices.Values(c.startedAt(among, id, places...))))), len(places))
+}

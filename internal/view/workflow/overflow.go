@@ -73,8 +73,8 @@ func (r *run) eraseHistory() (rows int) {
 	if r.Overflow != nil {
 		rows, r.Overflow, r.EarlierOverflowBytes = r.eraseTape(r.Overflow), nil, 0
 	}
-	if r.StartLabels != nil {
-		rows, r.StartLabels = rows+r.eraseTape(r.StartLabels), nil
+	if r.StartMarks != nil {
+		rows, r.StartMarks = rows+r.eraseTape(r.StartMarks), nil
 	}
 	return rows + r.eraseTape(r.History)
 }

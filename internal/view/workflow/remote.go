@@ -90,7 +90,7 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	request.Number, request.Recovered, request.Vouch = o.Request, o.Recovered, r.tx.VouchAt(site)
 	reserve(o, request)
 	message := state.Borrow[pb.Message](r.tx)
-	message.Origin = r.stepOrigin(step)
+	message.Origin, request.StartedBefore = r.stepOrigin(step, site)
 	message.Trace, message.Repetition, message.SentMs = r.Trace, r.repetition(step.Kind, step.Place), r.tx.Now
 	message.Kind = &pb.Message_Request{Request: request}
 	send(r.tx, site, message)
@@ -153,7 +153,7 @@ func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Out
 		return err
 	})
 	if outcome.Refusal == nil {
-		step.Sent, outcome.StartsRun = request.Step.Sent, startsRun(request.Effects)
+		step.Sent, outcome.StartMarks = request.Step.Sent, marksAtSite(tx, request)
 	} else if current := outcome.Refusal.Current; current != nil {
 		// Home keeps a refusal in the run's row, for each of hundreds of branches. A worker needs only the key's name.
 		current.Value = nil
@@ -204,7 +204,7 @@ func takeOutcome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 	}
 	r.addNews()
 	if outcome.Refusal == nil {
-		r.recordSuccess(outcome.Event, outcome.StartsRun, outcome.Step.Sent, execute)
+		r.recordSuccess(outcome.Event, outcome.StartMarks, outcome.Step.Sent, execute)
 		return
 	}
 	o.Refusal = outcome.Refusal

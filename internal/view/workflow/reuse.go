@@ -37,12 +37,13 @@ const (
 
 // OriginOf gives each effect of a list that may start a run an origin from which no other in the list gets the same uid.
 // Only those with the same run id count, so a step that is repeated after a restore with other writes starts the same runs.
-func OriginOf(origin []byte, effects []*api.Effect, i int) []byte {
+// startedBefore has the hashes of the ids that earlier lists with this origin may have started.
+func OriginOf(origin []byte, startedBefore []uint32, effects []*api.Effect, i int) []byte {
 	id := idToStart(effects[i])
 	if id == "" {
 		return origin
 	}
-	var earlier uint32
+	earlier := startsOf(id, startedBefore)
 	for _, effect := range effects[:i] {
 		if idToStart(effect) == id {
 			earlier++

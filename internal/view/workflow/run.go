@@ -152,7 +152,7 @@ func (r *run) indexState() indexState {
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
 		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 && r.Scope == 0 &&
-			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartLabels.GetNumber() == 0
+			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartMarks.GetNumber() == 0
 	}
 	return s
 }

@@ -26,7 +26,7 @@ func visitKey(tx *state.Tx, step *api.Step, slot uint32) state.Key {
 func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	step, key := request.Step, visitKey(tx, request.Step, slot)
 	visit := &pb.Visit{
-		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin, Repetition: tx.Repetition,
+		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin, StartedBefore: request.StartedBefore, Repetition: tx.Repetition,
 		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(), Request: request.Number,
 	}
 	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
@@ -69,7 +69,9 @@ func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.Step
 		}
 		outcome = &pb.Outcome{Step: visit.Step, Request: visit.Request, Refusal: errFullAtSite(step), ExcessBytes: uint32(api.RecordBytes(cmd.Effects) - room)}
 	} else {
-		outcome = attemptRequest(tx, &pb.Request{Step: step, Number: visit.Request, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room)}, execute)
+		outcome = attemptRequest(tx, &pb.Request{
+			Step: step, Number: visit.Request, Conditions: cmd.Conditions, Effects: cmd.Effects, Room: uint32(room), StartedBefore: visit.StartedBefore,
+		}, execute)
 	}
 	if outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
 		return nil, outcome.Refusal

@@ -241,7 +241,9 @@ type Request struct {
 	// It is meant for another site, and this one is only to skip it, behind any success that a recovery has brought back.
 	Skip bool `protobuf:"varint,31,opt,name=skip,proto3" json:"skip,omitempty"`
 	// The site's last vouch, as far as home has heard. A site that has had another skips the request.
-	Vouch         uint64 `protobuf:"fixed64,32,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	Vouch uint64 `protobuf:"fixed64,32,opt,name=vouch,proto3" json:"vouch,omitempty"`
+	// It goes with the origin: see origin.go.
+	StartedBefore []uint32 `protobuf:"fixed32,7,rep,packed,name=started_before,json=startedBefore,proto3" json:"started_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +341,13 @@ func (x *Request) GetVouch() uint64 {
 	return 0
 }
 
+func (x *Request) GetStartedBefore() []uint32 {
+	if x != nil {
+		return x.StartedBefore
+	}
+	return nil
+}
+
 // Outcome answers a Request.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -358,8 +367,8 @@ type Outcome struct {
 	Request uint64 `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
 	// With skipped: the site's last vouch, if it has had one.
 	Vouch *viewpb.Vouch `protobuf:"bytes,31,opt,name=vouch,proto3" json:"vouch,omitempty"`
-	// With an event: the effects at the site may have started a run.
-	StartsRun     bool `protobuf:"varint,8,opt,name=starts_run,json=startsRun,proto3" json:"starts_run,omitempty"`
+	// With an event: a mark for each run that the effects at the site may have started.
+	StartMarks    []uint64 `protobuf:"fixed64,8,rep,packed,name=start_marks,json=startMarks,proto3" json:"start_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,11 +466,11 @@ func (x *Outcome) GetVouch() *viewpb.Vouch {
 	return nil
 }
 
-func (x *Outcome) GetStartsRun() bool {
+func (x *Outcome) GetStartMarks() []uint64 {
 	if x != nil {
-		return x.StartsRun
+		return x.StartMarks
 	}
-	return false
+	return nil
 }
 
 // Visit is the row of a step that is open at its site.
@@ -476,8 +485,10 @@ type Visit struct {
 	// The partition's counter when the visit began.
 	Began uint64 `protobuf:"varint,5,opt,name=began,proto3" json:"began,omitempty"`
 	// The number of the request that began it.
-	Request       uint64             `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
-	Repetition    *viewpb.Repetition `protobuf:"bytes,124,opt,name=repetition,proto3" json:"repetition,omitempty"`
+	Request    uint64             `protobuf:"varint,30,opt,name=request,proto3" json:"request,omitempty"`
+	Repetition *viewpb.Repetition `protobuf:"bytes,124,opt,name=repetition,proto3" json:"repetition,omitempty"`
+	// That of the request.
+	StartedBefore []uint32 `protobuf:"fixed32,6,rep,packed,name=started_before,json=startedBefore,proto3" json:"started_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +568,13 @@ func (x *Visit) GetRequest() uint64 {
 func (x *Visit) GetRepetition() *viewpb.Repetition {
 	if x != nil {
 		return x.Repetition
+	}
+	return nil
+}
+
+func (x *Visit) GetStartedBefore() []uint32 {
+	if x != nil {
+		return x.StartedBefore
 	}
 	return nil
 }
@@ -1157,7 +1175,7 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12\x17\n" +
 	"\asent_ms\x18} \x01(\x03R\x06sentMsB\x06\n" +
-	"\x04kind\"\xc4\x02\n" +
+	"\x04kind\"\xeb\x02\n" +
 	"\aRequest\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x125\n" +
 	"\n" +
@@ -1169,8 +1187,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12(\n" +
 	"\rrefused_under\x18\x1e \x01(\x04H\x00R\frefusedUnder\x88\x01\x01\x12\x12\n" +
 	"\x04skip\x18\x1f \x01(\bR\x04skip\x12\x14\n" +
-	"\x05vouch\x18  \x01(\x06R\x05vouchB\x10\n" +
-	"\x0e_refused_under\"\xe0\x02\n" +
+	"\x05vouch\x18  \x01(\x06R\x05vouch\x12%\n" +
+	"\x0estarted_before\x18\a \x03(\aR\rstartedBeforeB\x10\n" +
+	"\x0e_refused_under\"\xe2\x02\n" +
 	"\aOutcome\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12'\n" +
 	"\x05event\x18\x02 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
@@ -1181,9 +1200,9 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\askipped\x18\x06 \x01(\x04R\askipped\x12\x16\n" +
 	"\x06origin\x18\a \x01(\fR\x06origin\x12\x18\n" +
 	"\arequest\x18\x1e \x01(\x04R\arequest\x12)\n" +
-	"\x05vouch\x18\x1f \x01(\v2\x13.keelson.view.VouchR\x05vouch\x12\x1d\n" +
-	"\n" +
-	"starts_run\x18\b \x01(\bR\tstartsRun\"\xde\x01\n" +
+	"\x05vouch\x18\x1f \x01(\v2\x13.keelson.view.VouchR\x05vouch\x12\x1f\n" +
+	"\vstart_marks\x18\b \x03(\x06R\n" +
+	"startMarks\"\x85\x02\n" +
 	"\x05Visit\x12$\n" +
 	"\x04step\x18\x01 \x01(\v2\x10.keelson.v1.StepR\x04step\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\fR\x06origin\x12\x12\n" +
@@ -1193,7 +1212,8 @@ const file_internal_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\arequest\x18\x1e \x01(\x04R\arequest\x128\n" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
-	"repetition\"\xc9\x06\n" +
+	"repetition\x12%\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xc9\x06\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +

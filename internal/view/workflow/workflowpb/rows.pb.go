@@ -173,8 +173,8 @@ type Run struct {
 	StoppedWaiting bool `protobuf:"varint,204,opt,name=stopped_waiting,json=stoppedWaiting,proto3" json:"stopped_waiting,omitempty"`
 	// Its steps' origins come from their names, and not from their places. See origin.go.
 	NamedOrigins bool `protobuf:"varint,205,opt,name=named_origins,json=namedOrigins,proto3" json:"named_origins,omitempty"`
-	// With that: the label of each step in its history that may have started a run.
-	StartLabels *Tape `protobuf:"bytes,206,opt,name=start_labels,json=startLabels,proto3" json:"start_labels,omitempty"`
+	// With that: a mark for each run that a step in its history may have started.
+	StartMarks *Tape `protobuf:"bytes,206,opt,name=start_marks,json=startMarks,proto3" json:"start_marks,omitempty"`
 	// The history is half full, and the run is counted so in the census.
 	Filling bool `protobuf:"varint,230,opt,name=filling,proto3" json:"filling,omitempty"`
 	// It has started a child that needs room under one of its own limits.
@@ -796,9 +796,9 @@ func (x *Run) GetNamedOrigins() bool {
 	return false
 }
 
-func (x *Run) GetStartLabels() *Tape {
+func (x *Run) GetStartMarks() *Tape {
 	if x != nil {
-		return x.StartLabels
+		return x.StartMarks
 	}
 	return nil
 }
@@ -2601,7 +2601,7 @@ var File_internal_view_workflow_workflowpb_rows_proto protoreflect.FileDescripto
 
 const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xc2\x1b\n" +
+	",internal/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a internal/view/viewpb/entry.proto\x1a!internal/view/viewpb/limits.proto\x1a!internal/view/viewpb/queues.proto\"\xc0\x1b\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2695,8 +2695,9 @@ const file_internal_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bdetached\x18\xca\x01 \x01(\bR\bdetached\x12(\n" +
 	"\x0fawaits_children\x18\xcb\x01 \x01(\bR\x0eawaitsChildren\x12(\n" +
 	"\x0fstopped_waiting\x18\xcc\x01 \x01(\bR\x0estoppedWaiting\x12$\n" +
-	"\rnamed_origins\x18\xcd\x01 \x01(\bR\fnamedOrigins\x12?\n" +
-	"\fstart_labels\x18\xce\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\vstartLabels\x12\x19\n" +
+	"\rnamed_origins\x18\xcd\x01 \x01(\bR\fnamedOrigins\x12=\n" +
+	"\vstart_marks\x18\xce\x01 \x01(\v2\x1b.keelson.view.workflow.TapeR\n" +
+	"startMarks\x12\x19\n" +
 	"\afilling\x18\xe6\x01 \x01(\bR\afilling\x12\"\n" +
 	"\fshares_limit\x18\x84\x02 \x01(\bR\vsharesLimit\x12\"\n" +
 	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAsideB\x10\n" +
@@ -2927,7 +2928,7 @@ var file_internal_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	8,  // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	1,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
 	16, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
-	8,  // 22: keelson.view.workflow.Run.start_labels:type_name -> keelson.view.workflow.Tape
+	8,  // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
 	29, // 23: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
 	23, // 24: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
 	29, // 25: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place

@@ -89,8 +89,8 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.StartLabels != nil {
-		size, err := m.StartLabels.MarshalToSizedBufferVT(dAtA[:i])
+	if m.StartMarks != nil {
+		size, err := m.StartMarks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -3061,8 +3061,8 @@ func (m *Run) SizeVT() (n int) {
 	if m.NamedOrigins {
 		n += 3
 	}
-	if m.StartLabels != nil {
-		l = m.StartLabels.SizeVT()
+	if m.StartMarks != nil {
+		l = m.StartMarks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Filling {
@@ -6049,7 +6049,7 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 			m.NamedOrigins = bool(v != 0)
 		case 206:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartLabels", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StartMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6076,10 +6076,10 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.StartLabels == nil {
-				m.StartLabels = &Tape{}
+			if m.StartMarks == nil {
+				m.StartMarks = &Tape{}
 			}
-			if err := m.StartLabels.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.StartMarks.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12532,7 +12532,7 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.NamedOrigins = bool(v != 0)
 		case 206:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartLabels", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field StartMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12559,10 +12559,10 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.StartLabels == nil {
-				m.StartLabels = &Tape{}
+			if m.StartMarks == nil {
+				m.StartMarks = &Tape{}
 			}
-			if err := m.StartLabels.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.StartMarks.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
