@@ -74,7 +74,7 @@ func eachFormat(t *testing.T, test func(t *testing.T, f uint32, dir string)) {
 		t.Run(fmt.Sprint("format ", f), func(t *testing.T) {
 			t.Cleanup(func() {
 				if t.Failed() {
-					t.Log("A change of rows or of what entries mean needs a new format: see docs/upgrades.md")
+					t.Log("A change of rows or of what entries mean needs a new format: see the README.md in this folder")
 				}
 			})
 			test(t, f, unpack(t, f))
