@@ -21,7 +21,7 @@ the same key. That covers a permanent failure whose details do not fit.
 
 ## Test
 
-`TestACallThatIsSaidToBeRefusedHasNotBeenMade`, `TestACallWhoseOutcomeCannotBeRecordedBlocksItsRun`, and their twins in `refused-call.test.ts`.
+`TestABatchThatContinuesAsNewInTimeMakesEachCallOnce`, `TestACallWhoseOutcomeCannotBeRecordedBlocksItsRun`, and their twins in `refused-call.test.ts`.
 
 ## Cost
 

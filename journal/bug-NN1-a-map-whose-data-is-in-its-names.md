@@ -15,7 +15,7 @@ Found by a tester of the core, on real processes. It is a hole in the fix for [l
 ## What a tester of this fix found (RR1, RR3)
 
 Whether the code knew every field was first asked by a strict decoding, which reaches neither an `UnmarshalJSON` nor a `CustomEncoding`. With the first, a set was still dropped. With the second, code could be blocked on an input of its own.
-Now `true` is put in the place of the one object, and the type decodes that in its own way. If it refuses, it knows the field. `TestADroppedMapIsJudgedByTheTypesOwnDecoding` shows both.
+Now `true` is put in the place of the one object, and the type decodes that in its own way. If it refuses, it knows the field. `TestATypeThatDecodesItselfKnowsOnlyTheMapsThatItWritesBack` shows both.
 
 Another tester showed on real processes (WX1) that a type which refuses any other spelling of its input, as by a prefix, would seem to know every field. Its refusal now counts only if it takes the input without the `true`.
 `TestATypeThatRefusesAnotherSpellingDropsNoMap` shows it. Such a type can still be blocked as in RR3. By reading, a set can still be dropped from a list of several kinds, if another kind has a struct of the same name.

@@ -252,8 +252,12 @@ func TestLimitsGetAClearError(t *testing.T) {
 	} {
 		t.Run(says, func(t *testing.T) {
 			t.Parallel()
-			_, err := execute(t, keelsontest.New(t, keelsontest.Options{}), fn)
-			wantError(t, err, keelson.ErrTooLarge, says)
+			env := keelsontest.New(t, keelsontest.Options{})
+			start(t, env, fn)
+			env.Sleep(time.Millisecond)
+			info := describe(t, env, "r")
+			wantError(t, info.Err, keelson.ErrTooLarge, says)
+			want(t, "only blocked", info.EndedAt.IsZero(), strings.HasPrefix(says, "over"))
 		})
 	}
 }
@@ -352,11 +356,15 @@ func TestRunThatCannotRecordAStepIsStillCompensated(t *testing.T) {
 		t.Run(says, func(t *testing.T) {
 			t.Parallel()
 			env := keelsontest.New(t, keelsontest.Options{})
-			_, err := execute(t, env, func(run *keelson.Run) (string, error) {
+			start(t, env, func(run *keelson.Run) (string, error) {
 				run.Compensate(func(run *keelson.Run) error { return add(run, "reserved", -1) })
 				return "", steps(write("reserved"), broken)(run)
 			})
-			wantError(t, err, keelson.ErrRefused, says)
+			env.Sleep(time.Millisecond)
+			wantError(t, describe(t, env, "r").Err, keelson.ErrRefused, says)
+			want(t, "reserved while blocked", count(t, env, "reserved"), 1)
+			check(t, env.Client.CancelRun(t.Context(), "r", ""))
+			wantError(t, errorOf(flow.Await(t.Context(), env.Client, "r")), keelson.ErrCanceled)
 			want(t, "left reserved", count(t, env, "reserved"), 0)
 		})
 	}
