@@ -36,7 +36,7 @@ func aRestoredClusterGoesOn(h *history, f *finding) {
 		return
 	}
 	for _, check := range []func(*history, *finding){
-		effectsMatchHistories, branchesAndGenerationsRunOnce,
+		effectsMatchHistories, branchesAndGenerationsRunOnce, childrenAreStoppedWithTheirParents, compensationsWaitForChildren,
 		compensationsRunOnce, recordedStepsNeverRunAgain, workflowsKeepToTheirConcurrency, transactionsAreAtomic, streamsHaveOneOrder,
 	} {
 		check(h.restored, f)

@@ -98,12 +98,13 @@ func noRunNeedsAnOperator(h *history, f *finding) {
 
 // vouchesInARunsLife gives the vouches that may each hold a run once, since a lost history could have had it.
 // A courier's start is not recorded under its id, so the Unix nanosecond at which it began stands in.
+// A relative is in doubt if its family is.
 func vouchesInARunsLife(h *history) func(id string, began int64) []*record.Op {
 	vouches := h.vouches()
 	requests := groupBy(h.of("", record.Start, record.Launch, record.Fork), name)
 	return func(id string, began int64) []*record.Op {
 		return where(vouches, func(vouch *record.Op) bool {
-			if starts := possible(requests[id]); starts != nil {
+			if starts := possible(requests[record.FounderOf(id)]); starts != nil {
 				return slices.ContainsFunc(starts, func(start *record.Op) bool { return sentAt(h, start) < lostAt(h, vouch)+leeway })
 			}
 			return h.at(time.Unix(0, began)) < lostAt(h, vouch)+longestRequest

@@ -149,4 +149,10 @@ var promises = []promise{
 	exercised("12d", "Connections that never finish their requests make a node hold a bounded amount, and others are answered.", record.Hoarders),
 	exercised("13a", "A replay fails if the code no longer matches the history.", record.ChangedCode),
 	exercised("13b", "\"keelson dev\" keeps its data through a restart.", record.Dev),
+	promised("14a", "A parent's cancel, failure or termination reaches its children and theirs, also after it has continued as new.", childrenAreStoppedWithTheirParents),
+	promised("14b", "A detached child goes on, and so does the child of a parent that completes.", childrenOutliveOnlyAsPromised),
+	promised("14c", "A parent's compensations wait until its canceled children have done theirs.", compensationsWaitForChildren),
+	exercised("15a", "With default options, a call of over 30 seconds is made once and is recorded.", record.SlowCall),
+	exercised("15b", "A worker or a consumer that is stopped lets work finish, and a job that it cuts short loses no attempt.", record.OrderlyStops),
+	exercised("15c", "Setting or removing one bound of a limit or a retention leaves the others.", record.SeparateBounds),
 }

@@ -79,7 +79,7 @@ func callsHaveOneKeyEach(h *history, f *finding) {
 }
 
 func runsStartOnceAndEndRightly(h *history, f *finding) {
-	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale, record.Invoice, record.Trip)
+	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale, record.Invoice, record.Trip, record.Family)
 	if len(all) == 0 {
 		return
 	}
@@ -227,8 +227,7 @@ func runsAreKeptForTheirRetention(h *history, f *finding) {
 	}
 }
 
-// A tick's run is named after its time. Ticks may be left out only around a time when writes to the schedule's route were slow or failed,
-// or when the machine was suspended, which is an outage that no request need have seen.
+// A tick's run is named after its time. Ticks may be left out only in an outage of the schedule's route that outlasts madeUpFor.
 func schedulesStartEachTimeOnce(h *history, f *finding) {
 	executed, ticks := first(h.ops[record.Executed], name), map[time.Duration]bool{}
 	removed := acked(h.ops[record.Unschedule])
@@ -246,15 +245,16 @@ func schedulesStartEachTimeOnce(h *history, f *finding) {
 	if times == nil {
 		return
 	}
-	beats := h.of(record.Heartbeat, record.Put)
+	beats := acked(h.of(record.Heartbeat, record.Put))
+	served := func(from, to time.Duration) bool {
+		return slices.ContainsFunc(beats, (&record.Op{Start: from, End: to}).Overlaps)
+	}
 	for due := slices.Min(times); due < slices.Max(times); due += time.Second {
-		window := &record.Op{Start: due - 2*time.Second, End: due + time.Second}
-		around := where(beats, window.Overlaps)
-		troubled := slices.ContainsFunc(around, func(beat *record.Op) bool {
-			return beat.End-beat.Start > 200*time.Millisecond || beat.Outcome != record.OK
-		}) || slices.ContainsFunc(h.ops[record.Suspended], func(gap *record.Op) bool { return gap.Span > 200*time.Millisecond && gap.Overlaps(window) })
-		if around != nil && !troubled && !ticks[due] {
-			f.breach("no run was started at %d, though its partition was serving", due)
+		if !ticks[due] && served(due-madeUpFor/2, due+time.Second) && served(due-2*time.Second, due+madeUpFor/2) {
+			f.breach("no run was started for %d, though its partition was serving before and after", due)
 		}
 	}
 }
+
+// madeUpFor is the longest outage after which a schedule of each second starts all of its runs.
+const madeUpFor = 100 * time.Second

@@ -130,11 +130,17 @@ var runForgeries = []forgery{
 		s.then(record.Op{Kind: record.Describe, Name: "r", Code: "not_found"})
 	}},
 	{"a schedule skips a time", schedulesStartEachTimeOnce, ticks(1, 3)},
-	{"a schedule skips a time long after a suspension", schedulesStartEachTimeOnce, func(s *story) {
-		skipping := &story{lying: true}
-		ticks(1, 3)(skipping)
-		end := either(s, 2500*time.Millisecond, -time.Second)
-		s.ops = append(skipping.ops, &record.Op{Kind: record.Suspended, Start: end - time.Second, End: end, Span: time.Second})
+	{"a schedule does not make up for a short outage", schedulesStartEachTimeOnce, func(s *story) {
+		var ids []string
+		for _, second := range []int64{1, either[int64](s, 200, 20)} {
+			s.now = time.Duration(second) * time.Second
+			ids = append(ids, "{tick}@"+time.Unix(second, 0).UTC().Format(time.RFC3339))
+			s.step(record.Executed, ids[len(ids)-1], record.Tick, "")
+		}
+		for _, s.now = range []time.Duration{-2 * time.Second, s.now + 2*time.Second} {
+			s.put(record.Heartbeat, "")
+		}
+		s.audit(record.Read, record.Ticks, ids...)
 	}},
 	{"a schedule repeats a time", schedulesStartEachTimeOnce, ticks(1, 2, 2, 3)},
 	{"a schedule is early", schedulesStartEachTimeOnce, ticks(1, 2, 3, 4)},

@@ -36,6 +36,7 @@ var extras = map[string]func(*Load){
 	"late-calls":      func(l *Load) { l.repeat(l.writers, 2, 100*time.Millisecond, terminateADawdler) },
 	"schedules":       func(l *Load) { l.repeat(l.writers, 4, 200*time.Millisecond, planAChime) },
 	"restarts":        func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, restartARoamer) },
+	"families":        func(l *Load) { l.repeat(l.writers, 4, 200*time.Millisecond, raiseAFamily) },
 }
 
 // Extras names them.

@@ -59,6 +59,8 @@ func Work(ctx context.Context, target Target, version uint32, log *record.Log) e
 	refund.Handle(engine, w.refund)
 	dawdler.Handle(engine, w.dawdle)
 	roamer.Handle(engine, roam)
+	family.Handle(engine, w.family)
+	relative.Handle(engine, w.relative)
 	chime.Handle(engine, func(*keelson.Run, string) (string, error) { return "", nil })
 	killer.Handle(engine, killTheWorker)
 	return engine.Run(ctx)

@@ -73,6 +73,9 @@ const (
 	Wave           = "wave"
 	ChangedCode    = "changed-code"
 	Dev            = "dev"
+	SlowCall       = "slow-call"
+	OrderlyStops   = "orderly-stops"
+	SeparateBounds = "separate-bounds"
 )
 
 // Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.

@@ -57,6 +57,20 @@ const (
 	Roamer  = "roamer"  // nearly always has a step out on another route; its ids begin with this
 )
 
+// A Family starts runs of Relative, whose ids are their parents' with Bound or Detached at the end. The bound one starts one more.
+const (
+	Family   = "family"
+	Relative = "relative"
+	Bound    = "~bound"
+	Detached = "~detached"
+)
+
+// FounderOf gives the id of a relative's Family, and any other id as it is.
+func FounderOf(id string) string {
+	founder, _, _ := strings.Cut(id, "~")
+	return founder
+}
+
 // The inputs of an order, which say how it ends.
 const (
 	Plain     = "plain"

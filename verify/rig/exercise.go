@@ -70,6 +70,9 @@ var exercises = map[string]exercise{
 	record.LastingCut:     {shape: Shape{Nodes: 6, Partitions: 4, Proxied: true}, script: lastingCut},
 	record.LastingDisks:   {shape: Shape{Nodes: 6, Partitions: 1}, script: lastingDisks, rigged: true},
 	record.Dev:            {script: dev},
+	record.SlowCall:       {shape: three, script: slowCall},
+	record.OrderlyStops:   {shape: three, script: orderlyStops},
+	record.SeparateBounds: {shape: three, script: separateBounds},
 }
 
 // IsHeavy tells whether a drill is too heavy to be run unasked.
