@@ -155,4 +155,6 @@ var promises = []promise{
 	exercised("15a", "With default options, a call of over 30 seconds is made once and is recorded.", record.SlowCall),
 	exercised("15b", "A worker or a consumer that is stopped lets work finish, and a job that it cuts short loses no attempt.", record.OrderlyStops),
 	exercised("15c", "Setting or removing one bound of a limit or a retention leaves the others.", record.SeparateBounds),
+	exercised("15d", "A full history blocks its run and compensates nothing. A cancel and a continue-as-new still work.", record.FullHistory),
+	exercised("15e", "Go code that lacks a field of a key does not erase it in a transaction, a step or a swap.", record.OlderCode),
 }

@@ -76,6 +76,8 @@ const (
 	SlowCall       = "slow-call"
 	OrderlyStops   = "orderly-stops"
 	SeparateBounds = "separate-bounds"
+	FullHistory    = "full-history"
+	OlderCode      = "older-code"
 )
 
 // Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.

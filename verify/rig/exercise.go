@@ -73,6 +73,8 @@ var exercises = map[string]exercise{
 	record.SlowCall:       {shape: three, script: slowCall},
 	record.OrderlyStops:   {shape: three, script: orderlyStops},
 	record.SeparateBounds: {shape: three, script: separateBounds},
+	record.FullHistory:    {shape: three, script: fullHistory},
+	record.OlderCode:      {shape: three, script: olderCode},
 }
 
 // IsHeavy tells whether a drill is too heavy to be run unasked.
