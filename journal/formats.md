@@ -65,6 +65,7 @@ A raise has 22 writes on a replica, from its entry to the end of the older log, 
 The first change after a release also does this:
 
 1. Replace the frozen copy with one of that release's `internal/view`, and name it in `partition.OpenViews`.
+   Once step 3 is done, replace the logs in `internal/lab/fuzz/testdata` with `go test ./internal/lab/fuzz -run Frozen -release -save`.
 2. Make that release's format `format.Oldest`, add it to `released` there, and empty `format.Since`.
 3. Add its commit to `process.Release`, as `LastRelease`, and to the tests that restore each release's backup. Give `useNewField`, in the trial of an upgrade, a field of the new format.
 

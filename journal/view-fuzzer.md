@@ -12,3 +12,11 @@ So the fault was in the check. It now leaps for as long as each leap ends a turn
 The seeds draw other commands now, so those numbers mean nothing any more.
 
 **What it does not cover.** Its namespace is one, its checks know nothing of what keys and streams should hold, which `TestMachineAgainstModel` does, and large values seldom use up an entry's budget.
+
+## The frozen views, and the raise
+
+The frozen copy shares `api`, `viewpb` and `store` with today's code. So the fuzzer records wild commands of format 5, and a small program that is built inside the release's own tree sums up each call's replies, work, woken topics and digest.
+The copy gave the same sums for seeds 1 to 150, of about 2,200 calls each. Six of those logs are saved. A saved log goes on working when the generator can no longer read the old rows.
+
+`TestWorkGoesOnAcrossARaise` changes views at a random round. In 47 of its first 150 seeds a run counted as stuck. The check did not know that compensations now wait for children.
+It now excuses such a run only while that has an unfinished child, and some run that does not wait is still live.

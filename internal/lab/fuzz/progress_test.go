@@ -75,10 +75,29 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		w.fail("ending", "%s", r.ID)
 	}
 	asking := len(r.Permits) > 0 && r.Permits[len(r.Permits)-1].Ask != 0
-	if r.Lease == 0 && !r.Paused && r.Ending == nil && len(r.Ticket) == 0 && r.WakeAtMs == 0 && !asking && (!pending || r.Wanted && !remote) {
+	if r.AwaitsChildren && quiet {
+		w.checkAwaited(r)
+	}
+	if r.Lease == 0 && !r.Paused && !r.AwaitsChildren && r.Ending == nil && len(r.Ticket) == 0 && r.WakeAtMs == 0 && !asking && (!pending || r.Wanted && !remote) {
 		w.fail("stuck", "%s: %v", r.ID, r.Run)
 	}
 
+}
+
+// checkAwaited demands that a run whose compensations wait has a child that can still end that wait.
+func (w *trial) checkAwaited(r rows.Run) {
+	q := &api.Query{Namespace: rows.Namespace, Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: r.ID}}}
+	q.Address()
+	reply, _ := w.owner(q.Slot).machine.Query(q)
+	if reply.GetRun().GetUnfinishedChildren() == 0 {
+		w.fail("stuck", "%s waits for children, and has none: %v", r.ID, reply)
+	}
+	// A child that has ended is waited for while runs below it go on.
+	if !slices.ContainsFunc(w.parts, func(p *partition) bool {
+		return slices.ContainsFunc(p.Runs(), func(other rows.Run) bool { return other.Live() && !other.AwaitsChildren })
+	}) {
+		w.fail("stuck", "%s waits for children, and so does every other run: %v", r.ID, reply)
+	}
 }
 
 // checkQuiet is for a moment at which no message is on its way.

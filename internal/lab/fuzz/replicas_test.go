@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view"
@@ -79,7 +78,7 @@ func (p *partition) flush() {
 
 // apply gives an entry to both replicas, and compares them.
 func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
-	entry := logEntry{state.Time{Now: w.now, Steady: w.steady, Ceiling: w.now + int64(w.IntN(2)*w.IntN(2)*w.IntN(3000)), Format: format.Newest}, p.term, api.Encode(e)}
+	entry := logEntry{state.Time{Now: w.now, Steady: w.steady, Ceiling: w.now + int64(w.IntN(2)*w.IntN(2)*w.IntN(3000)), Format: w.commands.Format}, p.term, api.Encode(e)}
 	check := w.OneIn(3) && e.Split == nil && e.Config == nil
 	var before map[state.Topic]string
 	if check {

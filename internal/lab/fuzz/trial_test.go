@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
+	"keelson.dev/keelson/internal/lab/fuzz/replay"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 	"keelson.dev/keelson/internal/store"
 	"keelson.dev/keelson/internal/view"
@@ -19,6 +21,8 @@ type trial struct {
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
+	// raiseAt is the round, from 1, with which the newest format begins, if the trial began in another.
+	raiseAt int
 
 	parts       []*partition
 	now, steady int64
@@ -82,6 +86,10 @@ func (w *trial) run() {
 	}
 	lazy := generate.Pick(w.Dice, 1, 2, 8)
 	for i := range *steps {
+		if i+1 == w.raiseAt {
+			w.note("raise")
+			w.commands.Format = format.Newest
+		}
 		p := w.owner(w.commands.BusySlot())
 		if w.OneIn(8) {
 			p = generate.Pick(w.Dice, w.parts...)
@@ -153,7 +161,11 @@ func (w *trial) drawEntry(p *partition) []*api.Command {
 // read has only the twin answer, so the replicas differ if reading changes anything.
 func (w *trial) read(p *partition) {
 	var draft view.Draft
-	for q := w.commands.Query(&p.Partition); q != nil; {
+	q := w.commands.Query(&p.Partition)
+	if m, ok := p.machine.(recorded); ok && q != nil {
+		m.note(replay.Event{Kind: replay.Query, Data: api.Encode(q)})
+	}
+	for q != nil {
 		if _, _, draft = p.twin.Browse(q, draft, func() bool { return w.OneIn(2) }); draft == nil {
 			break
 		}

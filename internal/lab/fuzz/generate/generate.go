@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
 
@@ -29,6 +30,8 @@ type Generator struct {
 	OnlyTame bool
 	// LargeBytes, if it is not 0, bounds the size of a third of the payloads.
 	LargeBytes int
+	// Format is the latest whose fields the commands may have.
+	Format uint32
 
 	ids              []string
 	holds            []*api.Hold
@@ -36,11 +39,13 @@ type Generator struct {
 	requests, tokens uint64
 }
 
+var commandShape = format.ShapeOf(new(api.Command).ProtoReflect().Descriptor())
+
 var routes = []string{"a", "b", "c", "d", "e", "f"}
 
 // New draws a few run ids, so that commands often meet on them.
 func New(dice Dice, world World) *Generator {
-	g := &Generator{Dice: dice, World: world, OnlyTame: !dice.OneIn(3)}
+	g := &Generator{Dice: dice, World: world, OnlyTame: !dice.OneIn(3), Format: format.Newest}
 	for _, route := range routes[:2+g.IntN(5)] {
 		for i := range 1 + g.IntN(3) {
 			g.ids = append(g.ids, fmt.Sprintf("{%s}%d", route, i))
@@ -75,6 +80,9 @@ func (g *Generator) Prepare(p *rows.Partition, c *api.Command) bool {
 	c.Namespace, c.Slot, c.WaitMs = rows.Namespace, p.From, 0
 	c.Id = &api.RequestId{Session: make([]byte, api.SessionBytes), Number: g.requests + 1, DoneBelow: g.requests - min(g.requests, 200), FirstSentMs: g.World.Now()}
 	if c.Address(g.route) != nil || c.Check() != nil || c.SizeVT() > api.MaxCommandBytes {
+		return false
+	}
+	if needs, err := commandShape.Needs(api.Encode(c)); err != nil || needs.Format > g.Format {
 		return false
 	}
 	g.requests++

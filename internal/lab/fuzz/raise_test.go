@@ -1,0 +1,44 @@
+package fuzz
+
+import (
+	"fmt"
+	"testing"
+
+	"keelson.dev/keelson/internal/format"
+	core "keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/view/state"
+)
+
+// byFormat has the views of its last entry's format, as a partition does.
+type byFormat struct {
+	view.StateMachine
+	store  *store.Store
+	format uint32
+}
+
+func (m *byFormat) Apply(at state.Time, term uint64, data []byte) (*view.Applied, error) {
+	if at.Format != m.format {
+		m.StateMachine, m.format = core.OpenViews(at.Format, m.store, nil), at.Format
+	}
+	return m.StateMachine.Apply(at, term, data)
+}
+
+func TestWorkGoesOnAcrossARaise(t *testing.T) {
+	t.Parallel()
+	for seed := *first; seed < *first+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var w *trial
+			open := func(s *store.Store) view.StateMachine {
+				return &byFormat{core.OpenViews(w.commands.Format, s, nil), s, w.commands.Format}
+			}
+			w = newTrial(seed, open, open)
+			w.commands.Format, w.raiseAt = format.Oldest, 1+w.IntN(*steps)
+			if found := play(w); found != "" {
+				t.Fatalf("in format %d: %.3000s", w.commands.Format, found)
+			}
+		})
+	}
+}
