@@ -1,0 +1,23 @@
+# A review of the tests that changed with format 6
+
+These verdicts come from reading each change beside the test that it replaces. The reader wrote none of them.
+
+| test | verdict |
+|---|---|
+| L32's open test | As strict about the replaced entry, on whole nodes, and it adds that a sound entry is kept. It no longer makes the second attempt at a third site, which adds nothing once the first stays away. |
+| ZZ1's | The same story and demand, and three more. Each leap passes the real rule, so a fast clock is refused and mended. That is the new promise. |
+| ZZ1b's | Stricter: both recoveries must also pass the last version from before them. |
+| The other stories of `leap_test.go` | They now have checked clocks. Those with fast clocks are repeated unchecked, and those with slow ones are not. That is weaker, as the promise is: an heir now waits for a slow clock. `TestARecoveryThatTheLayoutCountsNeedsNoRightClock` has outlived its name. |
+| QQ1's | It takes a refusal where the old one wanted the key gone, which no rule can give. It covers six more ways to go by the key. It adds an election, so a leader that sleeps within its term is not covered, as its journal entry says. |
+| `TestTheLayoutRecordsHowFarEachHeirLeaps` | As strict for what is left. The mark must still never fall. |
+| `partition/heir_test.go` | As strict. The one answer that changed now refuses more. |
+| `recoverFrom` | Equal. It gets the same leap of 2⁴⁰ by another argument, and no demand changed. |
+| K6's | The demands are the same. Their stories now confirm the kept records, so they no longer forbid sending a reader back over unconfirmed ones. That is W5's stated cost. W5's own test is stricter. |
+| The simulator's readers | As strict for a reader with epoch and provenance. One without may be refused more than once, but only after an override, and each time with a later epoch. |
+| `TestAScrubDoesNotCostAGroupOfTwoItsMajority` | As strict. Only the fault is made sure of. |
+| `TestOnlyACallWithTheSecretOfALinkIsBelieved` | Stricter: the old test's forged call is refused whatever the certificate. No test plays PY5 on whole nodes. |
+| The trial of an upgrade | Stricter, with a real old build. But its made-up format changed every entry, so replicas that switched at different entries differed at once. Now they differ only where the formats do. |
+| The fuzzer's leftovers | As strict. It leaps only while that ends turns, and then demands the same empty tables. |
+| `heavy_test.go` | The same seeds and checks, each in a process. |
+| The mutants' hunt | As strict. A saved seed that misses falls back on all 500, and a catch must still pass without the bug. As before, a mutant's time-out counts as a catch, which a low priority makes likelier. |
+| `.ci/run` | Every stage is kept, and so was every seed below 38 cores. From there on it left out heavy seeds from 4 up. It also passed if a stage's verdict was never written, as on a full disk or if its shell was killed. Both are mended. Only `open-bugs` and real processes now run without the tag `invariants`. |
