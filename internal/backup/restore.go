@@ -46,6 +46,10 @@ func (j Job) Restore(ctx context.Context, nodes []string, replicas uint32) (*api
 func (j Job) tryToFound(ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
 	inDoubt := false
 	restoration, err := callAny(ctx, j, longCallTime, func(c apiconnect.BackupsClient, ctx context.Context, wish *api.Restore) (*api.Restoration, error) {
+		// This keeps nothing. It leaves a connection open, so that a slow look-up or handshake does not make the time stale.
+		asking, cancel := context.WithTimeout(ctx, longCallTime/2)
+		_, _ = c.KeepCopies(asking, &api.KeepCopies{})
+		cancel()
 		wish.OperatorTimeMs = time.Now().UnixMilli()
 		restoration, err := c.Restore(ctx, wish)
 		if refusal := driver.WireRefusal(err); refusal != nil {

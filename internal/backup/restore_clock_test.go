@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"context"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -29,4 +31,18 @@ func TestARestoreIsRefusedUntilMostClocksAreRight(t *testing.T) {
 	if version := s.restore(dir).drawNumbers()[0]; version > uint64(time.Now().UnixMicro()) {
 		t.Errorf("version %d is beyond the time", version)
 	}
+}
+
+func TestARestoreDoesNotTakeASlowLookUpForAWrongClock(t *testing.T) {
+	t.Parallel()
+	dir, s := start(t, nodetest.Options{}).take(), start(t, nodetest.Options{Empty: true})
+	far, job := s.Client, s.job(dir)
+	far.Network = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		time.Sleep(1200 * time.Millisecond)
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	job.Client = far.HTTP(1)
+	defer job.Client.CloseIdleConnections()
+	_, err := job.Restore(t.Context(), s.Addrs, 0)
+	s.check(err)
 }

@@ -33,6 +33,9 @@ const headStart = 500 * time.Millisecond
 // haltedDelay is the longest that a halted node is held back for the sake of others, which may be frozen.
 const haltedDelay = 2 * time.Second
 
+// newerThanNode ends every build's refusal of an operator's request that has a field which it does not know.
+const newerThanNode = "on this node, so the client may be newer than the cluster"
+
 // administer is callAny for the Cluster service.
 func administer[Request, Response any](
 	s *session, call func(apiconnect.ClusterClient, context.Context, Request) (Response, error), request Request,
@@ -84,7 +87,7 @@ func callAny[Service, Request, Response any](
 				ctx, info = connect.NewClientContext(ctx)
 				info.RequestHeader().Set(api.ChangeHeader, change)
 			}
-			response, err = call(service(client.At(addr)), ctx, request)
+			response, err = call(service(client.Connected(ctx, addr)), ctx, request)
 			cancel()
 		}
 		switch refusal := driver.WireRefusal(err); {
@@ -98,6 +101,9 @@ func callAny[Service, Request, Response any](
 			mayHaveApplied = mayHaveApplied || called && !failedToDial(err)
 		case refusal.Code == api.Code_CODE_UNAVAILABLE && !refusal.OutcomeUnknown, errors.As(err, new(trust.Mismatch)):
 			unable = refusal
+		case refusal.Code == api.Code_CODE_INVALID && strings.HasSuffix(refusal.Message, newerThanNode): // Amid an upgrade, the next may know the request.
+			unable = refusal
+			unable.Message += ": name a node that has been upgraded in --addr, or use the `keelson` command of this node's build"
 		case refusal.Code == api.Code_CODE_UNAVAILABLE && mayBeCopied(request) && !hasStages(request):
 			unable, mayHaveApplied = refusal, true // The next node finds the change in the layout, or makes it.
 		default:

@@ -27,7 +27,8 @@ func (c ClockReading) WaitToLeap(orderedMs, reachedMs int64) (time.Duration, *ap
 	switch {
 	case c.ShownMs < c.AskedMs-clockToleranceMs || c.ShownMs > c.AnsweredMs+clockToleranceMs:
 		return 0, api.Errorf(api.Code_CODE_CONFLICT, "%s shows %s, and yours %s. Versions and tokens leap by the clock, so the two may differ by "+
-			"at most %d ms: set the wrong one right, and try again", c.Name, showTime(c.ShownMs), showTime(c.AnsweredMs), clockToleranceMs)
+			"at most %d ms: set the wrong one right, and try again. If both are right, the request was that long on its way: "+
+			"send it from a machine nearer to the nodes", c.Name, showTime(c.ShownMs), showTime(c.AnsweredMs), clockToleranceMs)
 	case c.ShownMs > c.AskedMs+clockToleranceMs:
 		return 0, api.Errorf(api.Code_CODE_UNAVAILABLE, "reading %s took %d ms, which is too long to tell whether it is fast: try again",
 			c.Name, c.AnsweredMs-c.AskedMs)
