@@ -88,7 +88,26 @@ It replaces the open test, which applied the vouch by its own hand, so that no r
 
 If home has lost the refusal too, no disk tells a replaced entry from an acknowledged one, and waiting brings nothing. It is the same for a plain write, whose only witness is a client. The commands say so before they act.
 
-If all voters answer, and most of their disks are old without knowing it, the group goes on without an operator, so nobody asks. A deposed leader that returns between a vouch and its election, while home is silent,
-is the same case: the group would have gone on from its log without the vouch. To refuse it, every vouch would wait for every partition.
+
+## A group that needs no operator
+
+If all voters answered, and most of their disks were old without knowing it, the group elected the deposed leader and nobody asked home. So it did if that leader returned just after a vouch.
+
+**Fix.** A replica in doubt does not resume while the best log has unconfirmed entries, until its node has put the same question to the homes of their steps (`replica/tail.go`, `member/tails.go`).
+It does not ask if a peer leads, or if most voters end at that entry and are still in its term, which has committed it. If home has heard of a later leader, the group needs a recovery.
+
+| option | verdict |
+|---|---|
+| Every vouch waits for every partition. | It closes only the moment after a vouch. The same leader could return a moment before. |
+| The deposed leader asks before it stands. | It may never have rebooted, and so cannot know that anything is in doubt. |
+| Each replica in doubt asks. | Chosen. A node asks only the log's holder and the homes' hosts, four logs at a time. |
+
+**Test.** `TestRebootedDisksAskHomeBeforeTheyElectALogWithAnUnconfirmedStep`.
+
+**Cost.** After a power cut under load, a partition whose machines are all back may wait for a home that has lost its majority, and for good if no copy of that home is left. The time that the questions add to a cold start
+was not measured. The simulator has no node around its replicas, and does not play this wait.
+
+**Two more found by reading.** The new half of a split counted as having denied while any replica of the old half had yet to apply the fork, even if the only copy that could know was closed.
+And one replica that was opening or far behind kept its whole node from denying, for all of its partitions.
 
 A group of one that went on from an old disk without a vouch may be behind the marks of its own lost terms. If it then grows, a vouch for current disks can be refused until its term or its counter has passed those.

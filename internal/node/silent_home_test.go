@@ -67,8 +67,11 @@ func newSilentHome(t *testing.T, step, replaced bool) *silentHome {
 		return s
 	}
 	survivor := s.followers[0]
-	s.oldDisks = map[int]string{survivor: filepath.Join(t.TempDir(), "old")}
-	check(t, os.CopyFS(s.oldDisks[survivor], os.DirFS(s.Dir(survivor))))
+	s.oldDisks = map[int]string{}
+	for _, i := range s.followers {
+		s.oldDisks[i] = filepath.Join(t.TempDir(), "old")
+		check(t, os.CopyFS(s.oldDisks[i], os.DirFS(s.Dir(i))))
+	}
 	s.restart(s.followers...)
 	s.client.put(s.key, "no number")
 	s.eachAtHome(s.Restart)

@@ -47,6 +47,9 @@ type doubt struct {
 	floorless bool     // it was vouched for while it waited to reach its floor
 	givenUp   []NodeID // the silent nodes that its claim fences
 
+	held    string // why it may not yet help to elect the best log (tail.go)
+	heldFor NodeID // the node that has that log
+
 	claim uint64 // its next incarnation, or 0 before it has heard enough to choose one
 
 	resumed bool     // it no longer stands aside
@@ -129,10 +132,16 @@ func (r *Replica) settleDoubt() {
 
 // mayResume is true once the replica has heard enough to take part in Raft as the same member.
 func (r *Replica) mayResume() bool {
+	d := r.doubt
+	d.held = ""
 	if r.disowned() {
 		return false
 	}
-	return r.doubt.vouched || len(r.unheard()) == 0 && r.loneVoterWaits() == "" && !r.beyondRepair()
+	heardEnough := r.doubt.vouched || len(r.unheard()) == 0 && r.loneVoterWaits() == "" && !r.beyondRepair()
+	if heardEnough {
+		d.held, d.heldFor = r.tailWaits()
+	}
+	return heardEnough && d.held == ""
 }
 
 // vouchTicks is how long a node must have been silent for a vouch to give it up.

@@ -117,6 +117,9 @@ func (r *Replica) Status() Status {
 	if d := r.doubt; r.err == nil && d != nil && !d.lost && d.resumed && s.Leader == 0 && len(s.Awaited) == 0 {
 		s.Awaited = r.floorHolders()
 	}
+	if d := r.doubt; r.err == nil && r.standsAside() && !d.lost && d.held != "" && d.heldFor != r.cfg.Node && len(s.Awaited) == 0 {
+		s.Awaited = []NodeID{d.heldFor} // If that has died since its report, a vouch ends the wait.
+	}
 	if r.incoming != nil {
 		s.ReceivingSnapshot, s.SnapshotFilesLeft = true, r.incoming.left()
 	}
@@ -176,6 +179,8 @@ func (r *Replica) waiting() string {
 		return d.why + "; waiting for a leader to add this node as a new member"
 	case len(r.rivals) > 0 && r.Leader() == 0:
 		return fmt.Sprintf("nodes %v have another history, from another vouch; if neither side comes to lead, stop the side to be given up, and see `keelson cluster vouch --all`", r.rivals)
+	case r.standsAside() && d.held != "":
+		return d.why + "; " + d.held
 	case r.standsAside() && len(r.awaited()) > 0:
 		return fmt.Sprintf("%s; waiting to hear from nodes %v, which may hold newer writes", d.why, r.awaited())
 	case r.standsAside() && r.loneVoterWaits() != "":

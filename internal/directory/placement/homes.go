@@ -72,7 +72,12 @@ func (denials Denials) narrow(statuses Statuses) Statuses {
 
 // hasDenied needs a survey of narrowed statuses. It asks for the same majority as a recovery does, so a home that cannot answer can be recovered.
 func (s *survey) hasDenied(home *group) bool {
-	if home.hasQuorum(s) || s.isBeingBorn(home) {
+	// The old half of a split answers for the new only on nodes that have yet to make it. The others may long have run it.
+	unasked := func(id uint32) bool {
+		r := s.nodes[id].replica(home.Id)
+		return r != nil && (r.Holding == nil || r.Holding.Lost)
+	}
+	if home.hasQuorum(s) || s.isBeingBorn(home) && !slices.ContainsFunc(home.Hosts(), unasked) {
 		return true
 	}
 	// A group that is being recovered has no voters, but nobody is left to wait for once all of its hosts have answered.

@@ -19,6 +19,11 @@ func TestALogWaitsOnlyForTheHomesOfItsStepsThatCannotDenyALaterLeader(t *testing
 	supersede := func(s story) {
 		s.statuses.Replica(1, 2).Holding.Voters, s.statuses.Replica(2, 2).Holding.Voters = nil, nil
 	}
+	// Partition 2 is the new half of 3. Node 2 has yet to apply the fork, so nodes 1 and 3 have run it.
+	split := func(s story) {
+		s.layout.Partition(2).Parent, s.layout.Partition(2).OtherHalf = 3, 3
+		s.statuses.Replica(2, 3).SlotEnd, s.statuses[2].Replicas = api.Slots, s.statuses[2].Replicas[1:]
+	}
 	for name, c := range map[string]struct {
 		change func(story)
 		want   []uint32
@@ -27,6 +32,8 @@ func TestALogWaitsOnlyForTheHomesOfItsStepsThatCannotDenyALaterLeader(t *testing
 		"a node has not denied":    {func(s story) { delete(s.denials, 2) }, []uint32{2}},
 		"a replica was not asked":  {func(s story) { s.denials[2] = []uint32{2} }, []uint32{2}},
 		"no home's was":            {func(s story) { s.denials[2] = []uint32{3} }, nil},
+		"home is being split off":  {split, nil},
+		"and its copy is closed":   {func(s story) { split(s); s.denials[1] = []uint32{2} }, []uint32{2}},
 		"a disk is empty":          {func(s story) { s.statuses.Replica(2, 2).Holding = nil }, []uint32{2}},
 		"a disk is old":            {func(s story) { s.statuses.Replica(2, 2).Holding.Lost = true }, []uint32{2}},
 		"the tail is unknown":      {func(s story) { s.site.Tail = nil; clear(s.denials) }, []uint32{2, 3}},

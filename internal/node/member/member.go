@@ -4,6 +4,7 @@
 //	layout.go      its copy of the layout: how that is changed, learned and saved
 //	history.go     which layouts it believes, and what it does about another history
 //	lone.go        holding back lone voters until the layout is known to be current
+//	tails.go       holding back rebooted replicas until the homes of unconfirmed steps have answered
 //	links.go       connections to and from other nodes' replicas
 //	detours.go     tunnels through a third node, where a link is cut
 //	fitness.go     measuring links, so that replicas can compare themselves
@@ -75,6 +76,7 @@ type Member struct {
 
 	diverged divergedNodes
 	lone     loneVoters
+	tails    tails
 	// vouches is signalled when an operator has vouched for a replica of the directory that has peers.
 	vouches chan struct{}
 	// mustBranch is that of nodepb.Identity.
@@ -106,6 +108,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 		ID: identity.Node, cfg: cfg, life: life, kept: identity.Layout,
 		applicants: make(chan *applicant, maxApplicants), introduced: make(chan struct{}), outdated: make(chan struct{}),
 		diverged: divergedNodes{nodes: map[string]divergedNode{}},
+		tails:    tails{wanted: make(chan struct{}, 1), hearings: map[uint32]hearing{}},
 		vouches:  make(chan struct{}, 1),
 		lone:     loneVoters{directoryWaits: make(chan struct{}, 1), anyWaits: make(chan struct{}, 1)},
 	}
@@ -127,7 +130,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.Gateway.Now = cfg.Now
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
-		HoldLoneVoter: m.holdLoneVoter, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
+		HoldLoneVoter: m.holdLoneVoter, HoldTail: m.holdTail, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
 	})
@@ -151,7 +154,7 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 func (m *Member) Start() {
 	duties := []func(context.Context){
 		m.keepDisk, m.Replicas.Keep, m.introduce, m.Gossip.Run, m.followDirectory, m.admitAll, m.register, m.checkSeeds,
-		m.callUnheard, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers,
+		m.callUnheard, m.hearTails, m.confirmLayout, m.branchAfterVouch, m.probeDisk, m.relieveLeaders, m.callFollowers,
 	}
 	for _, duty := range duties {
 		m.running.Go(func() { duty(m.life) })

@@ -19,7 +19,7 @@ import (
 // Such a leader may have replaced the log's last entries, and other partitions may have acted on what it did in their place.
 // journal/bug-L32-a-vouched-site-repeats-a-request.md has the argument.
 
-// recallTimeout is how long an heir or a vouch waits for replicas that are still opening or applying their logs. Their nodes then count as silent.
+// recallTimeout is how long an heir or a vouch waits for replicas that are still opening or applying their logs. They then count as silent.
 const recallTimeout = 30 * time.Second
 
 // errOutOfTime is for silence that is only the end of a request, which must not be taken for a node's.
@@ -50,6 +50,9 @@ func (m *Member) askAbout(ctx context.Context, nodes []*api.Node, end placement.
 				return recollections{overtaken: true}
 			case answer.Pending:
 				pending = append(pending, nodes[i])
+				if len(answer.Silent) > 0 { // The last release does not say which replicas are pending.
+					denials[nodes[i].Id] = answer.Silent
+				}
 			default:
 				denials[nodes[i].Id] = answer.Silent
 			}
@@ -137,6 +140,7 @@ func (m *Member) Recall(ctx context.Context, at *nodepb.Standpoint) *nodepb.Reco
 			recollection.Overtaken = true
 		case partition.CannotTellYet:
 			recollection.Pending = true
+			fallthrough
 		case partition.CannotTell:
 			recollection.Silent = append(recollection.Silent, all[i].Partition())
 		case partition.NotHeard:

@@ -84,6 +84,8 @@ type Config struct {
 	MayRebuild func(ctx context.Context, partition uint32, damaged *hosting.Hosted, found time.Time) bool
 	// HoldLoneVoter is that of replica.Config, for any partition.
 	HoldLoneVoter func(partition uint32, known *replica.Placement) string
+	// HoldTail is that of replica.Config, for any partition.
+	HoldTail func(partition uint32, tail replica.Tail) string
 	// AskHosts gives the statuses of a partition's open replicas on those of its hosts that answer.
 	AskHosts func(context.Context, *api.Partition) []*api.ReplicaStatus
 	// HoldsNothing is that of replica.Config.
@@ -251,6 +253,7 @@ func (s *Set) configure(partition uint32) replica.Config {
 		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, FileCache: s.fileCache, Logger: s.cfg.Logger.With("partition", partition)},
 
 		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },
+		HoldTail:      func(tail replica.Tail) string { return s.cfg.HoldTail(partition, tail) },
 		HoldsNothing:  s.cfg.HoldsNothing,
 	}
 	if file := s.openWitness(partition); file != nil {
