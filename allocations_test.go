@@ -7,15 +7,11 @@ package keelson_test
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
-	"runtime"
-	"slices"
 	"strconv"
-	"strings"
 	"testing"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/lab/kit/allocations"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/keelsontest"
 )
@@ -69,7 +65,7 @@ func TestARunAllocatesLittle(t *testing.T) {
 		}
 	})
 
-	checkAllocations(t, allocations{objects: 175, bytes: 12500}, func(i int) error {
+	checkAllocations(t, allocations.Amount{Objects: 175, Bytes: 12500}, func(i int) error {
 		id := "{truck}/" + strconv.Itoa(i)
 		if _, err := orders.Push(t.Context(), client, order{"{truck}", "{truck}"}, keelson.PushOptions{RunID: id}); err != nil {
 			return err
@@ -85,68 +81,17 @@ func TestARunAllocatesLittle(t *testing.T) {
 
 func TestAPushAllocatesLittle(t *testing.T) {
 	env, jobs := keelsontest.New(t, keelsontest.Options{}), keelson.NewQueue[string]("jobs")
-	checkAllocations(t, allocations{objects: 15, bytes: 900}, func(int) error { return errorOf(jobs.Push(t.Context(), env.Client, "job")) })
+	checkAllocations(t, allocations.Amount{Objects: 15, Bytes: 900}, func(int) error { return errorOf(jobs.Push(t.Context(), env.Client, "job")) })
 }
 
-type allocations struct{ objects, bytes int64 }
-
-// checkAllocations fails if the SDK allocates more than limit for one call of do, on average.
-func checkAllocations(t *testing.T, limit allocations, do func(i int) error) {
-	const warmUp, rounds = 50, 200
-	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // Pools are filled for each thread.
-	runtime.MemProfileRate = 1
-	var before map[string]allocations
-	for i := range warmUp + rounds {
-		if i == warmUp {
-			before = allocationsOfSDK()
-		}
-		if err := do(i); err != nil {
-			t.Fatal(err)
-		}
-	}
-	var total allocations
-	var report strings.Builder
-	after := allocationsOfSDK()
-	for _, place := range slices.Sorted(maps.Keys(after)) {
-		objects, bytes := after[place].objects-before[place].objects, after[place].bytes-before[place].bytes
-		total.objects, total.bytes = total.objects+objects, total.bytes+bytes
-		if objects >= rounds/2 {
-			fmt.Fprintf(&report, "%4.1f %5d B  %s\n", float64(objects)/rounds, bytes/rounds, place)
-		}
-	}
-	t.Logf("\n%s%d objects and %d bytes", &report, total.objects/rounds, total.bytes/rounds)
-	if total.objects/rounds > limit.objects || total.bytes/rounds > limit.bytes {
-		t.Errorf("the limits are %d objects and %d bytes", limit.objects, limit.bytes)
-	}
-}
-
-// allocationsOfSDK reads the heap profile, and sums it by the innermost line of this module. The node runs in
+// checkAllocations fails if the SDK allocates more than limit for one call of do, on average. The node runs in
 // this process too, so only stacks that pass through the SDK count.
-func allocationsOfSDK() map[string]allocations {
-	const module = "keelson.dev/keelson"
-	runtime.GC() // The profile ends at the last collection.
-	var records []runtime.MemProfileRecord
-	n, ok := 0, false
-	for !ok {
-		records = make([]runtime.MemProfileRecord, n+1024)
-		n, ok = runtime.MemProfile(records, true)
-	}
-	sums := map[string]allocations{}
-	for _, record := range records[:n] {
-		place, frames := "", runtime.CallersFrames(record.Stack())
-		for more := true; more; {
-			var frame runtime.Frame
-			frame, more = frames.Next()
-			name, ours := strings.CutPrefix(frame.Function, module)
-			if ours && place == "" {
-				place = name + ":" + strconv.Itoa(frame.Line)
-			}
-			if ours && (name[0] == '.' || strings.HasPrefix(name, "/internal/worker.") || strings.HasPrefix(name, "/internal/driver.")) {
-				sums[place] = allocations{sums[place].objects + record.AllocObjects, sums[place].bytes + record.AllocBytes}
-				break
-			}
+func checkAllocations(t *testing.T, limit allocations.Amount, do func(i int) error) {
+	owner := func(stack []string) string {
+		if allocations.Through(stack, allocations.Module+".", "/worker.", "/driver.") {
+			return "the SDK"
 		}
+		return "the node"
 	}
-	return sums
+	allocations.Budget{WarmUp: 50, Rounds: 200, Units: 1, Owner: owner, Limits: map[string]allocations.Amount{"the SDK": limit}}.Check(t, do)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"keelson.dev/keelson/internal/lab/cluster"
+	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/lab/kit/wait"
 )
 
@@ -24,13 +26,20 @@ func (r *run) checkMemory() error {
 }
 
 // keepCold keeps the nodes' files out of the page cache until ctx ends, if their memory is limited.
+// Then it reads them back in, since the audit would otherwise wait for the disk millions of times.
 func (r *run) keepCold(ctx context.Context) {
-	for ; r.Workload.NodeMemoryMB > 0 && ctx.Err() == nil; wait.For(ctx, evictEvery) {
+	if r.Workload.NodeMemoryMB == 0 {
+		return
+	}
+	for ; ctx.Err() == nil; wait.For(ctx, evictEvery) {
 		for _, n := range r.cluster.Nodes {
 			if err := n.EvictFiles(); err != nil {
 				r.abort(err)
 			}
 		}
+	}
+	if errors.Is(context.Cause(ctx), errDrained) {
+		_ = parallel.Each(r.cluster.Nodes, (*cluster.Node).WarmFiles) // the audit is only slower without
 	}
 }
 

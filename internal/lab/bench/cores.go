@@ -19,15 +19,17 @@ const (
 )
 
 // GeneratorCoresFor is the Options.GeneratorCores that suit a workload on this machine.
-func GeneratorCoresFor(w *workload.Workload) int {
+func GeneratorCoresFor(w *workload.Workload) int { return coresToSpare(w, len(process.OwnCores())) }
+
+func coresToSpare(w *workload.Workload, have int) int {
 	bookings := 0.0
 	for _, p := range w.Phases {
 		bookings = max(bookings, p.BookingsPerS)
 	}
 	requests := (bookings*(1+w.SignalShare)+w.Sleeping.WakesPerS)*(1+w.DuplicateShare) +
 		w.StaleReadsPerS + float64(w.StreamReaders*readsPerS+w.LeasedJobs.Count/leasedSeconds)
-	need, have := math.Ceil(spareCores+requests/requestsPerCore), float64(len(process.OwnCores()))
-	if have < minCores || need > maxShare*have {
+	need := math.Ceil(spareCores + requests/requestsPerCore)
+	if have < minCores || need > maxShare*float64(have) {
 		return 0
 	}
 	return int(need)

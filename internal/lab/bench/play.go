@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -19,16 +20,18 @@ const (
 	quietTime = time.Second
 )
 
+var errDrained = errors.New("the run has drained")
+
 // play goes through the phases and the drain.
 func (r *run) play(ctx context.Context) error {
 	lastDue := r.lastDue()
 	r.source.Start = time.Now().Add(leadTime).Truncate(time.Millisecond)
 	r.crew.start(r.source.Start)
 
-	watching, stopWatching := context.WithCancel(ctx)
+	watching, stopWatching := context.WithCancelCause(ctx)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
-	defer stopWatching()
+	defer stopWatching(nil)
 	watchers.Go(func() { r.showProgress(watching) })
 	watchers.Go(func() { r.keepCold(watching) })
 
@@ -56,7 +59,7 @@ func (r *run) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stopWatching()
+	stopWatching(errDrained)
 	r.say("Auditing.")
 	r.drained = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)

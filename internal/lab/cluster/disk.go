@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -46,10 +47,25 @@ func (n *Node) FolderBytes() (sum int64) {
 }
 
 // EvictFiles drops the node's files from the page cache. The node may be running.
-func (n *Node) EvictFiles() error {
+func (n *Node) EvictFiles() error { return n.eachFile(delay.Evict) }
+
+// WarmFiles reads them back in.
+func (n *Node) WarmFiles() error {
+	return n.eachFile(func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, file)
+		return errors.Join(err, file.Close())
+	})
+}
+
+// eachFile passes over the files that go meanwhile.
+func (n *Node) eachFile(do func(path string) error) error {
 	return filepath.WalkDir(n.Dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			err = delay.Evict(path)
+			err = do(path)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil

@@ -28,7 +28,7 @@ var columns = []column{
 	{"CPU a step: nodes, µs", 1, false, func(f *figures.Figures) float64 { return 1000 * orZero(f.CPU.Nodes) }},
 	{"workers", 1, false, func(f *figures.Figures) float64 { return 1000 * f.CPU.Workers }},
 	{"node memory, MB", 0, false, func(f *figures.Figures) float64 { return orZero(f.NodeRSSMax) }},
-	{"stored a booking, B", 0, false, func(f *figures.Figures) float64 { return f.StoredBytesPerBooking }},
+	{"stored a booking, B", 0, false, func(f *figures.Figures) float64 { return orZero(f.StoredBytesPerBooking) }},
 	{"stolen, %", 1, false, func(f *figures.Figures) float64 { return 100 * f.StolenShare }},
 }
 

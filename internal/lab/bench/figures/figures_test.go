@@ -159,7 +159,7 @@ func TestSleepersCountFromTheirSignal(t *testing.T) {
 	})
 	for name, figure := range map[string][2]float64{
 		"steps a second": {r.StepsPerS, 10_000}, "in flight": {float64(r.InFlightMax), 40_000}, "paid": {float64(r.Bookings["paid"]), 10_000},
-		"wake lag": {r.WakeLag.P99, 7}, "charge": {r.Step["charge"].P99, 3}, "stolen": {r.StolenShare, 0.05}, "stored": {r.StoredBytesPerBooking, 300},
+		"wake lag": {r.WakeLag.P99, 7}, "charge": {r.Step["charge"].P99, 3}, "stolen": {r.StolenShare, 0.05}, "stored": {*r.StoredBytesPerBooking, 300},
 		"steps a second at first": {r.Phases[0].StepsPerS, 10_000},
 	} {
 		if got, want := figure[0], figure[1]; math.Abs(got/want-1) > 0.05 {

@@ -55,7 +55,7 @@ func (r *Result) PrintHeadlines(w io.Writer) {
 	optional("node_folder_mb_max", f.NodeFolderMax)
 	optional("disk_bytes_per_step", f.DiskBytesPerStep)
 	optional("disk_bytes_per_payload_byte", f.DiskBytesPerPayloadByte)
-	line("stored_bytes_per_booking", f.StoredBytesPerBooking)
+	optional("stored_bytes_per_booking", f.StoredBytesPerBooking)
 	line("stolen_share", f.StolenShare)
 	line("longest_gap_ms", f.LongestGap)
 	line("generator_lag_p99_ms", f.GeneratorLag.P99)

@@ -66,7 +66,8 @@ type Figures struct {
 	// DiskBytesPerPayloadByte is for each replica. Payloads are the random bytes of jobs and events.
 	DiskBytesPerPayloadByte *float64 `json:"disk_bytes_per_payload_byte"`
 	// StoredBytesPerBooking is the growth of one copy of the state on disk, without the log, for each booking that ended.
-	StoredBytesPerBooking float64 `json:"stored_bytes_per_booking"`
+	// It is null if nothing was flushed meanwhile.
+	StoredBytesPerBooking *float64 `json:"stored_bytes_per_booking"`
 	// StolenShare is the part of the benchmark's machine that its host took.
 	StolenShare float64 `json:"stolen_share"`
 }

@@ -73,7 +73,9 @@ func (w *window) figures() *Figures {
 	}
 	f.GeneratorLate = f.GeneratorLag.P99 > max(lateMs, lateShare*f.TimeToReserve.P99)
 	f.StolenShare = ratio(w.stolen.Seconds(), w.length.Seconds())
-	f.StoredBytesPerBooking = math.Round(ratio(float64(w.stored), float64(w.finished)))
+	if w.stored != 0 {
+		f.StoredBytesPerBooking = new(math.Round(ratio(float64(w.stored), float64(w.finished))))
+	}
 	thousands := float64(w.steps) / 1000
 	f.CPU.Workers, f.CPU.Harness = ratio(w.workerCPU.Seconds(), thousands), ratio(w.harnessCPU.Seconds(), thousands)
 	if w.nodeRSS > 0 {
