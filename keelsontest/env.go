@@ -51,7 +51,7 @@ type Options struct {
 // timer gets ahead of a signal that the test has yet to send. Jobs' leases and limits' rates always count real time.
 //
 // Execute and Await fail, where a real cluster would let them wait for a fix, if any run panics,
-// stops matching its history, or has failed at one step a thousand times. They also fail, and say
+// fills or stops matching its history, or has failed at one step a thousand times. They also fail, and say
 // what the run waits for, once nothing has moved for ten seconds and no timer is set.
 type Env struct {
 	// Client is connected to the node.

@@ -123,7 +123,8 @@ func (r reading) whyNotEnded(runID string) string {
 }
 
 func isBlocked(run keelson.RunInfo) bool {
-	return errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch)
+	isFull := errors.Is(run.Err, keelson.ErrTooLarge) && run.EndedAt.IsZero()
+	return isFull || errors.Is(run.Err, keelson.ErrPanic) || errors.Is(run.Err, keelson.ErrMismatch)
 }
 
 // stuck tells of a run that only other code could move on.
