@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -41,5 +42,34 @@ get {"key": "undone"} -> "11"
 `, user, user)
 		worker.awaitEvent("called refund")
 		wantRefunds(1)
+	})
+}
+
+func TestADetachedChildBlocksItsParentUntilTheRaise(t *testing.T) {
+	t.Parallel()
+	eachSDK(t, func(t *testing.T, sdk string) {
+		c, _ := startReleasedCluster(t, process.LastRelease, 1)
+		user := userOf(t, startSubject(t, sdk), c)
+		defer user.begin("work").stop()
+		block := func(run string) {
+			user.begin(`start {"run": %q, "steps": [
+				{"op": "compensate", "steps": [{"op": "add", "name": "undo", "key": "undone", "by": 1}]},
+				{"op": "spawn", "name": "audit", "run": "%[1]s/audit", "detached": true, "steps": [{"op": "wait"}]}, {"op": "wait"}]}`, run).value()
+			awaitBlocked(user, run, "mismatch")
+		}
+		block("old node")
+		check(t, c.Nodes[0].Terminate())
+		startThisBuild(t, c.Nodes[0])
+		block("new node")
+		raise(t, c)
+		for _, run := range []string{"old node", "new node"} {
+			playText(t, strings.ReplaceAll(`
+describe {"run": "RUN"} ~> {"open": ["1 wait nudge"]}
+terminate {"run": "RUN"}
+signal {"run": "RUN/audit", "value": "still here", "early": true}
+result {"run": "RUN/audit"} -> "still here"
+`, "RUN", run), user, user)
+		}
+		user.begin(`add {"key": "undone", "by": 10}`).want("10")
 	})
 }
