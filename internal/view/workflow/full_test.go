@@ -9,7 +9,7 @@ import (
 )
 
 // fitting is how many values of the largest size a history has room for, if their waits began before it was full.
-const fitting = (api.MaxHistoryBytes+api.ReserveHistoryBytes/2)/api.MaxValueBytes - 1
+const fitting = api.MaxHistoryBytes / api.MaxValueBytes
 
 var largest = strings.Repeat("x", api.MaxValueBytes)
 
@@ -39,7 +39,7 @@ func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 			kid := func(i int) string { return in(site, fmt.Sprint("kid", i)) }
 			waits := children
 			if order == "the children end first" {
-				waits = fitting - 1 // No wait begins once the history is full.
+				waits = fitting // No wait begins once the history is full.
 			}
 			waitForAll := func() {
 				for i := range waits {
@@ -64,7 +64,9 @@ func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 			c.ok(h.handBack())
 
 			h = w.take()
-			wantRefusedWaits(t, h.History, waits)
+			for i := range waits {
+				want(t, "bytes in the result", len(c.ok(h.await(fmt.Sprintf("0.%d/1", i))).GetStep().Event.Result), len(largest))
+			}
 			h.step("0", join())
 			h.step("1", compensating(call("undo", "")))
 		})
@@ -204,4 +206,18 @@ func TestAFullParentAndItsFullChildCompensateInTurn(t *testing.T) {
 		c.settle()
 		want(c.t, "the compensation", show(w.take().step("9", refund()).Event), "9:refund")
 	})
+}
+
+func TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem(t *testing.T) {
+	c, _, h := story(t)
+	for i := 1; i < api.MaxBranches; i++ {
+		h.step(fmt.Sprintf("0.%d/0", i), signalOr(fmt.Sprint("s", i), minute))
+	}
+	for i, size := 1, len(largest); size > 0; i++ {
+		c.signal(h.id(), fmt.Sprint("s", i), largest[:size])
+		if size <= 256 || h.await(fmt.Sprintf("0.%d/0", i)).GetStep().Event.Failure != nil {
+			size /= 2
+		}
+	}
+	h.step("0.0/0", call("charge", largest[:1000]))
 }

@@ -12,6 +12,7 @@ import (
 // A call's size is known only once it has been made, and then it must be recorded. A worker begins none once the history is full,
 // but each branch may have one under way, and together those can be far larger than a history, which has to fit in one message.
 // So the results and failures that do not fit are kept apart, and a worker asks for them one by one before a replay.
+// The same goes for the ends of children that branches wait for.
 const (
 	// maxOverflowBytes is for each holder, since one that follows a lost worker must make a call in every branch again.
 	maxOverflowBytes = api.MaxBranches * api.MaxValueBytes
@@ -35,20 +36,20 @@ func (r *run) overflows(step *api.Step) bool {
 	return size > room-overflowMargin && size-apart <= room && r.Overflow.GetChunkBytes()+uint64(apart) <= r.EarlierOverflowBytes+maxOverflowBytes
 }
 
-// recordApart records such a step, and gives its whole event.
-func (r *run) recordApart(step *api.Step) *api.Event {
+// recordApart records the event of such a step, and gives it back whole.
+func (r *run) recordApart(event *api.Event) *api.Event {
 	r.Overflow = cmp.Or(r.Overflow, new(pb.Tape))
-	event := newEvent(r.tx, step)
-	if step.Failure != nil {
-		r.extendTape(r.Overflow, api.Encode(step.Failure))
-		event.Failure = failure(step.Failure.Kind, "(kept apart)")
+	result, why := event.Result, event.Failure
+	if why != nil {
+		r.extendTape(r.Overflow, api.Encode(why))
+		event.Failure = failure(why.Kind, "(kept apart)")
 	} else {
-		r.extendTape(r.Overflow, step.Result)
+		r.extendTape(r.Overflow, result)
 		event.Result = nil
 	}
 	event.ResultApart = r.Overflow.End
 	r.record(event)
-	event.Result, event.Failure, event.ResultApart = step.Result, step.Failure, 0
+	event.Result, event.Failure, event.ResultApart = result, why, 0
 	return event
 }
 

@@ -150,13 +150,25 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 	}
 	step := &api.Step{Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating}
 	needed := eventBytes(step) + size
+	if step.Place.Branch != "" && !step.Compensating {
+		needed += overflowMargin // Other branches may be in the middle of calls.
+	}
 	step.Kind = api.StepKind_STEP_KIND_CALL // Like a call, it has begun while there was room. The next step blocks the run.
 	step.Result = outcome.Result            // Its size decides which reserves it may use.
 	return needed <= r.room(step)
 }
 
-// recordWinner records an open step's outcome, or, if that does not fit, a failure which says so. A signal goes through recordSignal.
+// recordWinner records an open step's outcome. One that does not fit is kept apart as a call's is, or else becomes a failure which
+// says so. A signal goes through recordSignal.
 func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
+	if r.overflows(&api.Step{
+		Place: o.Step.Place, Name: o.Step.Name, Kind: api.StepKind_STEP_KIND_CALL, Compensating: o.Compensating,
+		Result: outcome.Result, Failure: outcome.Failure,
+	}) {
+		event := r.eventOf(o, outcome)
+		event.FromChild = event.Failure == nil
+		return r.recordApart(event)
+	}
 	event := r.winningEvent(o, outcome)
 	event.FromChild = event.Failure == nil
 	r.record(event)
@@ -171,6 +183,10 @@ func (r *run) winningEvent(o *pb.Open, outcome *pb.Arrival) *api.Event {
 				"or continue as new", len(outcome.Result)+outcome.Failure.SizeVT(), api.MaxHistoryBytes),
 		}}
 	}
+	return r.eventOf(o, outcome)
+}
+
+func (r *run) eventOf(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	event := state.Borrow[api.Event](r.tx)
 	*event = api.Event{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating,
