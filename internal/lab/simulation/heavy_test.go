@@ -134,7 +134,9 @@ func (t *task) cancelTree(width, depth int) {
 		t.sleep(100 * time.Millisecond)
 	}
 	t.sleep(time.Second)
-	root.canceled = true
+	for _, reached := range root.tree() {
+		reached.canceled = true
+	}
 	// Every run keeps the reason, so with this one the wide tree is too much for one command.
 	cancel := &api.Control{RunId: root.id, Action: api.Control_ACTION_CANCEL, Reason: strings.Repeat("r", api.MaxTextBytes)}
 	t.do(command(&api.Effect{Kind: &api.Effect_Control{Control: cancel}}))

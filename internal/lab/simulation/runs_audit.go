@@ -134,7 +134,7 @@ func (c *cluster) auditEnd(r *run, info *api.RunInfo, recorded int) {
 	case api.RunStatus_RUN_STATUS_COMPLETED:
 		right = string(info.Result) == r.id && recorded == len(r.everyStep())-1
 	case api.RunStatus_RUN_STATUS_CANCELED:
-		right = (r.canceled || info.ParentRunId != "") && !r.detached && r.undo.event != nil
+		right = r.canceled && !r.detached && r.undo.event != nil
 	case api.RunStatus_RUN_STATUS_TERMINATED:
 		right = r.terminated && !r.detached
 	}

@@ -41,6 +41,9 @@ var bugs = []bug{
 	{"no-fencing", []edit{
 		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
+	{"compensation-overtakes-child", []edit{
+		{"internal/view/workflow/scope.go", "if !step.Compensating || r.StoppedWaiting ||", "if true ||"},
+	}},
 	{"unread-signals-vanish", []edit{
 		{"internal/view/workflow/mailbox.go", "unreadToDeadLetter(tx, closed, name, signal)", "_ = name"},
 	}},
@@ -252,6 +255,7 @@ type pointedTest struct{ pkg, name string }
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
 	"child-is-founded-twice":          {simulator, "TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone"},
+	"compensation-overtakes-child":    {simulator, "TestNoCompensationOvertakesAChildThoughALeaderDies"},
 	"roll-of-the-old-table":           {simulator, "TestAnOldDiskFromBeforeAMoveBreaksNoPromise"},
 	"void-member-is-not-judged":       {simulator, "TestANodeThatJoinedInAMoveWhichAVouchGaveUpBreaksNoPromise"},
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
