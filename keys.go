@@ -17,8 +17,8 @@ import (
 // stored as it is, and anything else as JSON.
 type Keys[T any] struct {
 	prefix string
-	ttl    *time.Duration // is nil for keys that do not expire
-	plain  bool           // is set for Counters
+	ttl    time.Duration
+	plain  bool // is set for Counters
 	// dropping has the fields that writes may remove.
 	dropping fieldSet
 }
@@ -27,21 +27,10 @@ type Keys[T any] struct {
 // A key's route is its full name, or the part of that in braces.
 func NewKeys[T any](prefix string) Keys[T] { return Keys[T]{prefix: prefix} }
 
-// WithTTL returns a handle whose puts and swaps make the key expire after ttl. They fail with ErrInvalid unless ttl is above 0.
+// WithTTL returns a handle whose puts and swaps make the key expire after ttl. With 0, they do not expire.
 func (k Keys[T]) WithTTL(ttl time.Duration) Keys[T] {
-	k.ttl = &ttl
+	k.ttl = ttl
 	return k
-}
-
-// ttlMs refuses 0, which the cluster takes for never. A caller who has worked out that no time is left means the opposite.
-func (k Keys[T]) ttlMs() (int64, error) {
-	switch {
-	case k.ttl == nil:
-		return 0, nil
-	case *k.ttl == 0:
-		return 0, invalidf("the TTL is 0: delete a key whose time is up, and use a handle without WithTTL for one that does not expire")
-	}
-	return api.Millis(*k.ttl), nil
 }
 
 // Entry is a key with its value.
@@ -186,10 +175,8 @@ func (k Keys[T]) swapValue(key string, old, value T) write {
 }
 
 func (k Keys[T]) put(put *api.Put, key string, value T) (w write) {
-	ttlMs, err := k.ttlMs()
-	put.Key, put.TtlMs = k.prefix+key, ttlMs
+	put.Key, put.TtlMs = k.prefix+key, api.Millis(k.ttl)
 	put.Value, w.err = encode(value)
-	w.err = cmp.Or(w.err, err)
 	w.effect, w.plain = &api.Effect{Kind: &api.Effect_Put{Put: put}}, k.plain
 	return w
 }

@@ -109,9 +109,6 @@ func TestBadInputIsRefusedAndSaysWhy(t *testing.T) {
 	f.fails(texts.Put(f.ctx, f.client, "", "x"), keelson.ErrInvalid, keelson.ErrNotApplied)
 	f.fails(texts.Put(f.ctx, f.client, "a\x00b", "x"), keelson.ErrInvalid)
 	f.fails(texts.Put(f.ctx, f.client, "a", strings.Repeat("x", 1<<20+1)), keelson.ErrTooLarge)
-	f.fails(texts.WithTTL(0).Put(f.ctx, f.client, "a", "x"), keelson.ErrInvalid)
-	f.fails(errorOf(keelson.NewCounters("n/").WithTTL(0).Add(f.ctx, f.client, "a", 1)), keelson.ErrInvalid)
-	f.fails(f.client.Transact(f.ctx, func(tx *keelson.Tx) error { return texts.WithTTL(0).PutTx(tx, "a", "x") }), keelson.ErrInvalid)
 	f.fails(texts.WithTTL(-time.Nanosecond).Put(f.ctx, f.client, "a", "x"), keelson.ErrInvalid)
 	f.fails(keelson.NewKeys[func()]("").Put(f.ctx, f.client, "a", func() {}), keelson.ErrInvalid)
 	f.fails(errorOf(keelson.NewStreams[[]byte]("").Append(f.ctx, f.client, "s", [][]byte{make([]byte, 1<<20), make([]byte, 1<<20),
