@@ -5,7 +5,7 @@ export CGO_ENABLED ?= 0
 
 # With -trimpath, all checkouts share one build cache.
 export GOFLAGS += -trimpath
-# Tests make the costly checks of internal/invariant too.
+# Tests make the costly checks of internal/base/invariant too.
 test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=invariants
 
 # Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
@@ -29,12 +29,12 @@ test: test-programs ## Run every test, after installing the programs that they d
 # These are the slowest tests of the packages that test-short runs.
 SLOW_TESTS = CommandsPrintWhatThePagesSay|RandomRuns|ARoundOfCostlyClients|ManyWideClaims|TestChaos|AtEvery(Step|Write)|InAJointTable|ThatCHasCalled
 test-short: ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
-	$(SUITE) -skip '$(SLOW_TESTS)' . ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/partition ./internal/replica ./internal/view/... ./internal/store ./internal/raftlog
+	$(SUITE) -skip '$(SLOW_TESTS)' . ./internal/client/sdktest ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/core/partition ./internal/core/replica ./internal/core/view/... ./internal/storage/store ./internal/storage/raftlog
 	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
 
 race: ## Run the tests of the Go SDK and what is under it with the race detector
 	tools/need $(C_COMPILER)
-	CGO_ENABLED=1 go test -race -timeout 30m . ./internal/driver ./internal/worker ./internal/transport
+	CGO_ENABLED=1 go test -race -timeout 30m . ./internal/client/... ./internal/wire/transport
 
 open-bugs: test-programs ## Run the tests of the known issues, which are expected to fail
 	go run ./internal/lab/cmd/openbugs
@@ -70,7 +70,7 @@ verify-clock: ## The same with one node's time of day wrong, in a build whose ti
 SIM_SEED ?= 1
 SIM_SEEDS ?= 1000
 # SIM_TIGHT=1 reaches the code for full entries and queues, which has found one bug. It is off because a seed then takes about 20 s
-# of CPU in place of 7. Turn it on after a change to a limit or a queue; CI runs both. See journal/simulator.md.
+# of CPU in place of 7. Turn it on after a change to a limit or a queue; CI runs both. See journal/design/simulator.md.
 SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/cmd/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
 sim: sim-seeds sim-heavy ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
 
@@ -96,7 +96,7 @@ typescript: ## Install what sdk/typescript needs, and compile it
 	tools/typescript
 
 save-format: ## Save logs and snapshots of the newest format for the tests: once for each format
-	go test ./internal/format -count=1 -run='^TestTheScript' -save
+	go test ./internal/base/format -count=1 -run='^TestTheScript' -save
 
 lint: ## Run the linters
 	go tool -modfile=tools/lint/go.mod golangci-lint run

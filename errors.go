@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // Each failed request matches one of these with [errors.Is]. docs/errors.md says what to do about each.

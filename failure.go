@@ -16,7 +16,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // A step or a run that did not fail by its own code matches one of these with [errors.Is].

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // maxSyncGap bounds the time between a member's syncs, and so how much is handled twice after a crash.
@@ -33,7 +33,7 @@ type GroupOptions struct {
 	// Otherwise Consume fails with ErrTruncated.
 	//
 	// It keeps a group going that has fallen behind, so there is no gain to measure. It is off because the records in between
-	// are lost without a word. Turn it on only where they may be. See journal/bug-T5-new-group-skips-lost-records.md.
+	// are lost without a word. Turn it on only where they may be. See journal/bugs/T5-new-group-skips-lost-records.md.
 	SkipTruncated bool
 }
 

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // Two kinds of user code run more than once, and this file keeps them from using the Client.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // leaseKeeper extends a job's lease whenever a third of it has passed. Until then it costs no goroutine.

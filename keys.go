@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // Keys is a handle on the keys that share a prefix, and hold a T each. A []byte or a string is

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // StepKind is what sort of step something is.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // RunStatus is where a run stands.

@@ -21,7 +21,7 @@ type GetOptions struct {
 	// that this Client has written or seen.
 	//
 	// It takes the read off the leader, a gain that was not measured. It is off because the read is then not linearizable.
-	// Turn it on where a slightly old answer will do. See journal/gateway.md.
+	// Turn it on where a slightly old answer will do. See journal/design/gateway.md.
 	Stale bool
 }
 

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // Forever is the time-out of a wait that has no timer.
@@ -29,7 +29,7 @@ type SignalOptions struct {
 	// BeforeStart keeps the signal for a run that has not started. Without it, that is ErrNotFound.
 	//
 	// The sender then need not wait for the start, so there is no gain to measure. It is off because a mistyped id would get
-	// no error. Turn it on where the signal can overtake the start. See journal/signals-and-ids.md.
+	// no error. Turn it on where the signal can overtake the start. See journal/design/signals-and-ids.md.
 	BeforeStart bool
 	// UID is as in [RunOptions].
 	UID string

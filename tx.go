@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // eagerReruns is how often a Tx may lose a conflict before it starts to back off.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // WorkerOptions tune a Worker. The zero value suits most.
@@ -31,7 +31,7 @@ type WorkerOptions struct {
 	// goroutines, and the step's run waits for it.
 	//
 	// It is off because the metrics are yours to keep. Its cost was not measured. Set it to see your steps' times and
-	// failures. No entry in the journal is about it, but journal/benchmark.md has a use of it.
+	// failures. No entry in the journal is about it, but journal/design/benchmark.md has a use of it.
 	Observe func(StepEvent)
 	// Logger hears of blocked runs, lost leases and steps that keep failing, and is behind
 	// [Run.Logger]. The default is [slog.Default].

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/client/worker"
 )
 
 // Workflow is a handle on a durable function from In to Out, shared by those who start it and the

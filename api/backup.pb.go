@@ -498,7 +498,7 @@ func (x *Restoration) GetRepeated() bool {
 	return false
 }
 
-// CutOrder goes from the node that makes a cut to a partition's leader. See journal/backups.md.
+// CutOrder goes from the node that makes a cut to a partition's leader. See journal/design/backups.md.
 type CutOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Make no entry for this long. The answer has the term and index of the last that was made.

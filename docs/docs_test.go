@@ -123,10 +123,10 @@ func TestNamedSourcesExist(t *testing.T) {
 }
 
 func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
-	index := read(t, "journal/README.md")
 	for _, page := range files(t, "*.md") {
-		if dir, name := path.Split(page); dir == "journal/" && name != "README.md" && !strings.Contains(index, "("+name+") |") {
-			t.Errorf("journal/README.md has no row for %s", name)
+		dir, name := path.Split(page)
+		if strings.HasPrefix(dir, "journal/") && name != "README.md" && !strings.Contains(read(t, dir+"README.md"), "("+name+") |") {
+			t.Errorf("%sREADME.md has no row for %s", dir, name)
 		}
 	}
 }

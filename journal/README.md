@@ -8,383 +8,14 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 
 **Where to start.** Read [the concepts](../docs/concepts.md) and ARCHITECTURE.md for the words, and then these five:
 
-1. [Steps across partitions](steps-across-partitions.md): the central promise in its hardest case, and a faster design that lost.
-2. [Old and empty disks](old-disks.md): where we go beyond Raft, with a proof, and the bug that writing it found.
-3. [Busy keys](busy-keys.md): why the first version collapsed, and four designs side by side.
-4. [The commit cycle](commit-cycle.md): where a request's milliseconds go.
-5. [Bugs](bugs.md): what broke, how it was found, and the test that it left.
+1. [Steps across partitions](design/steps-across-partitions.md): the central promise in its hardest case, and a faster design that lost.
+2. [Old and empty disks](design/old-disks.md): where we go beyond Raft, with a proof, and the bug that writing it found.
+3. [Busy keys](design/busy-keys.md): why the first version collapsed, and four designs side by side.
+4. [The commit cycle](design/commit-cycle.md): where a request's milliseconds go.
+5. [Bugs](bugs/bugs.md): what broke, how it was found, and the test that it left.
 
-## The log and its replicas
-
-| entry | what was decided |
+| folder | what it has |
 |---|---|
-| [The Raft loop](consensus.md) | etcd's Raft library, driven by one loop with no goroutine or clock of its own, so that a simulator can run it. |
-| [The log's files](log-files.md) | Our own log, in files that are written beforehand, with a manifest. That halves the time of a synced append. |
-| [Snapshots](snapshots.md) | A follower pulls a checkpoint's files beside Raft, and installs them by the code of a restart. |
-| [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. Retention counts on a third, made from both. |
-| [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
-| [Scrubbing](scrubbing.md) | Each replica reads its files daily. One that finds damage serves on until its leader is known to be whole. |
-| [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
-| [An entry that kills](quarantine.md) | A replica that has died twice on one entry stays closed. The layout then tells all replicas to refuse the one command, if none has ever applied it. |
-| [Idle groups](idle-groups.md) | An idle group takes one tick a second. Stopping it altogether saved no more. |
-| [Formats](formats.md) | One version number for entries, files and messages, which an operator raises. |
-
-## The cluster
-
-| entry | what was decided |
-|---|---|
-| [The clients' memory](client-memory.md) | Memory is reserved before it is read, and the heaviest clients are the ones that wait. |
-| [Finding the leader](gateway.md) | Only a leader accepts a connection for its partition, so there are no redirects. The directory is one more partition. |
-| [Joining and leaving](joining.md) | An empty node is known by its address, and only the directory can have a replica deleted. |
-| [How a layout spreads](layouts.md) | By gossip. That costs more in total than having all watch the directory, but no node's cost grows with the cluster. |
-| [Placement](placement.md) | One function of the layout and the statuses. It moves something only for a gain of 15% that has lasted a minute. |
-| [Moves](moves.md) | A group brings itself to where the layout says, by joint consensus. |
-| [Splits](splits.md) | Each replica forks its state in place at one entry, so nothing is copied. |
-| [Gray failures](gray-failures.md) | Calls take a tunnel through a third node where a link is cut, and a leader hands over when its replicas' own measurements show that another would do much better. |
-| [Zones](zones.md) | Leaders are spread over zones unless some are preferred. A leader serves near workers first, keeps nothing back for them, and passes over one that has been late. |
-| [Many partitions](many-partitions.md) | Unused links send no pings, and workers share out the partitions without a list of who serves which. |
-| [Idle workers](idle-workers.md) | A lease without runs is renewed twice a minute, so that its group can rest. |
-| [10,000 nodes](ten-thousand-nodes.md) | Nothing: it lists, on paper, what would break first. |
-
-## Keys, streams and queues
-
-| entry | what was decided |
-|---|---|
-| [The views' storage](view-storage.md) | Rows stay in memory and reach Pebble in batches, for a tenth of the CPU of writing each one through. |
-| [Applying a request once](duplicate-detection.md) | A reply is stored with its effects, in a session that needs no opening or closing. |
-| [Busy keys](busy-keys.md) | Readers of a contended key take turns at the leader. Plain retry collapsed. |
-| [Prefetching](prefetching.md) | A claim brings the keys that workers have learned its runs will read, each with a turn. Runs that meet on keys go to one worker at a time. |
-| [Ready work](ready-work.md) | Jobs and runs wait in one kind of index, with priorities and fair turns among tenants. |
-| [One queue over many partitions](pops-across-partitions.md) | A consumer waits for a count in each partition, and pops only where there are jobs. |
-| [Abandoned pops](abandoned-pops.md) | A pop whose caller has gone is sent once more as abandoned, and the log gives back what it took. |
-| [Limits across partitions](limits.md) | One slot counts for each limit, and gives a permit to each job or run. |
-
-## Workflows
-
-| entry | what was decided |
-|---|---|
-| [How a run is stored](workflow-journaling.md) | In one row, history included, until that passes 2 KiB. |
-| [Steps across partitions](steps-across-partitions.md) | They go through both logs. Going straight to the data was faster, and kept the promises only without faults. |
-| [Fencing](fencing.md) | One lease for each worker and partition, and one epoch for each claim. |
-| [Timers](timers.md) | The log's stamps decide whether a signal or a timer wins, with no worker involved. |
-| [The worker](worker.md) | A run leaves memory by ending its goroutine, and no new step starts until its whole history has matched. |
-| [Runs that kill their workers](crashing-runs.md) | A lost lease blames nobody, and only a death in a short probation counts. Code that ignores its time-out is replaced by its watcher. |
-| [Signals at a run's end, and ids that are used again](signals-and-ids.md) | What cannot be delivered is a dead letter of one queue. A signal starts at most one run, and a uid tells the runs of one id apart. |
-| [Cycles of children](cycles-of-children.md) | When a run adopts one that exists, a search goes up through the followers, and fails one wait of any circle. |
-| [Deploys](deploys.md) | A worker declares its code's version, and the log keeps a run on the path of a holder that it has lost. A run that code cannot continue is offered once to each other worker. |
-| [Short waits](short-waits.md) | A run stays in memory through a wait of up to 250 ms. Staying longer saved nothing. |
-| [Traces](traces.md) | A run stores its trace, and a replay makes no span again. |
-
-## Clients
-
-| entry | what was decided |
-|---|---|
-| [The wire](wire-protocol.md) | Our own batched frames on an upgraded HTTP connection, since gRPC-style calls and streams cost several times as much. |
-| [Direct links](direct-links.md) | A client's link to a leader is an ordinary connection to its node, and only a shortcut. What that did to failover, and why calls no longer overtake each other. |
-| [Calls and errors](client-api.md) | Why each request has a twin for transactions, failures have codes, and a codec lies below all types. "Not applied" only when it is sure. Also, what a first application taught us. |
-| [The TypeScript SDK](typescript.md) | It speaks the same protocol as Go's, and refuses `Promise.all` over steps. |
-
-## Running it
-
-| entry | what was decided |
-|---|---|
-| [TLS and trust](trust.md) | A certificate's subject gives its role, and the files are read at each handshake. Also, what an attack found. |
-| [Tokens](tokens.md) | They live in the layout, rights are a ladder, and the leader judges each call. |
-| [Backups](backups.md) | All leaders pause for one round trip, which makes a backup one instant of the whole cluster. |
-| [Two histories](two-histories.md) | A node believes only a layout that descends from its own, and a lone voter waits for every node that it has been told of. |
-| [A majority that is gone](lost-majority.md) | Recovery is one edit of the layout, made while the survivors run, and it says first what may be lost. |
-| [Metrics, readiness and logs](monitoring.md) | Each part keeps plain numbers that a scrape reads. A node is ready once it has caught up. |
-| [The console](console.md) | Static files on the public API. A search walks all runs, so that starting one pays for no index. |
-| [Following our own instructions](deploying.md) | What changed when somebody set up four machines from the operations page alone. |
-
-## Speed
-
-In about the order of the work.
-
-| entry | what was decided |
-|---|---|
-| [The benchmark](benchmark.md) | Everything is drawn from a seed, so that an audit can check every answer. Also, what that cannot see. |
-| [The lab's network](lab-network.md) | The node that accepts a connection delays both directions, and learns from the socket who is at the other end. |
-| [The baseline](baseline.md) | The first version that ran a booking, which could not carry the peak. |
-| [Batching](batching.md) | A busy leader's entries are up to 3 ms apart: 14 to 27% less CPU, for 1.7 ms at the median. |
-| [A budget for each entry](entry-budget.md) | The state counts rows and bytes. What an entry has no budget for goes into a later one, so no request can exhaust a replica. |
-| [The cost of applying](apply-cost.md) | Start the garbage collector early, and reuse memory. Both aims were missed. |
-| [Earlier figures](earlier-figures.md) | Every run from before the work on the peak. |
-| [The commit cycle](commit-cycle.md) | Entries overlap, followers apply several at a time, and fewer threads are woken. |
-| [A commit by any majority](any-majority.md) | A leader answers ahead of its own disk. Forks, changes of members and flushes still wait for it. |
-| [A shorter interval](entry-interval.md) | Entries are about 1.5 ms apart at the peak, and further when they queue. It saves 3 ms for a tenth more CPU. |
-| [Rows in memory](rows-in-memory.md) | Hash tables in place of sorted ones, and sleeping runs stay in a cache. |
-| [Fewer rows](fewer-rows.md) | The numerous rows are the cheap ones, so they stay. The row cache keeps runs that sleep for long, and small tables drop their order. |
-| [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
-| [Untuned workers](untuned-workers.md) | Steps come from a pool, and a booking allocates a third less. That saves 7% of the CPU; running runs as coroutines saved nothing. |
-| [A faster TypeScript worker](typescript-speed.md) | Messages get compiled functions, a booking makes fewer promises, and maps stay young: 1.5 times the rate, with Go's round trips. |
-| [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
-| [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
-| [Flows of deadlines, and retry budgets](flows.md) | One backlog delays no other's deadlines, and a dead service gets few retries. |
-| [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |
-| [Heavy reads](heavy-reads.md) | A list gets 250 µs of the loop at a time. Why the p99 drifts over an hour is still open. |
-| [Long runs](long-runs.md) | A leader says where a slow entry's time went. Compactions are spread out, and a busy heap is not given back. Reading ahead and short time slices lost. |
-| [Reserving sooner](reserving-sooner.md) | A step's read and swap skip the gathering, and replaced rows' memory is reused: a millisecond at the median, and 2 to 3% of CPU. |
-
-## Checking
-
-| entry | what it tells |
-|---|---|
-| [Bugs](bugs.md) | Each bug: how it was found, its cause, its fix and its test. |
-| [Leads](leads.md) | What was suspected from reading, and the verdict on each. |
-| [The simulator](simulator.md) | The real node code in virtual time, where one seed decides everything; and the planted bugs that it must catch. |
-| [A review of every changed test](review-of-changed-tests.md) | Most changes follow from a fix. The excuses after a vouch were too wide, and are now bounded. |
-| [Tests that fail now and then](flaky-tests.md) | `make stress` crowds the suite. Most of what it finds is a wait for many syncs in a row, so those that need no order are made side by side. |
-| [Chaos](chaos.md) | Real processes under random faults, judged by what clients sent and got back. |
-| [The check from outside](verify.md) | A third checker, written from the documents alone. |
-| [Field tests](field-tests.md) | Separate machines with real power cuts, 150 GB through one partition, and floods of bad clients. |
-
-## Bugs
-
-Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. An id is only a name, and a *lead* was first found by reading.
-Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../docs/guarantees.md#known-issues).
-
-| bug | what went wrong |
-|---|---|
-| [A1](bug-A1-fork-while-an-end-is-on-its-way.md) | A fork lost the end of a child that was still on its way to its source. |
-| [A2](bug-A2-new-group-in-a-trimmed-stream.md) | A new group failed as truncated in a stream that was being trimmed. |
-| [A3](bug-A3-fork-loses-a-kept-timeout.md) | A fork's wait timed out a day late after a signal that was set aside. |
-| [A4](bug-A4-pop-after-a-scan-that-gave-up.md) | Just after a split, a pop in a transaction still said that no job was ready. |
-| [A5](bug-A5-watch-cursor-after-a-quiet-time.md) | `keelson kv watch` gave a cursor that had left the window. |
-| [A6](bug-A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
-| [AA1](bug-AA1-a-leader-with-a-long-round-trip.md) | A leader with a round trip of over half a second never served. |
-| [AA2](bug-AA2-a-large-entry-on-narrow-links.md) | One large write on narrow links between nodes deposed leader after leader. |
-| [AA3](bug-AA3-a-slow-learner-gets-no-vote.md) | Under steady writes, a learner with a slow disk or a far link never got its vote. |
-| [BB1](bug-BB1-extensions-behind-writes.md) | A consumer's extensions waited behind its own client's writes. |
-| [BB2](bug-BB2-code-between-steps.md) | TypeScript did not pace a workflow's code between its steps. |
-| [BB3](bug-BB3-a-signal-after-a-rollback.md) | After a rollback, a signal that did not decode blocked a run. |
-| [BB4](bug-BB4-details-without-json.md) | In TypeScript, an error whose details have no JSON lost its code. |
-| [BB5](bug-BB5-forever-overflows.md) | A time-out of `Forever`, and a far time, overflowed. |
-| [BB6](bug-BB6-two-answers-of-keelsontest.md) | Two answers of `keelsontest` differed from a cluster's. |
-| [C1](bug-C1-raised-retention.md) | A raised retention left out what was already there. |
-| [C2](bug-C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
-| [C3, C4, C5, Q11](bug-C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
-| [CC1](bug-CC1-a-revoked-token-revokes-others.md) | A revoked admin token could still revoke other tokens. |
-| [CC2](bug-CC2-a-leader-that-takes-no-connections.md) | A leader that took no new connections kept its lead for ever. |
-| [CC3](bug-CC3-a-revocation-is-not-answered-in-time.md) | With a frozen node, `token revoke` often did not say that it had revoked. |
-| [CC4](bug-CC4-a-disk-that-a-vouch-gave-up.md) | A vouch counted a disk that an earlier vouch had given up. |
-| [E1](bug-E1-a-split-that-is-made-twice.md) | A vouch that gave up a split destroyed partitions that nobody had vouched for. |
-| [E2](bug-E2-a-vouch-that-gives-up-a-move.md) | A vouch for disks from before a move. |
-| [EE1](bug-EE1-handlers-that-are-resumed-together.md) | In TypeScript, handlers that one callback resumed still lost their leases. |
-| [EE2](bug-EE2-an-error-with-a-stack.md) | An error with its own marshaler and a stack blocked its run. |
-| [EE3](bug-EE3-a-member-that-has-left-joins-again.md) | In TypeScript, a member that had left joined again through the thread. |
-| [F1, F2](bug-F1-F2-a-backlog-starves-the-event-loop.md) | In TypeScript, a backlog and a synchronous handler starved every lease. |
-| [F3](bug-F3-an-error-too-large-for-headers.md) | Over gRPC, a failed swap of a large value had no code. |
-| [F4](bug-F4-runs-of-one-millisecond.md) | A page of runs had no bound. |
-| [F5](bug-F5-cursors-and-unicode.md) | A watch's cursor depended on the runtime's Unicode tables. |
-| [F6](bug-F6-values-that-never-came-back.md) | The Go SDK accepted values that came back changed, or never. |
-| [F7, F8](bug-F7-F8-a-large-answer-on-a-narrow-link.md) | On a narrow link, a large answer never arrived, or cost a worker its lease. |
-| [FF1](bug-FF1-a-stale-reader-during-a-vouch.md) | During a vouch, a stale reader skipped a deposed leader's record. |
-| [FK1](bug-FK1-a-fork-sets-aside-its-sources-signal.md) | A terminated fork set aside a signal that its source had acted on. |
-| [G1, N3](bug-G1-N3-a-deploy-charges-twice-in-a-parallel.md) | A deploy made a call in a parallel step twice. |
-| [G2](bug-G2-awaiting-callers-starved-their-worker.md) | Callers who awaited runs kept their client's worker from claiming them. |
-| [G3](bug-G3-no-bytes-differed-at-a-replay.md) | A call's empty result differed at a replay. |
-| [G4](bug-G4-errors-as-panicked-on-a-wrapped-cause.md) | `errors.As` panicked on a recorded error with an `Err error` field. |
-| [G6](bug-G6-a-stale-read-missed-a-seen-end.md) | A stale read lacked the steps of a run that was seen to end. |
-| [G8](bug-G8-a-watch-lost-a-change-to-its-codec.md) | A watch lost a change when the payload codec failed. |
-| [G9](bug-G9-now-depended-on-the-time-zone.md) | `Run.Now` depended on the worker's time zone. |
-| [G10](bug-G10-a-crash-when-c-had-called.md) | A request crashed the process if C was among its callers. |
-| [G11](bug-G11-idempotency-keys-by-route.md) | Idempotency keys were kept by slot. |
-| [G12, N4](bug-G12-N4-an-outbox-undid-anothers-write.md) | A step's outbox undid another's write. |
-| [G13, T7](bug-G13-T7-a-missing-key-decided-a-run.md) | A codec that failed decided a run's path. |
-| [G14, N5](bug-G14-N5-a-call-that-was-made-is-refused.md) | A call that had been made was reported as refused. |
-| [G14b](bug-G14b-results-that-are-kept-apart.md) | The calls of a wide parallel step blocked their run. |
-| [G15](bug-G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
-| [GG1](bug-GG1-a-given-up-member-that-has-heard-a-newer-table.md) | A member that a vouch had given up waited for good, once it had heard of a newer table. |
-| [GG2](bug-GG2-a-vouch-on-a-slow-disk.md) | On a slow disk, the first `cluster vouch --all` broke off. |
-| [H1](bug-H1-the-true-side-waits-for-a-stray.md) | After a power cut, the true nodes waited for one with another history. |
-| [H2](bug-H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
-| [H3, H7, lead 12](bug-H3-H7-lead12-ignored-parts-of-requests.md) | Parts of HTTP and gRPC requests were ignored. |
-| [H4](bug-H4-bare-500.md) | A small request got a bare 500 while memory was short. |
-| [H6](bug-H6-keelsontest-forgets-runs.md) | `keelsontest` never forgot a run. |
-| [H8](bug-H8-vouch-ignores-without.md) | `vouch --without` without `--all` vouched for the local node. |
-| [H9](bug-H9-watch-cursor.md) | `keelson kv watch` printed a cursor beyond a change that it had failed to print. |
-| [H12](bug-H12-dev-after-a-removal.md) | `keelson dev` never started again after `cluster remove`. |
-| [H13](bug-H13-forks-keep-children.md) | A fork lost a child's result. |
-| [HH1](bug-HH1-followers-need-a-turn-that-the-leader-does-not.md) | Followers needed a turn for entries that their leader made without one. |
-| [I1](bug-I1-an-await-before-the-blocking-part.md) | In TypeScript, one await before a handler's blocking part starved every lease. |
-| [I2](bug-I2-a-restore-onto-a-removed-machine.md) | A restore onto a machine that had been removed hung. |
-| [I3](bug-I3-a-marshaler-without-its-unmarshaler.md) | The Go SDK accepted a type that can be written and not read. |
-| [I4](bug-I4-an-answer-that-comes-in-bursts.md) | A large answer that came in bursts never arrived. |
-| [II1](bug-II1-branches-that-begin-in-one-block.md) | TypeScript began all the branches of a parallel step in one block. |
-| [J2, U4](bug-J2-U4-an-epoch-of-another-history.md) | An epoch of an abandoned history was taken for an ancestor. |
-| [J3](bug-J3-zones-with-the-balancer-off.md) | With the balancer off, a zone that returned never got its replicas back. |
-| [J4](bug-J4-cluster-wait-and-groups-of-two.md) | `cluster wait` succeeded for groups of two. |
-| [J5](bug-J5-stale-reads-after-a-vouch.md) | After a vouch that lost entries, running clients' stale reads were never answered. |
-| [J6](bug-J6-a-late-copy-of-a-command.md) | An operator's command that had failed over applied a second time. |
-| [J7](bug-J7-release-ignores-its-time-out.md) | `workflow release` ignored `--timeout`. |
-| [JJ1](bug-JJ1-a-leader-with-a-narrow-card-kept-the-lead.md) | A leader whose own links were narrow kept the lead. |
-| [K1](bug-K1-folder-left-behind.md) | A folder that was left behind voted. |
-| [K2](bug-K2-a-suspended-worker-runs-a-recorded-step.md) | A worker whose machine was suspended ran a recorded step again. |
-| [K4, lead 6, lead 7](bug-K4-lead6-lead7-forks.md) | A fork repeated a compensation that was under way. |
-| [K5](bug-K5-slow-crash-beside-progress.md) | A call that killed its workers was never caught while another branch went on. |
-| [K6](bug-K6-a-group-skips-records-after-a-recovery.md) | After a recovery, a consumer group skipped new records. |
-| [K7](bug-K7-stepped-clocks-end-a-lease.md) | Wall clocks that were set forward during a restart gave a job a second holder. |
-| [K8](bug-K8-room-for-compensations.md) | A long run ended with compensations undone. |
-| [K9, G7](bug-K9-G7-values-that-were-stored-as-something-else.md) | The Go SDK stored something else than was written. |
-| [K10](bug-K10-empty-condition.md) | A condition that named only a key always held. |
-| [K11](bug-K11-undelivered-messages-are-kept.md) | Undelivered messages were deleted to make room. |
-| [K12, G16](bug-K12-G16-a-call-outlives-its-run.md) | A call began, or went on, long after its run was stopped. |
-| [K13](bug-K13-idle-permits.md) | A few jobs that nobody popped used up a limit. |
-| [K14](bug-K14-a-leader-readmits-a-rebooted-member.md) | With one node of five dead, two reboots stopped the partition. |
-| [K15](bug-K15-a-recovery-renumbers-splits.md) | A recovery just after a split lost half of a partition. |
-| [K16](bug-K16-a-deposed-heir-applies-a-step-twice.md) | A recovery from a deposed leader applied a step twice. |
-| [K17](bug-K17-long-away.md) | A node that had missed 1,024 changes of tokens never caught up. |
-| [K18](bug-K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
-| [K19](bug-K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
-| [KK1](bug-KK1-narrow-links-and-a-node-down.md) | With a node down, a large write on narrow links still deposed leader after leader. |
-| [L25](bug-L25-write-buffers-of-many-partitions.md) | Replicas' write buffers had no bound for the node. |
-| [L26](bug-L26-a-removed-nodes-key-is-revoked.md) | The certificate of a removed node kept all its rights. |
-| [L27](bug-L27-an-idle-table-is-compacted.md) | An idle store kept the room of deleted values. |
-| [L32](bug-L32-a-vouched-site-repeats-a-request.md) | After a vouch, a site applied a request that it had refused. |
-| [L33](bug-L33-a-time-out-inside-a-step-is-dropped.md) | In Go, a time-out inside a step could be overrun. |
-| [L34](bug-L34-chores-wait-for-the-directory.md) | All clean-up waits for the directory. |
-| [L35](bug-L35-a-stopping-members-name.md) | A member that took the name of a stopping one never got streams. |
-| [L36](bug-L36-an-outage-of-reads-is-no-damage.md) | An outage of all reads was taken for damage. |
-| [L37](bug-L37-a-table-that-was-given-up.md) | A table that was given up counted as the newest. |
-| [L38](bug-L38-a-chain-of-distinct-errors.md) | A chain of 40 errors with distinct codes took 6 s to record. |
-| [L39](bug-L39-epochs-headers-and-cursors.md) | Two epochs were dropped, and two ambiguous inputs were accepted. |
-| [L40](bug-L40-idle-permits-of-jobs-with-a-run-id.md) | A job with a run id and no route kept idle permits. |
-| [L41](bug-L41-a-recovery-drops-settings-that-the-heir-has.md) | A recovery of the directory dropped settings that its heir had acknowledged. |
-| [L42](bug-L42-a-halted-node-is-asked-last.md) | A halted node answered the command line for a history that was given up. |
-| [L43](bug-L43-a-wait-tries-the-links.md) | `cluster wait` succeeded while two followers had no link. |
-| [L44](bug-L44-digests-of-two-histories.md) | A node that returned after a vouch set off a false report that states differ. |
-| [L49](bug-L49-a-probe-that-proved-too-little.md) | The probe of a disk proved too little. |
-| [L50](bug-L50-the-time-outs-of-the-network.md) | In Go, the time-outs of `http.Client` and `net.Dialer` inside a step could be overrun. |
-| [L51](bug-L51-methods-that-come-from-elsewhere.md) | An arrow function hid a lost field, and an embedded pointer made `Get` panic. |
-| [L53](bug-L53-a-set-in-another-order.md) | A set that was written in another order looked like a dropped field. |
-| [L54](bug-L54-a-fraction-of-a-second.md) | `@every 1500ms` was cut to one second. |
-| [L60](bug-L60-changes-judged-by-a-stale-layout.md) | `cluster remove ADDRESS` and `cluster replicas` trusted one node's layout. |
-| [L61](bug-L61-a-damaged-heir.md) | A recovery chose a damaged heir over a whole one. |
-| [L64](bug-L64-a-group-is-sent-back-to-a-record-that-goes.md) | A group stopped if retention removed the record that it had just been sent back to. |
-| [L65](bug-L65-stream-read-names-no-provenance.md) | `keelson stream read` advised an epoch without its provenance. |
-| [L75, L77](bug-L75-L77-empty-keys-and-flags.md) | An empty key or flag was taken for a real one, or for none. |
-| [L79](bug-L79-a-backup-waits-for-a-frozen-node.md) | A backup took 100 s if a frozen node was named first. |
-| [L82](bug-L82-a-refusal-that-is-only-in-memory.md) | `cluster refuse` reopened replicas whose nodes had not saved the refusal. |
-| [LL1](bug-LL1-a-follower-forgets-its-leader.md) | A follower said for ever that it had no leader, though it followed one. |
-| [M1](bug-M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
-| [M2](bug-M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
-| [N2, N6, G5](bug-N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
-| [N2b, N2c](bug-N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
-| [N2d](bug-N2d-a-renewal-that-is-late-after-the-time-out.md) | In Go, a renewal that was late only after a time-out excused that time-out. |
-| [NN1](bug-NN1-a-map-whose-data-is-in-its-names.md) | After a rollback, older code dropped a map of zeros, such as a set, from a continued run's input. |
-| [NN2](bug-NN2-quick-terms-outrun-the-time.md) | Quick restarts took versions past the time, so the next restore gave out lower ones. |
-| [NN3](bug-NN3-one-entry-for-each-turn.md) | Followers got one large entry for each turn, and so fell ever further behind. |
-| [O1](bug-O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
-| [O2](bug-O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
-| [O3](bug-O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |
-| [O4](bug-O4-a-drain-frees-a-full-disk.md) | A node with a full disk never deleted the replicas that had moved away. |
-| [O5](bug-O5-one-hung-replica-hides-the-rest.md) | One hung replica made a node's other replicas look stopped. |
-| [O7](bug-O7-a-scrub-stops-a-group-of-two.md) | A scrub cost a group of two its majority. |
-| [O8, H5](bug-O8-H5-exit-codes.md) | The command line said "not applied" of writes that had applied, and of runs that went on. |
-| [O9](bug-O9-backup-time-in-the-future.md) | One backup through a fast clock silenced the alert for old backups. |
-| [O10, O11, O12](bug-O10-O11-O12-operations-wait-for-ever.md) | A drain, a replacement or a split waited for ever. |
-| [OO1](bug-OO1-a-pop-says-empty-while-jobs-are-ready.md) | A pop said that no job was ready, while ten were. |
-| [OO2](bug-OO2-an-await-that-is-sent-again.md) | After a node had failed, an await gave the end of a later run. |
-| [OO3](bug-OO3-a-panic-without-a-verdict.md) | In Go, a panic that rested on torn reads went on if their confirmation got no verdict. |
-| [OO4](bug-OO4-a-timer-overtakes-a-delayed-job.md) | In `keelsontest`, a timer fired before a delayed job that was due up to 1% sooner. |
-| [OO5](bug-OO5-a-follower-from-a-time-is-overtaken.md) | A follower that began at a time skipped records without an error. |
-| [P1](bug-P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
-| [P2](bug-P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
-| [P2b](bug-P2b-a-release-stands-for-its-loss.md) | After one recovery, a chain of runs was held at every link. |
-| [P3, N1](bug-P3-N1-a-step-that-fails-in-a-visit-goes-round.md) | A step that failed during a visit went round for ever. |
-| [P4](bug-P4-renewals-behind-a-large-step.md) | On a narrow link, a worker lost its lease to its own step. |
-| [P5, lead 17](bug-P5-lead17-kills-in-a-split.md) | Plain kills in a split left the new half down. |
-| [PP1](bug-PP1-a-half-that-forks-after-a-vouch.md) | After a power cut in a split, `vouch --all` reported success and left the new half stopped. |
-| [PP2](bug-PP2-a-removal-is-saved-late.md) | After a power cut, a directory of one replica waited for a node that had just been removed. |
-| [PP3](bug-PP3-a-release-needs-every-partition.md) | `workflow release` released no run while any partition was down. |
-| [Q1](bug-Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
-| [Q2, Q6](bug-Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
-| [Q3](bug-Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |
-| [Q4](bug-Q4-live-watch-truncated.md) | A watch that had missed nothing failed as truncated. |
-| [Q5](bug-Q5-redrive-all.md) | RedriveAll left dead letters out, and revived others twice. |
-| [Q7](bug-Q7-fair-turns-after-removals.md) | After pops by route, one tenant's job waited behind another's whole backlog. |
-| [Q8](bug-Q8-expired-key-after-an-outage.md) | After an outage, linearizable reads returned keys that had expired during it. |
-| [Q9](bug-Q9-stopping-member-shares-its-stream.md) | A member that was stopping lost its stream while its handler ran. |
-| [Q10](bug-Q10-dead-member-shown-as-owner.md) | On an idle partition, a dead member was shown as a stream's owner for minutes. |
-| [QQ1](bug-QQ1-an-outage-that-one-clock-hides.md) | Open: after a reboot of all, one slow clock of the two that answer lets a key outlive its TTL. |
-| [R1](bug-R1-bad-sector.md) | A replica that met an unreadable sector stayed down for good. |
-| [R2, R3, O6](bug-R2-R3-O6-no-way-out-of-a-standstill.md) | A group without a leader had no named way out. |
-| [R4](bug-R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
-| [R5, S1](bug-R5-S1-silent-nodes-are-fenced.md) | A node that was silent at a vouch or a refusal came back as if nothing had happened. |
-| [R5b](bug-R5b-a-vouch-counts-as-a-loss.md) | After a vouch for an old disk, a call got the idempotency key of a lost one. |
-| [R5c](bug-R5c-two-vouches-make-rival-histories.md) | A second vouch with clocks set back lost what was written after it. |
-| [S2](bug-S2-a-repeated-restore-trusts-the-cache.md) | A repeated restore trusted files whose sync had failed. |
-| [S3](bug-S3-a-stall-passes-for-damage.md) | A stall made the scrub condemn a sound replica. |
-| [S4](bug-S4-second-refusal.md) | A second refusal in one entry dropped another item. |
-| [SS1](bug-SS1-a-vouch-gives-up-before-its-node.md) | A vouch for one node gave up after 15 s, while the node waited 30 s for a replica to open. |
-| [T1, K3](bug-T1-K3-pops-with-dead-leases.md) | `popFrom` in TypeScript, and a pop in a transaction, handed out jobs that others held. |
-| [T2](bug-T2-a-run-spun-on-a-failure-too-large.md) | A TypeScript run whose error could not be stored was replayed for ever. |
-| [T3](bug-T3-a-commit-with-a-codec-gave-a-placeholder.md) | A TypeScript commit with a codec gave a placeholder. |
-| [T4](bug-T4-a-typo-in-a-step-failed-the-run.md) | In TypeScript, a bug in a step failed the run for good. |
-| [T5](bug-T5-new-group-skips-lost-records.md) | A group at position 0 skipped lost records without an error. |
-| [T8](bug-T8-snapshot-floods-a-slow-link.md) | A snapshot flooded a slow link, and never arrived. |
-| [U1, U3](bug-U1-U3-recalled-jobs-stand-in-the-way.md) | After a pause of its consumers, a limited queue ignored priorities, and refused pops in transactions. |
-| [V1](bug-V1-a-step-that-replaces-a-child.md) | A run waited for ever for a child that its own step had replaced. |
-| [V2](bug-V2-one-origin-for-each-start.md) | Two runs had the same uid and the same idempotency keys. |
-| [V3](bug-V3-followers-that-are-gone.md) | Parents that had ended filled the list of a shared child. |
-| [V4](bug-V4-blocked-forks-keep-permits.md) | Forks that an older worker had met passed their limit. |
-| [V5, V6](bug-V5-V6-successors.md) | A run that waited for its id was not treated as a run. |
-| [V7](bug-V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
-| [VV1](bug-VV1-an-errors-own-marshaler.md) | An error whose marshaler wrote its message blocked its run. |
-| [VV2, VV3](bug-VV2-VV3-answers-that-wait-in-line.md) | In TypeScript, an answer's wait in line timed its call out, and a signal let all answers go at once. |
-| [VX1](bug-VX1-a-forged-call-moves-leads.md) | A stranger's forged call made a node with an expired certificate take leads. |
-| [W1](bug-W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
-| [W14](bug-W14-steps-that-won-only-by-luck.md) | A step on a busy key starved if it looked up another key, was refused at its site, or touched two routes. |
-| [W2](bug-W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
-| [W3](bug-W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |
-| [W4](bug-W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |
-| [W5](bug-W5-a-deposed-leaders-records-are-skipped.md) | After a recovery from a deposed leader, a reader skipped records. |
-| [W5b](bug-W5b-no-step-beyond-the-mark.md) | After a leap by a fast clock, a deposed leader's write had the version of a lost one. |
-| [W6](bug-W6-two-kills-after-a-reboot.md) | After a reboot, two kills from outside quarantined a sound replica. |
-| [W8](bug-W8-a-newcomer-halts.md) | A node of the true side stopped its replicas because its saved layout was a little old. |
-| [W9](bug-W9-a-timely-signal-lost.md) | Beside a fast clock, a signal that was just in time lost to its deadline. |
-| [W10](bug-W10-a-late-confirmation-breaks-no-links.md) | A node that confirmed a revocation late kept its links to one that had not heard. |
-| [W11](bug-W11-a-recovery-waits-for-a-hundred-syncs.md) | On a slow disk, a recovery waited for a sync of each table, twice. |
-| [W12](bug-W12-a-voter-is-replaced-while-another-is-silent.md) | A working voter was replaced while another member was silent. |
-| [W13](bug-W13-a-command-gives-up-at-one-nodes-doubt.md) | An operator's command gave up when one node could not tell its outcome, though others could. |
-| [X1](bug-X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
-| [X2, X3, X4, X9](bug-X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
-| [X5](bug-X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |
-| [X6](bug-X6-repeated-cancel.md) | A repeated cancel undid a pause. |
-| [X7](bug-X7-a-revoked-token-recovers.md) | A revoked admin's token could stop the cluster from a node that was cut off. |
-| [X8, T6, X12](bug-X8-T6-X12-stalled-requests.md) | Requests that made no progress kept the memory that others waited for. |
-| [X8](bug-X8-shares-for-tenants.md) | X8, continued: one token or namespace kept large values from all others. |
-| [X10, H11](bug-X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
-| [X11](bug-X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
-| [XX1](bug-XX1-an-error-that-is-trusted.md) | An error that is trusted can still lose a field. |
-| [Y1](bug-Y1-the-version-of-an-input.md) | An input was stamped with the version of a worker that had not made it. |
-| [Y3](bug-Y3-a-second-round-of-calls-on-a-full-history.md) | A deploy amid a wide parallel step blocked its run, and so did large failures. |
-| [Y4](bug-Y4-fields-that-json-drops.md) | TypeScript lost a field to a `toJSON` with a list of names, and the fields of an array. |
-| [YY1](bug-YY1-more-methods-without-their-other-half.md) | The Go SDK accepted more values that can be written and not read. |
-| [YY2, YY4](bug-YY2-YY4-one-line-for-all.md) | In TypeScript, answers and calls waited behind a whole backlog. |
-| [YY3](bug-YY3-blocks-after-an-outside-await.md) | In TypeScript, blocks that follow an outside await add up. |
-| [Z1, Z2](bug-Z1-Z2-members-that-a-vouch-gave-up.md) | A move that a vouch had given up left a group without a way on. |
-| [Z3](bug-Z3-a-backlog-beside-live-work.md) | A backlog that nobody pops slows another key's jobs. |
-| [Z4](bug-Z4-a-late-pop-woke-no-job.md) | A pop late in a large transaction never got a recalled job. |
-| [ZZ1](bug-ZZ1-a-disk-from-before-a-recovery.md) | Going on from a disk from before a recovery gave out versions and epochs again, or lower ones. |
-| [eviction](bug-an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
-| [lead 4](bug-lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
-| [lead 8](bug-lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
-| [lead 9](bug-lead9-abandoned-pop-across-a-split.md) | A pop that was abandoned across a split cost its job an attempt. |
-| [lead 11](bug-lead11-four-wrong-answers-in-typescript.md) | Four wrong answers in the TypeScript SDK. |
-| [lead 13](bug-lead13-flags-in-base-ten.md) | The command line read the flag `010` as 8. |
-| [lead 13](bug-lead13-schedules.md) | Two schedules could share their run ids, and an interval could be negative. |
-| [lead 14](bug-lead14-token-from-a-fast-clock.md) | A token that was made through a node whose clock was ahead lived longer. |
-| [lead 15](bug-lead15-older-code-drops-fields-of-an-input.md) | Older code dropped fields of an input that newer code had made. |
-| [lead 16](bug-lead16-a-dropped-split-is-reported-as-done.md) | `cluster split` reported a split that a recovery had dropped. |
-| [lead 18](bug-lead18-a-replica-is-never-started.md) | A replica that was never started. |
-| [lead 19](bug-lead19-a-late-failure-of-a-restore.md) | A restore that failed late could not be repeated. |
-| [lead 20](bug-lead20-a-removed-nodes-place.md) | An empty node took up the place of a removed one. |
-| [lead 22](bug-lead22-large-group-slow-link.md) | A large group on a slow link never saved its positions. |
-| [lead 23](bug-lead23-scrubs-and-restarts.md) | Restarts hid that no scrub ended. |
-| [lead 25](bug-lead25-queues-of-many-partitions.md) | A flood that was spread over many partitions had no bound for the node. |
-| [lead 26](bug-lead26-scrapes-flows-and-terminals.md) | Stalled scrapes, forged flows, raw control characters, and a removed node's certificate. |
-| [lead 27](bug-lead27-a-quota-is-no-failed-disk.md) | A quota counted as a failed disk. |
-| [lead 29](bug-lead29-a-calls-key-outlives-its-record.md) | A write under a call's key can apply twice. |
-| [lead 30](bug-lead30-a-refused-write-can-come-back.md) | The report of a recovery did not say that a refused write can come back. |
+| [design](design/README.md) | One entry for each design decision. |
+| [bugs](bugs/README.md) | One entry for each bug: what broke, how it was found, and the test that it left. |
+| [runs](runs/README.md) | Past measurements, and the verdicts of past checks. |

@@ -19,9 +19,9 @@ import (
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/client/worker"
 	"keelson.dev/keelson/internal/node"
-	"keelson.dev/keelson/internal/trust"
-	"keelson.dev/keelson/internal/worker"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // Options make a test harsher, or let it look on.
@@ -32,7 +32,7 @@ type Options struct {
 	//
 	// Beyond the replays that every Env makes, it finds calls that are not safe to repeat.
 	// It is off because a test that counts calls would then count more. Turn it on in at least one test of each workflow.
-	// See journal/defaults-from-reading.md.
+	// See journal/design/defaults-from-reading.md.
 	CrashAtEveryStep bool
 	// RunRetention is how long a run is kept after its end, and a signal before its run's start. By default it is a day, as in a
 	// new cluster. Raise it if yours has, or to look at a run long after its end.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson"
-	"keelson.dev/keelson/internal/textfile"
+	"keelson.dev/keelson/internal/base/textfile"
 )
 
 // Replay fails the test unless the worker's code matches each exported history whose file matches a

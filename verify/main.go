@@ -63,7 +63,7 @@ func runCommand() *cobra.Command {
 	flags.IntVar(&r.shape.Nodes, "nodes", 5, "nodes to start")
 	flags.IntVar(&r.shape.Partitions, "partitions", 2, "partitions to begin with")
 	// This adds the promises about tokens, so there is no gain to measure. It is off because --addr and --wrong-clock cannot
-	// have it. Turn it on in any other run, as "make verify" does. See journal/verify.md.
+	// have it. Turn it on in any other run, as "make verify" does. See journal/design/verify.md.
 	flags.BoolVar(&r.shape.Secure, "secure", false, "start the nodes with TLS, and check tokens too")
 	flags.StringSliceVar(&r.addrs, "addr", nil, "every node of a running cluster without TLS, to use in place of a new one")
 	flags.DurationVar(&r.skew, "clock-skew", 0, "how far the clocks of that cluster's machines may be from this one's")

@@ -54,7 +54,7 @@ type Service struct {
 	//
 	// It saves a read: the p99 to reserve was 11.1 ms against 12.8 to 13.7 with a hot key, and no different at the peak. It is
 	// off because the booking is meant to show a read and a swap on busy keys. Turn it on where a bound on a counter is the
-	// whole rule. See journal/busy-keys.md.
+	// whole rule. See journal/design/busy-keys.md.
 	GuardedAdd bool
 	// Pay, if set, takes the place of the step that charges for the load, and Version numbers the code that results.
 	Pay     func(run *keelson.Run, o Order) error

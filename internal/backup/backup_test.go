@@ -25,12 +25,12 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/rpc"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 func errorOf[T any](_ T, err error) error { return err }

@@ -12,9 +12,9 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // Each step acts on the newest cluster, or replaces it. b takes a backup, r restores the last one, s does so

@@ -12,8 +12,8 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup/archive"
-	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 const (

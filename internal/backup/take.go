@@ -15,9 +15,9 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/backup/archive"
-	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/storage/durable"
 )
 
 // keepEvery lets several calls in a row fail before a node deletes its copies.

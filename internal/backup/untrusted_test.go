@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 

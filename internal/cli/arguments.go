@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/textfile"
+	"keelson.dev/keelson/internal/base/textfile"
 )
 
 // optional is args[i], or "" if there are fewer.

@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup"
 	"keelson.dev/keelson/internal/backup/archive"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // Verbs for operators call a node's services, and use no Driver: they must also work on a node that belongs to no cluster yet.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 const nodeNames = `A NODE is the host that it will advertise, and then any other names and addresses, with commas between them.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/client/worker/workertest"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/worker/workertest"
 )
 
 func errorOf[T any](_ T, err error) error { return err }

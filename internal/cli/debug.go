@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"keelson.dev/keelson/internal/inspect"
+	"keelson.dev/keelson/internal/cli/inspect"
 )
 
 const debugHelp = `

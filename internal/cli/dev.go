@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"keelson.dev/keelson/internal/dev"
+	"keelson.dev/keelson/internal/cli/dev"
 )
 
 func devCommand() *cobra.Command {

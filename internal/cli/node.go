@@ -16,14 +16,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/logs"
 	"keelson.dev/keelson/internal/node/resources"
-	"keelson.dev/keelson/internal/trust"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/witness"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 func nodeCommand() *cobra.Command { return NodeCommand(func(*node.Config) error { return nil }) }
@@ -66,7 +66,7 @@ On SIGTERM it hands over what it leads. Run "keelson cluster wait" before stoppi
 	flags.StringVar(&listen, "listen", "127.0.0.1:7420", "the one address for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "the address by which others reach this node (default: --listen, with the certificate's name for 0.0.0.0)")
 	flags.StringSliceVar(&cfg.Join, "join", nil, "the cluster's other nodes: an empty node joins them, and a lone one waits for them after a reboot")
-	// node.Config says of these two what they gain, why they are off and when to turn them on. See journal/trust.md.
+	// node.Config says of these two what they gain, why they are off and when to turn them on. See journal/design/trust.md.
 	flags.StringVar(&certs, "certs", "", "this node's folder from \"keelson certs\", which turns on TLS and tokens; it is read again as it changes")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond the loopback without --certs, so that whoever reaches the port may do anything")
 	flags.StringVar(&cfg.Zone, "zone", "", "what the node may fail together with, such as a rack; a partition's replicas are spread over zones")

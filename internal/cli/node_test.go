@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/internal/node"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 func TestANodeThatListensEverywhereGoesByItsCertificate(t *testing.T) {

@@ -182,7 +182,6 @@ func (s *session) printValue(m proto.Message, value []byte) error {
 	return err
 }
 
-
 func isTerminal(out io.Writer) bool { return isKind(out, fs.ModeCharDevice) }
 
 func isKind(out io.Writer, kind fs.FileMode) bool {

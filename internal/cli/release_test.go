@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 

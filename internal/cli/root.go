@@ -26,8 +26,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // Exit codes. A script that gets exitFailed knows that its request was not applied.

@@ -12,7 +12,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // connectTime is short, since a person who named the wrong address should hear of it soon.

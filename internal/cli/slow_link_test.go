@@ -11,7 +11,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // slowToConnect leads to a node, and holds up each connection's first bytes for longer than two clocks may differ.

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/textfile"
+	"keelson.dev/keelson/internal/base/textfile"
 )
 
 func (g *globals) txCommand() *cobra.Command {

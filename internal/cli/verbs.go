@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // A command is made by one of these, which give it a session to run in.

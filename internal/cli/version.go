@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 func (g *globals) versionCommand() *cobra.Command {

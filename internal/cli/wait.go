@@ -10,8 +10,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/driver"
 )
 
 // tellEvery keeps a short wait silent, and a long one readable.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 func (g *globals) workflowCommand() *cobra.Command {

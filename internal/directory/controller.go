@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/driver"
 )
 
 // The controller's pace slows as the cluster grows, so that its cost does not grow.

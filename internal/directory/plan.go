@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/format"
 )
 
 // maxPartitions leaves every partition of a new cluster room to be split.

@@ -4,8 +4,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/format"
 )
 
 // PlanRestore lays out a new cluster for a backup. It has a new id and new nodes, the old one's

@@ -13,11 +13,11 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // watchDisk shows each operation on a node's disk to see, before it happens.

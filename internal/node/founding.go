@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/nodepb"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // An empty node never founds a cluster by itself. An operator asks any node to (package admin), and that
@@ -92,7 +92,9 @@ func (f founding) Found(_ context.Context, identity *nodepb.Identity) (*api.Empt
 	all.SetLimit(foundedAtOnce)
 	for _, p := range identity.Layout.Partitions {
 		if slices.Contains(p.Nodes, identity.Node) && identity.Layout.RestoredFrom == 0 {
-			all.Go(func() error { return replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes, identity.Layout.Format) })
+			all.Go(func() error {
+				return replica.Found(f.folder.FS, f.folder.ReplicaDir(p.Id), identity.Node, p.Nodes, identity.Layout.Format)
+			})
 		}
 	}
 	if err := all.Wait(); err != nil {

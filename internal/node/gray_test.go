@@ -14,11 +14,11 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // grayCluster has four nodes and one partition. Its disks are in memory, so only a fault makes one slow.

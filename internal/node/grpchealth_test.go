@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 func askHealth(t *testing.T, addr, method, contentType, body string) io.Reader {

@@ -11,10 +11,10 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/metrics"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 const (

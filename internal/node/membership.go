@@ -7,7 +7,7 @@ import (
 	"net/http"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodepb"

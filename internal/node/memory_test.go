@@ -18,7 +18,7 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 func liveBytes() int64 {

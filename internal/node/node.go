@@ -28,8 +28,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
@@ -38,9 +39,8 @@ import (
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/node/resources"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/transport"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // Config is one node. Only Dir and Listener are needed.
@@ -60,12 +60,12 @@ type Config struct {
 	// Certs secure the node: it then speaks only TLS, and asks clients for tokens.
 	//
 	// They keep out strangers, for 3 to 8% more CPU. They are off because somebody must make them first, and without them a
-	// node listens only on the loopback. Give them to every node that other machines can reach. See journal/trust.md.
+	// node listens only on the loopback. Give them to every node that other machines can reach. See journal/design/trust.md.
 	Certs *trust.Certs
 	// Insecure lets a node without Certs listen beyond the loopback.
 	//
 	// It spares the certificates, and the 3 to 8% of the nodes' CPU that TLS and tokens cost. It is off because whoever
-	// reaches the port may then do anything. Turn it on only in a network that nobody else can reach. See journal/trust.md.
+	// reaches the port may then do anything. Turn it on only in a network that nobody else can reach. See journal/design/trust.md.
 	Insecure bool
 	Logger   *slog.Logger
 	// Memory sizes the node's caches and budgets.

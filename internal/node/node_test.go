@@ -10,7 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 

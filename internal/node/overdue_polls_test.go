@@ -16,7 +16,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // It is not parallel, since it measures the heap of the whole process.

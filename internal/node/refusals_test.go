@@ -15,8 +15,8 @@ import (
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/transport"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 func mustMention(t *testing.T, err error, words string) {

@@ -19,11 +19,11 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/rpc"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // The tables in this file say a second time who may do what, so that no slip in the code goes unseen.

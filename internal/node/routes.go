@@ -8,14 +8,14 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/console"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/admin"
+	"keelson.dev/keelson/internal/node/console"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/metrics"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // routes is all that a node serves, and what each needs.

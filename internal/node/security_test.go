@@ -21,13 +21,13 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/nodetest"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 func sure[T any](value T, err error) T {

@@ -21,23 +21,22 @@ const module = "keelson.dev/keelson"
 var floors = [][]string{
 	{"cmd", "tools", "verify", "sdk/conformance"},
 	{"internal/lab"},
-	{"internal/cli", "internal/dev"},
+	{"internal/cli"},
 	{"examples"},
 	{"keelsontest"},
 	{"internal/node"},
-	{"internal/console"},
-	{"internal/backup", "internal/inspect", "internal/directory"},
-	{"internal/partition"},
-	{"internal/replica"},
-	{"internal/view5", "internal/migrate"},
-	{"internal/view"},
-	{"internal/raftlog", "internal/store", "internal/witness"},
-	{"."},
-	{"internal/worker"},
-	{"internal/driver"},
-	{"internal/trust"},
-	{"internal/transport"},
-	{"api", "workloads", "internal/invariant", "internal/nap", "internal/freelist", "internal/format", "internal/latency", "internal/slow", "internal/durable", "internal/scrub", "internal/textfile"},
+	{"internal/backup", "internal/directory"},
+	{"internal/core/partition"},
+	{"internal/core/replica"},
+	{"internal/core/view5", "internal/core/migrate"},
+	{"internal/core/view"},
+	{"internal/storage"},
+	{".", "internal/client/sdktest"},
+	{"internal/client/worker"},
+	{"internal/client/driver"},
+	{"internal/wire/trust"},
+	{"internal/wire/transport"},
+	{"api", "workloads", "internal/base"},
 }
 
 func within(dir, folder string) bool { return dir == folder || strings.HasPrefix(dir, folder+"/") }
@@ -102,7 +101,7 @@ func TestImportsPointDown(t *testing.T) {
 				t.Errorf("%s imports %s, and examples use only the public SDK", name, target)
 			case within(dir, "verify") && within(target, "internal"):
 				t.Errorf("%s imports %s, and the independent check knows only what is public", name, target)
-			case within(dir, "internal/replica") && (within(target, "internal/view") || within(target, "api")):
+			case within(dir, "internal/core/replica") && (within(target, "internal/core/view") || within(target, "api")):
 				t.Errorf("%s imports %s, and a replica knows nothing of what entries mean", name, target)
 			}
 		}
@@ -115,9 +114,9 @@ func TestTheCoreHasNoWorldOfItsOwn(t *testing.T) {
 	eachSource(t, func(name string, file *ast.File, imports []string) {
 		banned := []string{"os", "net", "sync", "syscall"}
 		switch {
-		case within(name, "internal/view"), within(name, "internal/view5"):
+		case within(name, "internal/core/view"), within(name, "internal/core/view5"):
 			banned = append(banned, "math/rand", "crypto/rand", "log")
-		case !within(name, "internal/replica") && !within(name, "internal/partition"):
+		case !within(name, "internal/core"):
 			return
 		}
 		for _, imported := range imports {

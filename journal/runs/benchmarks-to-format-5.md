@@ -2,10 +2,10 @@
 
 The worse runs are here too. Times are in milliseconds, and CPU is in seconds for 1,000 steps.
 [workloads/README.md](../../workloads/README.md) defines the terms. Runs made while tuning are in the journal, and so are
-[those of earlier code](../earlier-figures.md).
+[those of earlier code](earlier-figures.md).
 
 **Unless it says that its workers were plain, a booking figure on this page is that of a tuned worker.** That had a hand-written codec and, in Go, `fasthttp`, a heap
-ballast and few threads. Gaps were then counted for all clients together. The benchmark has had [plain workers](../benchmark.md#workers-are-plain) since `3728205`.
+ballast and few threads. Gaps were then counted for all clients together. The benchmark has had [plain workers](../design/benchmark.md#workers-are-plain) since `3728205`.
 
 ## What the fixes for bugs cost
 
@@ -241,7 +241,7 @@ most such seconds, so they may be the machine's. We have not found the cause.
 
 **Where the nodes' CPU goes**, in the first run: `Apply` 35%, system calls on sockets 15%, Go's scheduler 11%, flushes and compactions
 13%, log writes 3%. The rest is mostly decoding, the gateway and the collector. About half is paid for each entry and each wake-up, and not for each step,
-which is why a step costs 0.097 at 140,000 a second. [commit-cycle.md](../commit-cycle.md) has what was tried. Entries further
+which is why a step costs 0.097 at 140,000 a second. [commit-cycle.md](../design/commit-cycle.md) has what was tried. Entries further
 apart would cost less, but would lengthen the time to reserve, which matters more.
 
 ### Fewer wake-ups
@@ -257,7 +257,7 @@ apart would cost less, but would lengthen the time to reserve, which matters mor
 ### What security, limits and monitoring cost
 
 `sprint.json`, at 80,000 steps a second, in turns. *Before* is `fdff321`, which has none of them. *After* is `c6c7b56` in the first three runs and `ad05ee6` in the
-last two. It also has [some gains](../reserving-sooner.md), which are why its median is lower.
+last two. It also has [some gains](../design/reserving-sooner.md), which are why its median is lower.
 
 | | time to reserve p50 | p99 | p99.9 | CPU: nodes | workers |
 |---|---|---|---|---|---|
@@ -389,7 +389,7 @@ Why a booking took 259 ms while its partition had no such gap is not known.
 ### 999 nodes
 
 `tidewell scale` runs `keelson dev --nodes 999 --partitions 333`, and all that follows. This is one run, of `72029f2` before it was rebased, with nothing else on the machine.
-Idle figures are over 10 s, after 25 s of quiet, and include the controller. [The journal](../idle-groups.md) has the three earlier runs, which missed on memory.
+Idle figures are over 10 s, after 25 s of quiet, and include the controller. [The journal](../design/idle-groups.md) has the three earlier runs, which missed on memory.
 
 | | aim | measured |
 |---|---|---|
@@ -404,14 +404,14 @@ Idle figures are over 10 s, after 25 s of quiet, and include the controller. [Th
 
 Again at `c18fcee`: ready in 6.2 s, idle at 1.80 and 1.91 cores and at most 51.6 MiB, and all served 0.41 s after the kills.
 
-**With idle workers**, on the EPYC, by `tidewell scale --bookings 1s --kill 10 --settle 15s`. Before is `8d82f85` and after is `bd4459d`, each before it was rebased. In the latter, [idle leases doze](../idle-workers.md).
+**With idle workers**, on the EPYC, by `tidewell scale --bookings 1s --kill 10 --settle 15s`. Before is `8d82f85` and after is `bd4459d`, each before it was rebased. In the latter, [idle leases doze](../design/idle-workers.md).
 
 | cores of the nodes, out of 8 | with no worker | with them: before | after |
 |---|---|---|---|
 | 999 nodes, 2 workers; three runs each, in turn | 1.75 to 2.24 | 6.90, 6.61, 6.14 | 2.41, 2.91, 2.64 |
 | `--nodes 333 --workers 20`; one run each | 1.24 and 1.57 | 6.02 | 2.59 |
 
-In six of these eight runs a node held about 165 MiB from the start, because [the runtime had cleared its ballast](../idle-groups.md#a-ballast-that-was-cleared).
+In six of these eight runs a node held about 165 MiB from the start, because [the runtime had cleared its ballast](../design/idle-groups.md#a-ballast-that-was-cleared).
 Three runs each, in turn, without and with `f509771`. Fault tests shared the machine with the third pair by mistake, and its second run timed out after these readings.
 
 | the largest node's RSS, MiB | without | with |
@@ -459,7 +459,7 @@ a leader's machine fell silent and lost its power for 15 s of the 120 that were 
 
 The third was meant to have a shorter round trip, but under load it measured 1.7 to 3.2 ms. We do not know why it was slower. On this path a
 reservation takes about eight round trips, three of them between a gateway and the leader, so the network is most of the time. Clients that connect to each leader would save those
-three. These runs are from before [direct links](../direct-links.md), which do that.
+three. These runs are from before [direct links](../design/direct-links.md), which do that.
 
 **Four times the groups, through one queue.** `peak.json` with waits of 3 to 20 s, 30 s measured, and a payment gateway that answers in 1 to 5 ms. With the usual
 20 to 200 ms, two runs at 48,000 ended when that gateway ran out of files.
@@ -514,12 +514,12 @@ A lone booking takes as many round trips as with Go's workers. This is the p50 o
 | `--one-connection` | | 124 | 123 |
 | 20 ms between zones, and the generator outside the leader's | | 53 | 52 |
 
-[The journal](../typescript-speed.md) says what was changed.
+[The journal](../design/typescript-speed.md) says what was changed.
 
 ## Many partitions
 
 **A cluster that grows with its load.** Each partition gets one booking a second, one node (three at least), and a fifth of a worker. On the EPYC, at `4d8ba23`, three rounds in turn.
-*Before* is that commit with [three changes](../many-partitions.md) taken out: workers that share out partitions, renewals at a partition's own moment, and links that rest.
+*Before* is that commit with [three changes](../design/many-partitions.md) taken out: workers that share out partitions, renewals at a partition's own moment, and links that rest.
 
 ```sh
 bin/tidewell bench workloads/spread.json --partitions 100 --nodes 100 --workers 20 --rate 100 --json 100.json
@@ -570,7 +570,7 @@ machine of 8 cores, on a host with other tenants. Every audit of 11.5 million bo
 | about `79b1584` | 16.5, 20.6 | 60, 70 (+16%) | 0.199, 0.201 | 1,043, 1,043 | 2,284, 2,263 | 3.58, 3.45 | 4.2, 6.2 |
 
 The last was not healthy. The nodes' CPU follows the fixed loop, which only the host can slow. We think that the p99 does too, but
-[have not shown it](../heavy-reads.md#age-or-the-host). The plot is of the fourth.
+[have not shown it](../design/heavy-reads.md#age-or-the-host). The plot is of the fourth.
 
 ![Memory, disk and CPU of one partition over the hour](plots/soak-one-partition.svg)
 
@@ -582,7 +582,7 @@ On a 32-core EPYC, at 16,000 bookings a second with waits of up to 3 s. Each pai
 | commit | first run | second | third |
 |---|---|---|---|
 | `7ba2627`, whole pages | 34.3, 54.8 (wait 107) | 27.4, 46.3 | 25.3, 37.4 |
-| `c75e116`, [slices](../heavy-reads.md) | 27.1, 34.6 | 27.6, 31.2 | 30.1, 33.8 |
+| `c75e116`, [slices](../design/heavy-reads.md) | 27.1, 34.6 | 27.6, 31.2 | 30.1, 33.8 |
 
 It is starker with one partition, whose pages are larger, and the SDK as the reader. Readers took turns of 2 s, on two machines of 8 cores. These are medians of 40 seconds' p99s.
 With the old code, the backlog from listing runs spilled into the next turn.
@@ -619,7 +619,7 @@ three more. The audit of 57.6 million bookings passed. No second was healthy the
 
 The last phase's p99 is 46% above the first's. Its host was crowded for six minutes, and afterwards latency was back where it began. Apart from that,
 218 of the 236 worst seconds came while the audit listed runs in pages of 1,000, which at that commit held up the leader.
-[disk-cost.md](../disk-cost.md) has more.
+[disk-cost.md](../design/disk-cost.md) has more.
 
 ![Memory and disk over the hour](plots/soak.svg)
 
@@ -627,7 +627,7 @@ The last phase's p99 is 46% above the first's. Its host was crowded for six minu
 
 Virtual machines with 32 AMD EPYC cores, set up like the Xeon, and a fresh one for each series. Nothing else ran in them, but their hosts had other tenants.
 **Wait** is the seconds for which the 32 cores, added together, waited for the host during a run. A run above 100 is marked † as
-disturbed. Rows are in the order in which they ran. The [baseline](../baseline.md) cannot drain the full rate, so it is compared at a quarter.
+disturbed. Rows are in the order in which they ran. The [baseline](../design/baseline.md) cannot drain the full rate, so it is compared at a quarter.
 
 ### Against the `baseline` tag
 

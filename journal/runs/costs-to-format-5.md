@@ -33,7 +33,7 @@ Without flags, it shows what fair shares do. One shipper pushes 100,000 jobs of 
 | with keys, four runs | 8 to 12 ms | 44 to 164 ms |
 | with keys, while each partition's leader is killed and each is split (`-faults`), two runs | 10 and 15 ms | 117 and 279 ms |
 
-[The journal](../limits.md) has the same under limits, and the cost of a key.
+[The journal](../design/limits.md) has the same under limits, and the cost of a key.
 
 ## The console
 
@@ -54,7 +54,7 @@ until the answer is on the page. It is the median of three, with the worst in br
 
 A search by part of an id passes every run that is kept, so its time grows with those. A long one shows how far back it has come,
 and after 15 s asks before it goes on. *Created* narrows it. The slowest search that we found is for a few old runs that wait among many that have ended.
-With one in 5,000 waiting, of 2 million and under load, the first showed after 1.0 s (1.3), and 50 after 2.8 s (2.9). [The journal](../console.md) says how runs are found.
+With one in 5,000 waiting, of 2 million and under load, the first showed after 1.0 s (1.3), and 50 after 2.8 s (2.9). [The journal](../design/console.md) says how runs are found.
 
 ### What it costs the bookings
 
@@ -72,7 +72,7 @@ Five open pages cost between nothing and 8 ms. **A search through all runs can d
 
 Under each of the first 19 kinds of bad client in `internal/lab/cmd/flood`, for 14 s against one
 partition on four cores, a node's resident memory grew by at most 774 MiB, and a well-behaved client's requests were all answered. Its p99 was 4.7 s under `records`, and under 0.8 s otherwise.
-[client-memory.md](../client-memory.md) has the numbers, and [L25](../bug-L25-write-buffers-of-many-partitions.md) those for 128 partitions, where a flood of 13 minutes grew a node by 1,321 MiB.
+[client-memory.md](../design/client-memory.md) has the numbers, and [L25](../bugs/L25-write-buffers-of-many-partitions.md) those for 128 partitions, where a flood of 13 minutes grew a node by 1,321 MiB.
 
 ## The costliest entries
 
@@ -87,4 +87,4 @@ These are the costliest entries that we know how to make. The times are the long
 | 200 steps of a run lose a conflict on a value of 1 MiB | 16 MiB | 46 to 70 ms |
 
 On three nodes, eight runs of 200 branches that read one often rewritten key of 1 MB took no node above 839 MiB of resident memory. On one node, 400 forks at once of a run of
-8 MB took it to 856 MiB. [The journal](../entry-budget.md) has more, and says what the budget does not cover.
+8 MB took it to 856 MiB. [The journal](../design/entry-budget.md) has more, and says what the budget does not cover.

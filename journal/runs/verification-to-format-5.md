@@ -191,13 +191,13 @@ No run at this commit had a complaint, and none was repeated. The bugs in the ta
 So do the changes in `1873d5a`, which came after the check.
 
 Trial runs on the way to this commit had complaints, and one was a bug. **QQ1:** with one slow clock, a reboot of all and slow links to the third node, row 2j saw a key that was read 0.6 s or more after its TTL.
-It is [open](../bug-QQ1-an-outage-that-one-clock-hides.md), and the row is as strict as it was, so `make verify-clock` can fail now and then.
+It is [open](../bugs/QQ1-an-outage-that-one-clock-hides.md), and the row is as strict as it was, so `make verify-clock` can fail now and then.
 
 In the others, the second recorder asked for more than is promised. It was changed before the runs above, and then caught each lie that was planted in its records.
 
 | complaint | what had happened | what it now allows |
 |---|---|---|
-| D116: rows were left when all work had ended. | An ended run [keeps its children's ends](../bug-H13-forks-keep-children.md), for its forks. | Such a row, while its parent is kept. |
+| D116: rows were left when all work had ended. | An ended run [keeps its children's ends](../bugs/H13-forks-keep-children.md), for its forks. | Such a row, while its parent is kept. |
 | D49: a wait for a child failed as `not_found`. | A recovery had lost that child's start. | That, if the child began in the lost time and is gone. |
 | D102: a restore held a run twice. | They were two runs with one id. | One pause for each uid. |
 | D102: a call had another key after a restore. | It was that of a child which began after the backup. Its parent was held, was resumed, took the path of a newer version, and so started the child with other keys. [The guarantees](../../docs/guarantees.md#4-a-recorded-step-never-runs-again) name that limit, and did at `83aab9c`. A real service would have done that call twice. | That, if the parent made a call that it had left out in the lost time. The runs above had no such case. |
@@ -263,7 +263,7 @@ They have no forged records of their own, and were not run against `83aab9c`.
 
 ## Earlier verdicts
 
-At `02140cd`, 121 promises held and 17 were broken. That check found [LL1](../bug-LL1-a-follower-forgets-its-leader.md). At `a7a8d49`, 123 held and 15 were broken. At `857e68f`, 91 held, 22 were broken and 25 were not checked.
+At `02140cd`, 121 promises held and 17 were broken. That check found [LL1](../bugs/LL1-a-follower-forgets-its-leader.md). At `a7a8d49`, 123 held and 15 were broken. At `857e68f`, 91 held, 22 were broken and 25 were not checked.
 
 These are for commit `ad05ee6`:
 
@@ -362,7 +362,7 @@ and every kind was among them. The promises above held in these runs too, apart 
 
 At `fa80539`, eight runs of `make verify`, each on a virtual machine of its own and six of them with TLS and tokens, broke nothing. They had 1,923,349 requests that succeeded, and 622 faults.
 
-One more such run, at `c79f7a3`, broke nothing. Three earlier runs broke a promise through faults of the check's own. [The journal](../verify.md#the-second-round-of-promises) has them.
+One more such run, at `c79f7a3`, broke nothing. Three earlier runs broke a promise through faults of the check's own. [The journal](../design/verify.md#the-second-round-of-promises) has them.
 
 ## What was found
 
@@ -370,12 +370,12 @@ The same runs, but for the one at peak, were made before at `c4b1ba4` and `c6c7b
 
 | what | now |
 |---|---|
-| 9b: in one run, a read with a revoked token succeeded through a node that was being removed. | Fixed in `ad05ee6`: [the cause](../bugs.md#a-removed-node-passed-on-a-revoked-tokens-calls). |
-| 3c: with one slow clock, records that were written within half a second of a split's pause were kept for 2.89 s in place of 3. It was seen at one split. [The guarantees](../../docs/guarantees.md#what-is-assumed) allowed that only after an outage. | Fixed since, and reproduced in the simulator: [the cause](../bugs.md#one-slow-clock-cut-retention-short). |
+| 9b: in one run, a read with a revoked token succeeded through a node that was being removed. | Fixed in `ad05ee6`: [the cause](../bugs/bugs.md#a-removed-node-passed-on-a-revoked-tokens-calls). |
+| 3c: with one slow clock, records that were written within half a second of a split's pause were kept for 2.89 s in place of 3. It was seen at one split. [The guarantees](../../docs/guarantees.md#what-is-assumed) allowed that only after an outage. | Fixed since, and reproduced in the simulator: [the cause](../bugs/bugs.md#one-slow-clock-cut-retention-short). |
 | 1f: an HTTP request whose deadline passed before its handler began, or whose node was ending, got a bare 504 or 499 with no code and no outcome. | Fixed in `6e429f1`. |
 | `keelson cluster wait` called a replica well for 4.5 s after it had logged that its store had failed. | `b192013` is meant to fix it. No check here would notice. |
 
-Two more runs failed 7e through faults of the check's own. [The journal](../verify.md) has them.
+Two more runs failed 7e through faults of the check's own. [The journal](../design/verify.md) has them.
 
 ## Moves and splits during a rebuild
 
@@ -389,7 +389,7 @@ the nodes from outside, one at a time, and waited with `verify await` before and
 | 2 | 31, 8 | 26, 8 | 0 | 85 s | The same run with the clocks held within 0.25 ms for 99% of the time. All 41 promises that it checks held, and so did the audit, at 81,316 steps a second. |
 | 3 | 40, 10 | 13, 5 | 7 | over 90 s | **7e was broken.** With 12 partitions on those cores, one leader was saturated, fell three minutes behind, and rebuilt its replicas too slowly. No answer was wrong, and the audit passed. |
 
-The slow rebuild is [reproduced and fixed](../bugs.md#a-saturated-leader-rebuilt-its-replicas-too-slowly) in a test of its own. The run with splits was then repeated at `40a646d`, by
+The slow rebuild is [reproduced and fixed](../bugs/bugs.md#a-saturated-leader-rebuilt-its-replicas-too-slowly) in a test of its own. The run with splits was then repeated at `40a646d`, by
 [the command below](#running-it), with all 15 nodes and the load on one machine of 32 cores. It had 49 faults of nodes, 12 of them wipes, and 22 moves and 7 splits. Of those, 13 moves and 3 splits began during a
 wipe's fault, the longest of which took 48 s with its waits. All 52 promises that it checks held, and so did Tidewell's audit of 5,121,618 bookings.
 

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/worker/workertest"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
-	"keelson.dev/keelson/internal/worker/workertest"
 )
 
 const undo = `{"op": "compensate", "steps": [{"op": "add", "name": "undo", "key": "undone", "by": 1}]}`

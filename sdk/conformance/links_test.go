@@ -16,8 +16,8 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
-	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/transport"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // fronts has a proxy before each node, and layouts name those. So a client can open direct links, and all of them are seen.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // proxy stands before a node. Layouts name only its own address, so that no client finds a way around it.

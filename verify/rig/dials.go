@@ -83,7 +83,7 @@ func (f *File) writeFault() error {
 		{files, "func (f *File) pread(b []byte, off int64) (n int, err error) {\n", read},
 		{files, "func (f *File) write(b []byte) (n int, err error) {\n", write},
 		{files, "func (f *File) pwrite(b []byte, off int64) (n int, err error) {\n", write},
-		{"internal/view/commands.go", "\tcase *api.Effect_Put:\n",
+		{"internal/core/view/commands.go", "\tcase *api.Effect_Put:\n",
 			fmt.Sprintf("\t\tif kind.Put.Key == %q {\n\t\t\tgo func() { panic(\"poison\") }()\n\t\t\tselect {}\n\t\t}\n", poisonKey)},
 	}
 }

@@ -22,8 +22,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/storage/durable"
 )
 
 const (

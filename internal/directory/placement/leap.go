@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
 // After a recovery, a vouch or a restore, versions and tokens leap to a mark that rises with the time. Two histories that know nothing

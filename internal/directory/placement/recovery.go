@@ -12,7 +12,7 @@ const VersionLeap = api.VersionLeap
 
 // Recover finds the groups that have lost their majority, and the heir of each. If the wish is confirmed,
 // it edits the layout to say so, version and all. It needs a status for every node, and the newest layout
-// that any of them has. journal/lost-majority.md has the reasons.
+// that any of them has. journal/design/lost-majority.md has the reasons.
 func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Recovery, *api.Error) {
 	r := &round{survey: newSurvey(layout, statuses)}
 	directory := r.groups[len(r.groups)-1]
@@ -40,7 +40,7 @@ func Recover(layout *api.Layout, statuses Statuses, wish *api.Recover) (*api.Rec
 }
 
 // repeatDivisions divides the partitions that the lost directory may have divided, since their logs may hold the fork.
-// journal/bug-K15-a-recovery-renumbers-splits.md shows that there are no others, and that the halves get the same ids.
+// journal/bugs/K15-a-recovery-renumbers-splits.md shows that there are no others, and that the halves get the same ids.
 func (r *round) repeatDivisions() *api.Error {
 	for _, g := range r.groups {
 		if g.Splitting {

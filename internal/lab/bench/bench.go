@@ -19,12 +19,12 @@ import (
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/examples/tidewell/gateway"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/bench/audit"
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/cluster"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 const (

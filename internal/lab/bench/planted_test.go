@@ -15,7 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
-	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 func must(t *testing.T, errs ...error) {

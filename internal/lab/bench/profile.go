@@ -15,7 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // maxProfile bounds the length of a CPU profile.

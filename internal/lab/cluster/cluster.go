@@ -16,11 +16,11 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
-	"keelson.dev/keelson/internal/dev"
+	"keelson.dev/keelson/internal/cli/dev"
 	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/internal/lab/cluster/delay"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 // The faults in this file change the files of a node that is down, and work on the keelson program too.

@@ -15,7 +15,7 @@ import (
 	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/lab/cluster/process"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // Node is one node through all of its restarts. Usage is that of its process.

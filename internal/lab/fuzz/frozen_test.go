@@ -12,15 +12,15 @@ import (
 	"slices"
 	"testing"
 
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
+	core "keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view5"
 	"keelson.dev/keelson/internal/lab/cluster/process"
 	"keelson.dev/keelson/internal/lab/fuzz/replay"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
-	core "keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view5"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 var (

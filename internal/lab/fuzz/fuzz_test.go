@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
+	core "keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
-	core "keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 var (

@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
-	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
 // checkRun demands that something will move the run on.

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"keelson.dev/keelson/internal/format"
-	core "keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/base/format"
+	core "keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // byFormat has the views of its last entry's format, as a partition does.

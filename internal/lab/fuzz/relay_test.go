@@ -4,10 +4,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
-	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
 // carry takes up to limit messages to one partition. It may forget to note their arrival, so that they come again.

@@ -6,13 +6,13 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/replay"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // trial is what one seed decides.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime/debug"
 
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // The checks, by the names under which they fail.

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
-	"keelson.dev/keelson/internal/replica"
 )
 
 const (

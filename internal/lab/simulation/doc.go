@@ -18,5 +18,5 @@
 //
 // All chance comes from one source. So a change that adds, drops or reorders a draw gives every seed another story.
 //
-// journal/simulator.md says what it covers, and what it cannot see.
+// journal/design/simulator.md says what it covers, and what it cannot see.
 package simulation

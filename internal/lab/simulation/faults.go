@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/core/partition"
 )
 
 // fault strikes a server, which is up.

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/replica/replicapb"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 )
 
 // group is what a partition's replicas have said, in all of their lives.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/node/hosting"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/replica/replicapb"
 )
 
 // hosted keeps one replica running, and is its partition.Host.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // A group of one moves to three other nodes, and its voter loses its power and its links just as one of them has got a vote.

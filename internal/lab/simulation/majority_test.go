@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 var recoveries = flag.Uint64("recoveries", 6, "how many seeds, from the first, TestARecoveryThatLosesNothingBreaksNoPromise plays")

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/core/replica"
 )
 
 // maxSplits keeps a run from growing slow.

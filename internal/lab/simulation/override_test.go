@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
 )
 
 var overrides = flag.Uint64("overrides", 4, "how many seeds, from the first, each test of a silent node's return plays")

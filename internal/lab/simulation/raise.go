@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 // From firstRaisingSeed on, a run begins in the last release's format, and is raised in the midst of its load and its faults.

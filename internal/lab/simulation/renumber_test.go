@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/partition"
 )
 
 // The real planner splits two partitions, the upper one first. One node hears of none, one or both of them getting ready, and of

@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/durable"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/durable"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 // A server's disk has a folder for each replica, and a name for each layout that it has saved.

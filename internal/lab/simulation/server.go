@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/raftlog"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/storage/raftlog"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelson.dev/keelson/internal/format"
+	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/lab/chaos/clients"
 	"keelson.dev/keelson/internal/lab/chaos/history"
 	"keelson.dev/keelson/internal/lab/cluster"

@@ -20,8 +20,8 @@ import (
 
 // plantedBug overflows the stack, which no recover survives, whenever a key whose name ends in "poison" is put.
 var plantedBug = []overlay.Edit{
-	{File: "internal/view/commands.go", Old: "case *api.Effect_Put:", New: "case *api.Effect_Put: overflowOn(kind.Put.Key);"},
-	{File: "internal/view/guard.go", Old: "func recoverBug(", New: `
+	{File: "internal/core/view/commands.go", Old: "case *api.Effect_Put:", New: "case *api.Effect_Put: overflowOn(kind.Put.Key);"},
+	{File: "internal/core/view/guard.go", Old: "func recoverBug(", New: `
 		func init() { debug.SetMaxStack(32 << 20) }
 		func overflowOn(key string) { if len(key) > 6 && key[len(key)-6:] == "poison" { overflowOn(key); overflowOn(key) } }
 		func recoverBug(`},

@@ -22,8 +22,8 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/hosting"

@@ -6,8 +6,8 @@ import (
 	"io"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/hosting"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // backupService is the node as the Backups service. It keeps nothing of a backup but its replicas'

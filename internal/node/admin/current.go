@@ -5,7 +5,7 @@ import (
 	"net/http"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/node/rpc"

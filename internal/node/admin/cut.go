@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/node/member"
-	"keelson.dev/keelson/internal/partition"
 )
 
 const (

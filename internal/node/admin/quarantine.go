@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/member"
 )
 

@@ -12,7 +12,7 @@ const napTime = lookEvery / 6
 //
 // Whenever it does, its monitor thread goes to sleep, and the next system call wakes that to poll
 // every 20 µs. A follower is idle before each write to its log, and spent an eighth of its CPU so.
-// Left undisturbed, the monitor backs off to 10 ms. journal/commit-cycle.md has the numbers.
+// Left undisturbed, the monitor backs off to 10 ms. journal/design/commit-cycle.md has the numbers.
 func keepVigil() {
 	for range lookEvery / napTime {
 		napInKernel(napTime)

@@ -2,7 +2,7 @@
 //
 // It only decides which way to take. The third node passes bytes on and understands none of them, so
 // TLS, tokens, pings and the order of messages work from end to end, exactly as on a direct connection.
-// It always dials the target directly, so a detour has one stop and cannot loop. journal/gray-failures.md has the reasons.
+// It always dials the target directly, so a detour has one stop and cannot loop. journal/design/gray-failures.md has the reasons.
 package detour
 
 import (
@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 const (

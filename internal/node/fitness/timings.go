@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"keelson.dev/keelson/internal/latency"
+	"keelson.dev/keelson/internal/base/latency"
 )
 
 const (

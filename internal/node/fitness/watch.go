@@ -3,7 +3,7 @@
 //
 // A replica's own timings only raise a suspicion, since load makes them rise too. The verdict comes from
 // comparing measurements that the replicas take beside their loops. Nothing is sent while there is no suspicion.
-// journal/gray-failures.md has the reasons.
+// journal/design/gray-failures.md has the reasons.
 package fitness
 
 import (
@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/latency"
+	"keelson.dev/keelson/internal/base/latency"
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 

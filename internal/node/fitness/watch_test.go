@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keelson.dev/keelson/internal/latency"
+	"keelson.dev/keelson/internal/base/latency"
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 

@@ -22,7 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"keelson.dev/keelson/internal/durable"
+	"keelson.dev/keelson/internal/storage/durable"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"syscall"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/durable"
 	"keelson.dev/keelson/internal/node/nodepb"
+	"keelson.dev/keelson/internal/storage/durable"
 )
 
 // The identity file is a CRC-32, followed by an encoded Identity. Every format must keep the checksum, and

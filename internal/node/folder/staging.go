@@ -11,9 +11,9 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/backup/archive"
-	"keelson.dev/keelson/internal/migrate"
+	"keelson.dev/keelson/internal/core/migrate"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/nodepb"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // partialSuffix marks a staged copy until all of its files have come, and their sums are right.

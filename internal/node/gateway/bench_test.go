@@ -7,7 +7,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/lobby"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // BenchmarkRoundTrip sends batches of calls the size of a step from a client through the gateway to a leader, which

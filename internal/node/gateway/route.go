@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // Past these, a route refuses calls as OVERLOADED. The bytes always fit in a link's queue.

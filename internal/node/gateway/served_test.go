@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 func TestAClientIsChargedForWhatItsCommandsTakeOnceDecodedAndNamesItsNamespace(t *testing.T) {

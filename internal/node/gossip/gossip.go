@@ -12,7 +12,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 const (

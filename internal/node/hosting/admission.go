@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/resources"
-	"keelson.dev/keelson/internal/partition"
 )
 
 // The budgets in bytes are stated for resources.StandardMemory.

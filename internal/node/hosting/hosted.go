@@ -17,14 +17,14 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/gateway"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/scrub"
-	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/scrub"
+	"keelson.dev/keelson/internal/storage/witness"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // reopenDelay is how long a replica that has stopped, for a full disk say, stays closed.

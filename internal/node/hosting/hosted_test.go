@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/format"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 // A node closes its replicas one after the other, and one that has no peers is woken by no broken connection.

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/gateway"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // lingeringLink still delivers calls after Close, as a link does whose closing has yet to be scheduled.

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // narrowSocket sends each 16 KiB of a large write after a pause.

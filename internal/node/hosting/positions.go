@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/partition"
+	"keelson.dev/keelson/internal/core/partition"
 )
 
 // A consumer group's position never goes back, so one beyond its stream's end would make the group skip records for

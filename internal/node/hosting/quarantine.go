@@ -11,14 +11,14 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/storage/durable"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 // A committed entry is applied again at every start. If a bug makes it end the process, it would take the node's other
 // partitions down for good. So a replica whose process has died twice in a row on one entry is quarantined: it
-// stays closed until an operator raises the partition's count of reopenings. journal/quarantine.md has the reasons.
+// stays closed until an operator raises the partition's count of reopenings. journal/design/quarantine.md has the reasons.
 
 const (
 	// deathsBeforeQuarantine is more than one, since a busy replica is often within an entry when its process is killed.

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 func TestAnEntryThatWasAppliedBeforeTakesMoreDeathsToQuarantine(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/raftlog"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/scrub"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/storage/raftlog"
+	"keelson.dev/keelson/internal/storage/scrub"
 )
 
 // A scrub reads all of a replica's files to find damage before anything needs them. A replica that finds some goes on

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"keelson.dev/keelson/internal/scrub"
-	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/storage/scrub"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // BadSectors is a replica's file system. It tells a sector that cannot be read, which is damage, from a disk that fails

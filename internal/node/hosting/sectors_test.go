@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"keelson.dev/keelson/internal/durable"
-	"keelson.dev/keelson/internal/replica"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/storage/durable"
 )
 
 func TestAFailedReadIsDamageOnlyIfItOutlastsAReopening(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelson.dev/keelson/internal/base/slow"
 	"keelson.dev/keelson/internal/node/collector"
-	"keelson.dev/keelson/internal/slow"
 )
 
 // An entry that took warnTime gets a warning, unless the replica has logged one in the last warnEvery.

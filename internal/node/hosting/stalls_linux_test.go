@@ -21,14 +21,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/base/slow"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/gateway"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/slow"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/storage/store"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // planted is how long each planted delay lasts: enough for a warning, and too little for an election.

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/latency"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/slow"
-	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/base/latency"
+	"keelson.dev/keelson/internal/base/slow"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/view"
 )
 
 // behindEntries is how far a follower may trail before its leader reports it: about half a second at peak.

@@ -3,8 +3,8 @@ package hosting
 import (
 	"sync/atomic"
 
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/resources"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // These bound what all of a node's partitions hold together. Requests come through other nodes' gateways too,

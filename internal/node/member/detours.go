@@ -12,8 +12,8 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/trust"
+	"keelson.dev/keelson/internal/wire/transport"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 const (

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // A node believes only a layout that descends from its own. A layout that is neither a descendant nor an ancestor
 // shows that the cluster has two histories, and nothing in them says which is the true one. The node then reports
-// it, refuses links from the other history's nodes, and deletes nothing. journal/two-histories.md has the reasons.
+// it, refuses links from the other history's nodes, and deletes nothing. journal/design/two-histories.md has the reasons.
 
 const (
 	// divergedTime is how long a node with another history is remembered after it was last heard from.
@@ -68,7 +68,7 @@ func (d *divergedNodes) addrs() []string {
 }
 
 // predatesCluster is true of a node that runs from a folder which is older than all other nodes, and has had a history of its own since.
-// It has none of their groups' writes. journal/bug-H1-the-true-side-waits-for-a-stray.md has the argument.
+// It has none of their groups' writes. journal/bugs/H1-the-true-side-waits-for-a-stray.md has the argument.
 func (d *divergedNodes) predatesCluster(node uint32, addr string) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/nodepb"
 )
 

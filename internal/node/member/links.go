@@ -12,7 +12,7 @@ import (
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // Each connection between two nodes is for one partition, and has one of three purposes. So

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // After a reboot, a replica that is its group's only voter has no peer to ask whether its disk is a copy from
@@ -25,7 +25,7 @@ import (
 //   - If the directory starts without having heard from them, because there are none or on an operator's word, it
 //     first begins a new timeline. Should the disk be old after all, the two histories can then be told apart.
 //
-// journal/two-histories.md has the argument.
+// journal/design/two-histories.md has the argument.
 
 // askAgain separates two rounds of calls to the nodes that have yet to answer.
 const askAgain = 250 * time.Millisecond

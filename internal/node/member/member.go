@@ -23,8 +23,8 @@ import (
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/directory"
-	"keelson.dev/keelson/internal/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/detour"
 	"keelson.dev/keelson/internal/node/gateway"
@@ -33,7 +33,7 @@ import (
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/node/replicas"
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // Config is what a member needs from its process.

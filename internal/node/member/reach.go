@@ -15,7 +15,7 @@ import (
 
 // A leader whose certificate has expired, or whose port a firewall has shut, still has its Raft links. So it keeps the
 // lead, and nothing else can connect to it, not even the controller. Only its followers can still tell it to hand over.
-// journal/bug-CC2-a-leader-that-takes-no-connections.md has the reasons.
+// journal/bugs/CC2-a-leader-that-takes-no-connections.md has the reasons.
 const (
 	// tryLeadersEvery separates the new connections to each node that leads a replica here.
 	tryLeadersEvery = 4 * time.Second

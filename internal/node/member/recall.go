@@ -7,17 +7,17 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/view"
 )
 
 // Before a group goes on from a log that may be old, all nodes are asked whether it has had a later leader than that log knows of.
 // Such a leader may have replaced the log's last entries, and other partitions may have acted on what it did in their place.
-// journal/bug-L32-a-vouched-site-repeats-a-request.md has the argument.
+// journal/bugs/L32-a-vouched-site-repeats-a-request.md has the argument.
 
 // recallTimeout is how long an heir or a vouch waits for replicas that are still opening or applying their logs. They then count as silent.
 const recallTimeout = 30 * time.Second

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/directory/placement"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // A group whose replicas all answer after a reboot needs no vouch. But its best log may hold a step that a later

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/workflow"
 	"keelson.dev/keelson/internal/node/hosting"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/workflow"
 )
 
 // maxNames bounds the workflows that get series of their own on one node, and likewise the queues.

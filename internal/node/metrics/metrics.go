@@ -17,7 +17,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/latency"
+	"keelson.dev/keelson/internal/base/latency"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/lobby"

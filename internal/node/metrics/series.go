@@ -4,10 +4,10 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/slow"
+	"keelson.dev/keelson/internal/core/partition"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/hosting"
-	"keelson.dev/keelson/internal/partition"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/slow"
 )
 
 func (s series) node(n *Node) {

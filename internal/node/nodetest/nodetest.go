@@ -17,8 +17,8 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/api/apiconnect"
 	"keelson.dev/keelson/internal/node"
-	"keelson.dev/keelson/internal/trust"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/witness"
+	"keelson.dev/keelson/internal/wire/trust"
 )
 
 // Options size the cluster. The zero value is one node with one partition.

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory/placement"
-	"keelson.dev/keelson/internal/format"
 	"keelson.dev/keelson/internal/node/peers"
-	"keelson.dev/keelson/internal/replica"
 )
 
 // settleAgain separates attempts to delete a replica, to read the data folder, or to start a new half.
@@ -151,7 +151,7 @@ func (s *Set) deleteStrays(ctx context.Context, strays []uint32) error {
 		}
 	}
 	return s.inTurn(ctx, func() (err error) {
-		// With an older layout and no folder, a restarted node would hide that the group has moved on (journal/old-disks.md).
+		// With an older layout and no folder, a restarted node would hide that the group has moved on (journal/design/old-disks.md).
 		if err := s.cfg.Layouts.SaveLayoutToMakeRoom(); err != nil {
 			return fmt.Errorf("save the layout before deleting replicas: %w", err)
 		}

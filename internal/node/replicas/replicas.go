@@ -20,17 +20,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
 	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/resources"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/scrub"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/transport"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/scrub"
+	"keelson.dev/keelson/internal/storage/store"
+	"keelson.dev/keelson/internal/storage/witness"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // A node's replicas share two caches, which take memory as they fill. That of rows holds the runs

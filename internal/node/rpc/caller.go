@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/access"
 )
 

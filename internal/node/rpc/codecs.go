@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/textfile"
+	"keelson.dev/keelson/internal/base/textfile"
 )
 
 // strictJSON refuses fields that it does not know, or that are null. The usual codec drops them, and so would turn a

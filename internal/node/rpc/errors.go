@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // grpcCodes also decide the HTTP status.

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 func TestADisksErrorGetsACodeAndAnOutcome(t *testing.T) {

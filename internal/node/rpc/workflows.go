@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 type workflows struct{}

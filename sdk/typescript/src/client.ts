@@ -42,7 +42,7 @@ export interface ConnectOptions {
    * default is $KEELSON_ZONE.
    *
    * It is unset because a client cannot find out its zone. Set it wherever zones are apart: with 10 ms between them, the share of
-   * claims that went to a far worker fell from 60% to 0.3% or less. See journal/zones.md.
+   * claims that went to a far worker fell from 60% to 0.3% or less. See journal/design/zones.md.
    */
   zone?: string;
   /**
@@ -53,7 +53,7 @@ export interface ConnectOptions {
    *
    * It is off because direct links are quicker: a lone booking took 4.1 round trips with them, and 6.0 without. Turn it on where the
    * nodes are out of reach, or for very many light clients of few partitions: with 400 clients, the leader's node used a third more
-   * CPU with direct links than without. See journal/direct-links.md.
+   * CPU with direct links than without. See journal/design/direct-links.md.
    */
   oneConnection?: boolean;
   /** Gives the client its rights in a secured cluster. The default is $KEELSON_TOKEN. Without TLS it never leaves the machine. */
@@ -64,14 +64,14 @@ export interface ConnectOptions {
    * Gives the caller's span at each write. The runs that the write starts or signals keep it, and show it as `Run.trace`.
    *
    * It lets you follow a request into its runs. It is off because it needs your tracer, and the nodes wrote 12% more for runs that Go
-   * traced. Its cost in TypeScript was not measured. Turn it on if you collect traces. See journal/traces.md.
+   * traced. Its cost in TypeScript was not measured. Turn it on if you collect traces. See journal/design/traces.md.
    */
   trace?: () => Partial<TraceContext> | undefined;
   /**
    * Encodes all payloads that this client and its workers store, as to encrypt them.
    *
    * With one that encrypts, no node sees a payload. It is off because the keys are yours, and every reader then needs them. Turn it on
-   * if the cluster's operators or disks must not see the data. Its cost was not measured. See journal/client-api.md.
+   * if the cluster's operators or disks must not see the data. Its cost was not measured. See journal/design/client-api.md.
    */
   codec?: PayloadCodec;
   /** Gives up connecting. The default is after ten seconds. The client outlives it. */

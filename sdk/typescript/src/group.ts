@@ -24,7 +24,7 @@ export interface GroupOptions extends RequestOptions {
    * Goes on at the first record kept if retention has overtaken the group. Otherwise that fails with `"truncated"`.
    *
    * It keeps a group going that has fallen behind, so there is no gain to measure. It is off because the records in between are lost
-   * without a word. Turn it on only where they may be. See journal/bug-T5-new-group-skips-lost-records.md.
+   * without a word. Turn it on only where they may be. See journal/bugs/T5-new-group-skips-lost-records.md.
    */
   skipTruncated?: boolean;
 }

@@ -32,7 +32,7 @@ export interface ReadOptions extends RequestOptions {
    * Lets a follower answer. It may miss other clients' latest writes, but never anything that this client has written or seen.
    *
    * It takes the read off the leader, a gain that was not measured. It is off because the read is then not linearizable. Turn it on
-   * where a slightly old answer will do. See journal/gateway.md.
+   * where a slightly old answer will do. See journal/design/gateway.md.
    */
   stale?: boolean;
 }

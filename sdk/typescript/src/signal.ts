@@ -11,7 +11,7 @@ export interface SignalOptions extends WriteOptions {
    * Keeps the signal for a run that has not started. Without it, that is `"not_found"`.
    *
    * The sender then need not wait for the start, so there is no gain to measure. It is off because a mistyped id would get no error.
-   * Turn it on where the signal can overtake the start. See journal/signals-and-ids.md.
+   * Turn it on where the signal can overtake the start. See journal/design/signals-and-ids.md.
    */
   beforeStart?: boolean;
   /** Keeps the signal to the run with this uid, and from any that has replaced it. */

@@ -37,7 +37,7 @@ export interface WorkerOptions extends RequestOptions {
    * Hears of every step, for metrics. If it throws, the run panics.
    *
    * It is off because the metrics are yours to keep. Its cost was not measured. Set it to see your steps' times and failures. No entry
-   * in the journal is about it, but journal/benchmark.md has a use of it.
+   * in the journal is about it, but journal/design/benchmark.md has a use of it.
    */
   observe?: (event: StepEvent) => void;
   /** Hears of blocked runs, lost leases and steps that keep failing. The default is `console`. */

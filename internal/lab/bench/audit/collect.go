@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/examples/tidewell"
 	"keelson.dev/keelson/examples/tidewell/gateway"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/bench/part"
 	"keelson.dev/keelson/internal/lab/bench/workload"
 	"keelson.dev/keelson/internal/lab/kit/parallel"

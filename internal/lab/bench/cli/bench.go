@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelson.dev/keelson/internal/base/textfile"
 	"keelson.dev/keelson/internal/lab/bench"
 	"keelson.dev/keelson/internal/lab/bench/figures"
 	"keelson.dev/keelson/internal/lab/bench/workload"
-	"keelson.dev/keelson/internal/textfile"
 	"keelson.dev/keelson/workloads"
 )
 
@@ -65,13 +65,13 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&opts.Nodes, "nodes", 15, "node processes to start")
 	flags.IntVar(&opts.Partitions, "partitions", 5, "partitions to found, each with three replicas")
 	// This is off as it is for users. Turn it on to see what direct links gain: 4.1 round trips for a lone booking against
-	// 6.0. See journal/direct-links.md.
+	// 6.0. See journal/design/direct-links.md.
 	flags.BoolVar(&opts.OneConnection, "one-connection", false, "have each client send everything through one node, and open no links to leaders")
 	// This is off so that runs compare with the recorded ones. Turn it on to measure a cluster as it is deployed, which takes
-	// 3 to 8% more of the nodes' CPU. See journal/trust.md.
+	// 3 to 8% more of the nodes' CPU. See journal/design/trust.md.
 	flags.BoolVar(&opts.Secure, "secure", false, "start the nodes with TLS and tokens; for a running cluster, set $KEELSON_CA and $KEELSON_TOKEN")
 	// This finds what is never synced. It is off because it slows the nodes, by an amount that was not measured. Turn it on
-	// after a change to what is written to disk. See journal/benchmark.md.
+	// after a change to what is written to disk. See journal/design/benchmark.md.
 	flags.BoolVar(&opts.PowerCut, "power-cut", false, "before the audit, cut the power of all nodes, so that they lose what they have not synced; the nodes run slower for it")
 	flags.StringVar(&opts.Addr, "addr", "", "use the running cluster at this address, in a new namespace")
 	flags.StringVar(&opts.Listen, "listen", "", "start no workers, generator or gateway, and wait for them at this address")

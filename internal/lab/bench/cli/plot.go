@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelson.dev/keelson/internal/base/textfile"
 	"keelson.dev/keelson/internal/lab/bench/chart"
 	"keelson.dev/keelson/internal/lab/bench/figures"
-	"keelson.dev/keelson/internal/textfile"
 )
 
 func plotCommand() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"keelson.dev/keelson/internal/nap"
+	"keelson.dev/keelson/internal/base/nap"
 )
 
 const (

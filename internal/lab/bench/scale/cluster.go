@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"keelson.dev/keelson/internal/dev"
+	"keelson.dev/keelson/internal/cli/dev"
 	"keelson.dev/keelson/internal/lab/cluster/process"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 const pollEvery = 50 * time.Millisecond

@@ -10,7 +10,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/lab/kit/parallel"
 )
 

@@ -19,7 +19,7 @@ import (
 	"strconv"
 	"time"
 
-	"keelson.dev/keelson/internal/transport"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // Network is what is added to the machine's own times.

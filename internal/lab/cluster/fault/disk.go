@@ -14,7 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"keelson.dev/keelson/internal/nap"
+	"keelson.dev/keelson/internal/base/nap"
 )
 
 // dyingTime is how long a node runs on with a disk that completes no more syncs, before the power

@@ -28,7 +28,7 @@ const (
 	pushers    = 512
 )
 
-// -runs, -faults and -late gain nothing: they choose which rows of journal/limits.md are measured. They are off because
+// -runs, -faults and -late gain nothing: they choose which rows of journal/design/limits.md are measured. They are off because
 // the plain case is jobs without faults. Turn one on to repeat its rows.
 var (
 	burst    = flag.Int("burst", 100_000, "the jobs of the one shipper")

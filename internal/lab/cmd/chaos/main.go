@@ -17,7 +17,7 @@ import (
 )
 
 // --aimed strikes at the 17 brief moments of a split or a move more often. How much more it finds was not measured. It is
-// off because it leaves out all other faults. Turn it on after a change to splits or moves. See journal/chaos.md.
+// off because it leaves out all other faults. Turn it on after a change to splits or moves. See journal/design/chaos.md.
 var (
 	seconds = flag.Int("seconds", 300, "for how long faults begin")
 	seed    = flag.Uint64("seed", 0, "chooses the cluster's shape and the faults (default any)")

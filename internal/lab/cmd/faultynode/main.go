@@ -15,11 +15,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/internal/cli"
+	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/lab/cluster/delay"
 	"keelson.dev/keelson/internal/lab/cluster/fault"
 	"keelson.dev/keelson/internal/node"
-	"keelson.dev/keelson/internal/replica"
-	"keelson.dev/keelson/internal/store"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 func main() {
@@ -45,7 +45,7 @@ func main() {
 	cmd.Flags().StringVar(&place, "host", "{}", "the delays of the network and the disk, and the node's place among them, as JSON")
 	cmd.Flags().StringVar(&conditions, "conditions", "{}", "what is wrong from the start, as JSON")
 	// This makes snapshots and truncations frequent, and showed a crash in 2 of 8 runs that takes a backlog of 640 MB without
-	// it. It is off because no real node runs so. Turn it on in fault tests, and never to measure. See journal/bugs.md.
+	// it. It is off because no real node runs so. Turn it on in fault tests, and never to measure. See journal/bugs/bugs.md.
 	cmd.Flags().BoolVar(&shortLog, "short-log", false, "flush often and keep little log")
 	// A node that was killed as it heard of its removal refuses to start, and that is no crash.
 	if err := cmd.Execute(); err != nil && !errors.Is(err, node.ErrRemoved) {

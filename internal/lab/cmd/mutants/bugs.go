@@ -10,52 +10,52 @@ type edit struct{ file, old, new string }
 
 var bugs = []bug{
 	{"ack-before-fsync", []edit{
-		{"internal/replica/write.go", "w.kept = mark.Index", "w.kept = mark.Index; r.release(&w.current)"},
+		{"internal/core/replica/write.go", "w.kept = mark.Index", "w.kept = mark.Index; r.release(&w.current)"},
 	}},
 	{"leader-counts-its-unsynced-log", []edit{
-		{"internal/replica/write.go", "response.GetType() == raftpb.MsgStorageAppendResp", "response.GetTo() == r.home.member && len(m.Entries) > 0"},
+		{"internal/core/replica/write.go", "response.GetType() == raftpb.MsgStorageAppendResp", "response.GetTo() == r.home.member && len(m.Entries) > 0"},
 	}},
 	{"restarted-leader-answers-early", []edit{
-		{"internal/replica/status.go", " && !r.applied.before(r.ahead)", ""},
+		{"internal/core/replica/status.go", " && !r.applied.before(r.ahead)", ""},
 	}},
 	{"fork-ahead-of-the-log", []edit{
-		{"internal/replica/apply.go", " && changesOnlyMemory(e)", ""},
+		{"internal/core/replica/apply.go", " && changesOnlyMemory(e)", ""},
 	}},
 	{"flush-ahead-of-the-log", []edit{
-		{"internal/replica/flush.go", " && f.frozenAt <= r.writer.durable()", ""},
+		{"internal/core/replica/flush.go", " && f.frozenAt <= r.writer.durable()", ""},
 	}},
 	{"no-duplicate-detection", []edit{
-		{"internal/view/session/session.go", "if id.Number <= session.Highest {", "if false {"},
-		{"internal/view/session/session.go", "tx.Insert(replyKey(", "tx.Put(replyKey("},
+		{"internal/core/view/session/session.go", "if id.Number <= session.Highest {", "if false {"},
+		{"internal/core/view/session/session.go", "tx.Insert(replyKey(", "tx.Put(replyKey("},
 	}},
 	{"snapshot-without-replies", []edit{
-		{"internal/store/disk.go", "return d.writeMarker(dir)", `const replies = 5
+		{"internal/storage/store/disk.go", "return d.writeMarker(dir)", `const replies = 5
 			db, err := pebble.Open(dir, &pebble.Options{FS: d.fs, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 1 << 30, DisableTableStats: true, Logger: d.guard})
 			if err != nil { return err }
 			return errors.Join(db.DeleteRange([]byte{replies}, []byte{replies + 1}, pebble.NoSync), db.Flush(), db.Close(), d.writeMarker(dir))`},
-		{"internal/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
+		{"internal/core/view/session/session.go", "const maxNumber", "var _ = [1]int{}[state.Replies-5]\nconst maxNumber"},
 	}},
 	{"read-without-read-index", []edit{
-		{"internal/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT", "case r.query.GetGet() != nil, consistency == api.Consistency_CONSISTENCY_HINT"},
+		{"internal/core/partition/reads.go", "case consistency == api.Consistency_CONSISTENCY_HINT", "case r.query.GetGet() != nil, consistency == api.Consistency_CONSISTENCY_HINT"},
 	}},
 	{"no-fencing", []edit{
-		{"internal/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
+		{"internal/core/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
 	{"compensation-overtakes-child", []edit{
-		{"internal/view/workflow/scope.go", "if !step.Compensating || r.StoppedWaiting ||", "if true ||"},
+		{"internal/core/view/workflow/scope.go", "if !step.Compensating || r.StoppedWaiting ||", "if true ||"},
 	}},
 	{"unread-signals-vanish", []edit{
-		{"internal/view/workflow/mailbox.go", "unreadToDeadLetter(tx, closed, name, signal)", "_ = name"},
+		{"internal/core/view/workflow/mailbox.go", "unreadToDeadLetter(tx, closed, name, signal)", "_ = name"},
 	}},
 	{"signals-are-not-handed-over", []edit{
-		{"internal/view/workflow/life.go", "r.giveUpOnFirstSignal()", "r.closeMailbox(&r.SignalsWithStart)"},
+		{"internal/core/view/workflow/life.go", "r.giveUpOnFirstSignal()", "r.closeMailbox(&r.SignalsWithStart)"},
 	}},
 	{"next-run-forgets-signal-keys", []edit{
-		{"internal/view/workflow/reuse.go", "= keys, plain, withStart", "= new(pb.Tape), plain, withStart; _ = keys"},
+		{"internal/core/view/workflow/reuse.go", "= keys, plain, withStart", "= new(pb.Tape), plain, withStart; _ = keys"},
 	}},
 	{"effects-in-a-later-entry", []edit{
-		{"internal/view/workflow/step.go", "event, _, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
-		{"internal/view/workflow/remote.go", "func serveRequest(", `
+		{"internal/core/view/workflow/step.go", "event, _, err := applyAtSite(tx, request, execute)", "event, err := applyLater(tx, request, execute)"},
+		{"internal/core/view/workflow/remote.go", "func serveRequest(", `
 			func applyLater(tx *state.Tx, request *pb.Request, execute Executor) (event *api.Event, err *api.Error) {
 				_ = tx.Atomically(func() *api.Error { event, _, err = applyAtSite(tx, request, execute); return new(api.Error) })
 				for _, effect := range request.Effects {
@@ -67,158 +67,158 @@ var bugs = []bug{
 			func serveRequest(`},
 	}},
 	{"relay-applies-twice", []edit{
-		{"internal/view/relay/relay.go", "message.Number > applied {\n\t\t\t\tapplied = message.Number", "true {\napplied = max(applied, message.Number)"},
+		{"internal/core/view/relay/relay.go", "message.Number > applied {\n\t\t\t\tapplied = message.Number", "true {\napplied = max(applied, message.Number)"},
 		// A node survives the view's own alarm at a second outcome, so the record alone has to tell.
-		{"internal/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
+		{"internal/core/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
 	}},
 	{"old-disk-votes", []edit{
 		// It takes part at once, and still answers nothing before it has caught up.
-		{"internal/replica/doubt.go", "r.doubt.vouched || len(r.unheard()) == 0", "true || len(r.unheard()) == 0"},
-		{"internal/replica/doubt.go", " || !r.claimIncarnation()", ""},
+		{"internal/core/replica/doubt.go", "r.doubt.vouched || len(r.unheard()) == 0", "true || len(r.unheard()) == 0"},
+		{"internal/core/replica/doubt.go", " || !r.claimIncarnation()", ""},
 	}},
 	{"left-behind-folder-votes", []edit{
-		{"internal/replica/roster.go", "if r.incarnationOf(r.home.member) > own && !r.standsAside() {", "if own < 0 {"},
-		{"internal/replica/roster.go", "return w.FromIncarnation >= sender && w.ToIncarnation <= own", "return true"},
+		{"internal/core/replica/roster.go", "if r.incarnationOf(r.home.member) > own && !r.standsAside() {", "if own < 0 {"},
+		{"internal/core/replica/roster.go", "return w.FromIncarnation >= sender && w.ToIncarnation <= own", "return true"},
 	}},
 	{"silent-node-holds-nothing", []edit{
-		{"internal/replica/rollcall.go", " && r.cfg.HoldsNothing(node)", " && r.ticks-r.doubt.began > 2*second"},
+		{"internal/core/replica/rollcall.go", " && r.cfg.HoldsNothing(node)", " && r.ticks-r.doubt.began > 2*second"},
 	}},
 	{"any-other-history-holds-nothing", []edit{
 		{"internal/node/member/history.go", "len(layout.Nodes) == 1 && layout.Removals() == 0", "true"},
 	}},
 	{"readmitted-on-a-leaders-word", []edit{
-		{"internal/replica/readmit.go", "self.GetReadmitted() != d.returnTicket || self.GetIncarnation() != r.incarnationOf(r.home.member)", "self == nil"},
+		{"internal/core/replica/readmit.go", "self.GetReadmitted() != d.returnTicket || self.GetIncarnation() != r.incarnationOf(r.home.member)", "self == nil"},
 	}},
 	{"readmitted-by-one-table", []edit{
-		{"internal/replica/readmit.go", "= call.ReturnTicket, 0, call.Claim", "= 0, call.ReturnTicket, call.Claim"},
+		{"internal/core/replica/readmit.go", "= call.ReturnTicket, 0, call.Claim", "= 0, call.ReturnTicket, call.Claim"},
 	}},
 	{"tables-spread-no-incarnations", []edit{
-		{"internal/replica/readmit.go", "range table.List {", "range table.List { if m.Id != r.home.member { continue }"},
+		{"internal/core/replica/readmit.go", "range table.List {", "range table.List { if m.Id != r.home.member { continue }"},
 	}},
 	{"vouch-begins-no-era", []edit{
-		{"internal/replica/doubt.go", "d.term = r.nextEra(d.term) + r.rand.Uint64N(firstTerms)", ""},
+		{"internal/core/replica/doubt.go", "d.term = r.nextEra(d.term) + r.rand.Uint64N(firstTerms)", ""},
 	}},
 	{"silent-node-is-not-judged", []edit{
-		{"internal/replica/fence.go", "if diverged || past.LastTerm < below && below <= r.applied.term {", "if below < 0 {"},
-		{"internal/replica/fence.go", " && !r.contradicts(w.Past)", ""},
+		{"internal/core/replica/fence.go", "if diverged || past.LastTerm < below && below <= r.applied.term {", "if below < 0 {"},
+		{"internal/core/replica/fence.go", " && !r.contradicts(w.Past)", ""},
 	}},
 	{"void-member-is-not-judged", []edit{
-		{"internal/replica/rollcall.go", "r.judgeCaller(call)", "r.judge(call.Member, call.Past)"},
+		{"internal/core/replica/rollcall.go", "r.judgeCaller(call)", "r.judge(call.Member, call.Past)"},
 	}},
 	{"higher-era-wins", []edit{
-		{"internal/replica/replica.go", "case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):", "case false:"},
+		{"internal/core/replica/replica.go", "case m.Lineage != nil && areRivals(r.lineage(), m.Lineage):", "case false:"},
 	}},
 	{"forgotten-era-is-an-ancestor", []edit{
-		{"internal/replica/lineage.go", "if unrelated || ", "if unrelated && false || "},
+		{"internal/core/replica/lineage.go", "if unrelated || ", "if unrelated && false || "},
 	}},
 	{"overtaken-heir-keeps-all", []edit{
-		{"internal/replica/refound.go", " && !r.overtaken:", ":"},
+		{"internal/core/replica/refound.go", " && !r.overtaken:", ":"},
 	}},
 	{"split-overtakes-no-heir", []edit{
-		{"internal/view/relay/relay.go", "{sender(at.Partition), splitOf(at.Partition)}", "{sender(at.Partition)}"},
+		{"internal/core/view/relay/relay.go", "{sender(at.Partition), splitOf(at.Partition)}", "{sender(at.Partition)}"},
 	}},
 	{"leader-proposes-at-once", []edit{
-		{"internal/replica/lead.go", "r.clock.heard && r.applied == r.last() {", "r.clock.heard {"},
-		{"internal/replica/lead.go", "= true, r.applied.index, r.applied.index", "= true, r.last().index, r.applied.index"},
+		{"internal/core/replica/lead.go", "r.clock.heard && r.applied == r.last() {", "r.clock.heard {"},
+		{"internal/core/replica/lead.go", "= true, r.applied.index, r.applied.index", "= true, r.last().index, r.applied.index"},
 	}},
 	{"vouch-trusts-an-overtaken-log", []edit{
 		{"internal/node/member/recall.go", "if answers[question{end.Partition, end.Term}].overtaken {", "if false {"},
 	}},
 	{"reader-names-no-leader", []edit{
-		{"internal/view/stream/stream.go", "if told && seen.Term <= tail.Term {", "if true {"},
+		{"internal/core/view/stream/stream.go", "if told && seen.Term <= tail.Term {", "if true {"},
 	}},
 	{"terms-share-numbers", []edit{
-		{"internal/view/state/tx.go", "const termLeap = 10_000_000", "const termLeap = 0"},
+		{"internal/core/view/state/tx.go", "const termLeap = 10_000_000", "const termLeap = 0"},
 	}},
 	{"refusal-fences-nobody", []edit{
-		{"internal/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
+		{"internal/core/replica/wire.go", " || w.Refusals != r.cfg.Refusals.count()", ""},
 	}},
 
 	{"old-disk-answers", []edit{
-		{"internal/replica/status.go", "r.doubt == nil && r.applied.index >= r.servesFrom && ", ""},
-		{"internal/replica/status.go", " && r.accepted", ""},
+		{"internal/core/replica/status.go", "r.doubt == nil && r.applied.index >= r.servesFrom && ", ""},
+		{"internal/core/replica/status.go", " && r.accepted", ""},
 	}},
 	{"no-fsync", []edit{
-		{"internal/raftlog/disk.go", "err := d.head.SyncData();", "err := error(nil);"},
+		{"internal/storage/raftlog/disk.go", "err := d.head.SyncData();", "err := error(nil);"},
 	}},
 	{"restart-trusts-the-cache", []edit{
-		{"internal/raftlog/recover.go", "return d.head.SyncData()", "return nil"},
+		{"internal/storage/raftlog/recover.go", "return d.head.SyncData()", "return nil"},
 	}},
 	{"bad-sector-is-no-damage", []edit{
 		{"internal/node/hosting/sectors.go", "if !b.before[name] ||", "if true ||"},
 	}},
 	{"stale-read-goes-back", []edit{
-		{"internal/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
+		{"internal/core/partition/reads.go", "p.Serving() && r.query.MinIndex <= p.ShownIndex()", "p.Serving()"},
 	}},
 	{"relay-skips-a-batch", []edit{
-		{"internal/view/relay/relay.go", "if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "if false {"},
+		{"internal/core/view/relay/relay.go", "if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "if false {"},
 	}},
 	{"outbox-never-drains", []edit{
-		{"internal/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
+		{"internal/core/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
 	}},
 	{"job-lease-ends-early", []edit{
-		{"internal/view/queue/lease.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
+		{"internal/core/view/queue/lease.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
 	}},
 	{"timer-fires-early", []edit{
-		{"internal/view/workflow/wait.go", "r.tx.Delay(*wait.ForMs)", "r.tx.Delay(*wait.ForMs * 9 / 10)"},
+		{"internal/core/view/workflow/wait.go", "r.tx.Delay(*wait.ForMs)", "r.tx.Delay(*wait.ForMs * 9 / 10)"},
 	}},
 	{"retention-counts-on-log-time", []edit{
-		{"internal/view/state/time.go", "return tx.head.AgingMs", "return tx.Now"},
+		{"internal/core/view/state/time.go", "return tx.head.AgingMs", "return tx.Now"},
 	}},
 	{"pause-frees-the-run", []edit{
-		{"internal/view/workflow/control.go", "r.Revoked = true", "r.release(true)"},
+		{"internal/core/view/workflow/control.go", "r.Revoked = true", "r.release(true)"},
 	}},
 	{"early-answer-for-another-branch", []edit{
-		{"internal/view/arrivals.go", " && place.GetBranch() == step.Place.Branch", ""},
+		{"internal/core/view/arrivals.go", " && place.GetBranch() == step.Place.Branch", ""},
 	}},
 	{"visit-stays-open", []edit{
-		{"internal/view/workflow/visit.go", "execute Executor) {\n\ttx.Delete(key)", "execute Executor) {"},
-		{"internal/view/workflow/visit.go", "visit.UntilMs > tx.Now &&", "visit.UntilMs != 0 &&"},
-		{"internal/view/workflow/visit.go", "tx.Create(key, visit)", "tx.Save(key, visit)"},
-		{"internal/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
+		{"internal/core/view/workflow/visit.go", "execute Executor) {\n\ttx.Delete(key)", "execute Executor) {"},
+		{"internal/core/view/workflow/visit.go", "visit.UntilMs > tx.Now &&", "visit.UntilMs != 0 &&"},
+		{"internal/core/view/workflow/visit.go", "tx.Create(key, visit)", "tx.Save(key, visit)"},
+		{"internal/core/view/guard.go", "panic(fmt.Sprintf(", "_ = (fmt.Sprintf("},
 	}},
 	{"claim-during-remote-step", []edit{
-		{"internal/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},
+		{"internal/core/view/workflow/run.go", "r.Ending == nil && !r.hasRemoteStep()", "r.Ending == nil"},
 	}},
 	{"limit-lets-one-more-in", []edit{
-		{"internal/view/limit/gate.go", "return g.concurrency - g.Out", "return g.concurrency - g.Out + 1"},
+		{"internal/core/view/limit/gate.go", "return g.concurrency - g.Out", "return g.concurrency - g.Out + 1"},
 	}},
 	{"permits-pile-up", []edit{
-		{"internal/view/limit/gate.go", "g.burst - g.Unused - (", "g.burst - ("},
+		{"internal/core/view/limit/gate.go", "g.burst - g.Unused - (", "g.burst - ("},
 	}},
 	{"permit-never-returns", []edit{
-		{"internal/view/limit/limit.go", "kind.Grant) {\n\t\t\tgiveBack(tx, kind.Grant.Permit)", "kind.Grant) {"},
+		{"internal/core/view/limit/limit.go", "kind.Grant) {\n\t\t\tgiveBack(tx, kind.Grant.Permit)", "kind.Grant) {"},
 	}},
 
 	{"move-ends-early", []edit{
-		{"internal/replica/status.go", "r.newestTable.GetReached()", "r.newestTable.GetPlacement().GetVersion()"},
+		{"internal/core/replica/status.go", "r.newestTable.GetReached()", "r.newestTable.GetPlacement().GetVersion()"},
 	}},
 	{"old-voters-have-no-say", []edit{
-		{"internal/replica/members.go", "return []*raftpb.ConfChangeV2{{}}", "return nil"},
-		{"internal/replica/members.go", "changes = append(changes, joint)", "changes = append(changes, joint, &raftpb.ConfChangeV2{})"},
-		{"internal/replica/members.go", "if joint && !m.Incoming {", "if joint && false {"},
-		{"internal/replica/move.go", "if !isJoint(r.members) {\n\t\tchange.Changes", "{\n\t\tchange.Changes"},
+		{"internal/core/replica/members.go", "return []*raftpb.ConfChangeV2{{}}", "return nil"},
+		{"internal/core/replica/members.go", "changes = append(changes, joint)", "changes = append(changes, joint, &raftpb.ConfChangeV2{})"},
+		{"internal/core/replica/members.go", "if joint && !m.Incoming {", "if joint && false {"},
+		{"internal/core/replica/move.go", "if !isJoint(r.members) {\n\t\tchange.Changes", "{\n\t\tchange.Changes"},
 	}},
 	{"roll-of-the-old-table", []edit{
-		{"internal/replica/rollcall.go", "nodes, placement := nodesOf(r.newestTable),", "nodes, placement := nodesOf(r.members),"},
+		{"internal/core/replica/rollcall.go", "nodes, placement := nodesOf(r.newestTable),", "nodes, placement := nodesOf(r.members),"},
 	}},
 	{"parent-keeps-the-slots", []edit{
-		{"internal/view/state/tx.go", "slot < tx.config.SlotEnd", "slot < max(tx.config.SlotEnd, tx.config.Ceded.GetSlotEnd())"},
+		{"internal/core/view/state/tx.go", "slot < tx.config.SlotEnd", "slot < max(tx.config.SlotEnd, tx.config.Ceded.GetSlotEnd())"},
 	}},
 	{"lease-renewed-in-one-half", []edit{
-		{"internal/view/workflow/lease.go", "SlotEnd: tx.Config().SlotEnd}", "SlotEnd: max(tx.Config().SlotEnd, tx.Config().Ceded.GetSlotEnd())}"},
+		{"internal/core/view/workflow/lease.go", "SlotEnd: tx.Config().SlotEnd}", "SlotEnd: max(tx.Config().SlotEnd, tx.Config().Ceded.GetSlotEnd())}"},
 	}},
 	{"rousing-cuts-the-lease-short", []edit{
-		{"internal/view/workflow/lease.go", "max(lease.EndsMs, tx.LeaseEnd(ms))", "tx.LeaseEnd(ms)"},
+		{"internal/core/view/workflow/lease.go", "max(lease.EndsMs, tx.LeaseEnd(ms))", "tx.LeaseEnd(ms)"},
 	}},
 	{"stale-read-in-the-wrong-half", []edit{
-		{"internal/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
+		{"internal/core/partition/reads.go", "r.query.Partition != 0 && r.query.Partition != p.id", "false"},
 	}},
 	{"fork-copies-a-later-state", []edit{
-		{"internal/replica/flush.go", " || r.forks.due != nil", ""},
+		{"internal/core/replica/flush.go", " || r.forks.due != nil", ""},
 	}},
 	{"child-is-founded-twice", []edit{
-		{"internal/partition/split.go", "if !l.livesElsewhere(", "if true || !l.livesElsewhere("},
+		{"internal/core/partition/split.go", "if !l.livesElsewhere(", "if true || !l.livesElsewhere("},
 	}},
 	{"fork-comes-before-its-layout", []edit{
 		{"internal/directory/placement/splits.go", "readyingMs) && g.unaware() == nil {", "readyingMs) {"},
@@ -227,26 +227,26 @@ var bugs = []bug{
 		{"internal/directory/placement/recovery.go", "r.divide(g)", "g.SplitInto = 0; r.divide(g)"},
 	}},
 	{"move-turns-back", []edit{
-		{"internal/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
+		{"internal/core/replica/move.go", "r.cfg.Placement.GetVersion() > table.Placement.GetVersion()", "r.cfg.Placement.GetVersion() != table.Placement.GetVersion()"},
 	}},
 	{"fork-is-not-resumed", []edit{
-		{"internal/replica/fork.go", "r.beginFork(last)", ""},
+		{"internal/core/replica/fork.go", "r.beginFork(last)", ""},
 	}},
 	{"founding-is-not-noted", []edit{
-		{"internal/replica/offspring.go", "o.parent.NoteFounded(o.fork.At.Index)", ""},
+		{"internal/core/replica/offspring.go", "o.parent.NoteFounded(o.fork.At.Index)", ""},
 	}},
 	{"opened-child-is-born-again", []edit{
-		{"internal/replica/offspring.go", "child.Load().Unopened", "child.Load().Disk != 0"},
+		{"internal/core/replica/offspring.go", "child.Load().Unopened", "child.Load().Disk != 0"},
 	}},
 	{"flush-passes-a-fork", []edit{
-		{"internal/replica/flush.go", " || r.forks.unsettled", ""},
+		{"internal/core/replica/flush.go", " || r.forks.unsettled", ""},
 	}},
 
 	{"cut-after-the-pause", []edit{
-		{"internal/partition/cut.go", "order.Term != term || order.Index != l.lastIndex || ", ""},
+		{"internal/core/partition/cut.go", "order.Term != term || order.Index != l.lastIndex || ", ""},
 	}},
 	{"backup-copies-a-later-state", []edit{
-		{"internal/replica/flush.go", " || r.copies.due != nil", ""},
+		{"internal/core/replica/flush.go", " || r.copies.due != nil", ""},
 	}},
 }
 
@@ -261,20 +261,20 @@ var pointedTests = map[string]pointedTest{
 	"vouch-begins-no-era":             {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"silent-node-is-not-judged":       {simulator, "TestANodeThatWasSilentAtAVouchBreaksNoPromise"},
 	"higher-era-wins":                 {simulator, "TestANodeThatKnowsOnlyAnEarlierVouchBreaksNoPromise"},
-	"reader-names-no-leader":          {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
-	"terms-share-numbers":             {"./internal/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
-	"forgotten-era-is-an-ancestor":    {"./internal/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
+	"reader-names-no-leader":          {"./internal/core/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
+	"terms-share-numbers":             {"./internal/core/view", "TestADeposedLeadersEntriesAreNotTakenForThoseThatReplacedThem"},
+	"forgotten-era-is-an-ancestor":    {"./internal/core/replica", "TestWritesAfterASecondVouchAreKeptThoughTheFirstHistoryHasHadMany"},
 	"vouch-trusts-an-overtaken-log":   {"./internal/node", "TestAVouchIsRefusedOnlyIfALaterLeaderWasHeardOf"},
-	"leader-proposes-at-once":         {"./internal/replica", "TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted"},
-	"split-overtakes-no-heir":         {"./internal/view/workflow", "TestAStepThatALostHalfHasRefusedIsNotAppliedTwice"},
+	"leader-proposes-at-once":         {"./internal/core/replica", "TestALeaderLogsNoProposalWhileAnEarlierLeadersEntryCanStillBeCommitted"},
+	"split-overtakes-no-heir":         {"./internal/core/view/workflow", "TestAStepThatALostHalfHasRefusedIsNotAppliedTwice"},
 	"overtaken-heir-keeps-all":        {"./internal/node", "TestAnHeirKeepsItsUnconfirmedEntriesUnlessALaterLeaderWasHeardOf"},
 	"founding-is-not-noted":           {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"opened-child-is-born-again":      {simulator, "TestAMemberThatIsFoundedTwiceBreaksNoPromise"},
 	"silent-node-holds-nothing":       {simulator, "TestANodeWithAnotherHistoryCountsAsEmpty"},
 	"any-other-history-holds-nothing": {"./internal/node/member", "TestOnlyANodeThatWasAlwaysAloneHoldsNothing"},
 	"readmitted-on-a-leaders-word":    {simulator, "TestADeposedLeaderReadmitsNobody"},
-	"readmitted-by-one-table":         {"./internal/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
-	"tables-spread-no-incarnations":   {"./internal/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
+	"readmitted-by-one-table":         {"./internal/core/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
+	"tables-spread-no-incarnations":   {"./internal/core/replica", "TestANodeThatWasSilentAtAReadmissionCountsNoFolderLeftBehind"},
 	"restart-trusts-the-cache":        {simulator, "TestAPowerCutAfterAKillBreaksNoPromise"},
 	"bad-sector-is-no-damage":         {simulator, "TestReadsThatFailBreakNoPromise"},
 	"refusal-fences-nobody":           {simulator, "TestANodeThatWasSilentAtARefusalBreaksNoPromise"},
@@ -282,16 +282,16 @@ var pointedTests = map[string]pointedTest{
 	"recovery-renumbers-a-split":      {simulator, "TestARecoveryJustAfterASplitBreaksNoPromise"},
 	"old-voters-have-no-say":          {simulator, "TestAGroupThatLeavesItsOnlyVoterBreaksNoPromise"},
 	"fork-copies-a-later-state":       {simulator, "TestKillsAtAForkLeaveBothHalvesToAMajority"},
-	"move-turns-back":                 {"./internal/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
-	"restarted-leader-answers-early":  {"./internal/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
-	"fork-ahead-of-the-log":           {"./internal/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
-	"flush-ahead-of-the-log":          {"./internal/replica", "TestAFlushWaitsForTheLog"},
-	"fork-is-not-resumed":             {"./internal/replica", "TestASnapshotAtTheForkItselfFoundsAWholeMember"},
-	"flush-passes-a-fork":             {"./internal/replica", "TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable"},
-	"old-disk-answers":                {"./internal/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
-	"lease-renewed-in-one-half":       {"./internal/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
-	"rousing-cuts-the-lease-short":    {"./internal/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
-	"stale-read-in-the-wrong-half":    {"./internal/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
+	"move-turns-back":                 {"./internal/core/replica", "TestLeaderWithAnOldPlacementDoesNotTurnBack"},
+	"restarted-leader-answers-early":  {"./internal/core/replica", "TestALeaderThatWasAheadOfItsDiskServesOnlyOnceItHasCaughtUp"},
+	"fork-ahead-of-the-log":           {"./internal/core/replica", "TestAForkWaitsForTheLeadersOwnDisk"},
+	"flush-ahead-of-the-log":          {"./internal/core/replica", "TestAFlushWaitsForTheLog"},
+	"fork-is-not-resumed":             {"./internal/core/replica", "TestASnapshotAtTheForkItselfFoundsAWholeMember"},
+	"flush-passes-a-fork":             {"./internal/core/replica", "TestAParentFlushesNothingPastAForkWhoseChildIsNotDurable"},
+	"old-disk-answers":                {"./internal/core/replica", "TestOldDiskWaitsForTheOnlyPeerThatKnowsBetter"},
+	"lease-renewed-in-one-half":       {"./internal/core/view", "TestEachRunWakesInOneHalfAndALeaseGoesOnInBoth"},
+	"rousing-cuts-the-lease-short":    {"./internal/core/view/workflow", "TestADozeKeepsNoRunWithADeadWorker"},
+	"stale-read-in-the-wrong-half":    {"./internal/core/partition", "TestAStaleReadForTheOtherHalfOfASplitIsSentBack"},
 	"retention-counts-on-log-time":    {"./internal/lab/simulation", "TestRecordsKeepTheirAgeWhenLogTimeCatchesUp"},
-	"backup-copies-a-later-state":     {"./internal/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
+	"backup-copies-a-later-state":     {"./internal/core/replica", "TestFollowersCopyExactlyAtTheEntryWhileTheirFlushesAreSlow"},
 }

@@ -24,7 +24,7 @@ var (
 	// spread has the names of the packages whose tests each get a process.
 	spread = []string{simulator, "replica", "partition", "view", "workflow", "store", "raftlog"}
 	// longest has those that take longest, and so begin first.
-	longest = []string{simulator, "trials", "node", "conformance", "bench", "docs", "keelson"}
+	longest = []string{simulator, "trials", "node", "conformance", "bench", "release", "docs", "sdktest"}
 )
 
 // The simulator only computes, so it gives way to the tests that have real time-outs.

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
-	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
 )
 
 // A tame commit appends its token to a stream at its site, and as the last write of its outbox to another. These follow the route in their names.

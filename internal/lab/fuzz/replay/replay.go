@@ -11,10 +11,10 @@ import (
 	"io"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // Machine is what the release's views and their copy have in common.

@@ -4,10 +4,10 @@ package rows
 import (
 	"bytes"
 
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
-	"keelson.dev/keelson/internal/view/state"
-	"keelson.dev/keelson/internal/view/viewpb"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // Namespace has all of the fuzzer's data.

@@ -2,8 +2,8 @@ package rows
 
 import (
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/state"
-	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // Run is a run's row.

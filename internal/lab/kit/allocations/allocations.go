@@ -37,7 +37,7 @@ func (b Budget) Check(t *testing.T, work func(round int) error) {
 	t.Helper()
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // Pools are filled for each thread.
-	runtime.MemProfileRate = 0 // Recording is slow, so it is on only while it counts.
+	runtime.MemProfileRate = 0                      // Recording is slow, so it is on only while it counts.
 	var before map[string]map[string]Amount
 	for round := range b.WarmUp + b.Rounds {
 		if round == b.WarmUp {

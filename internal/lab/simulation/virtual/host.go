@@ -1,8 +1,8 @@
 package virtual
 
 import (
-	"keelson.dev/keelson/internal/replica/replicapb"
-	"keelson.dev/keelson/internal/witness"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/storage/witness"
 )
 
 // Host is the replica.Host and the replica.Witness of one group's replica in a process.

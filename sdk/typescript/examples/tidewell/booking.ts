@@ -27,7 +27,7 @@ export interface Service {
    *
    * It saves a read: in Go the p99 to reserve was 11.1 ms against 12.8 to 13.7 with a hot key, and no different at the peak. It is off
    * because the booking is meant to show a read and a swap on busy keys. Turn it on where a bound on a counter is the whole rule. See
-   * journal/busy-keys.md.
+   * journal/design/busy-keys.md.
    */
   guardedAdd: boolean;
 }

@@ -6,9 +6,9 @@ import (
 	"log"
 	"os"
 
+	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/lab/fuzz/replay"
-	"keelson.dev/keelson/internal/store"
-	"keelson.dev/keelson/internal/view"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 func main() {

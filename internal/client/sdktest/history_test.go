@@ -1,0 +1,103 @@
+package sdktest_test
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
+	t.Parallel()
+	large := make([]byte, 1_000_000)
+	for name, step := range map[string]func(*keelson.Run) error{
+		"calls": func(run *keelson.Run) error {
+			return errorOf(keelson.Call(run, "poll", func(context.Context, string) ([]byte, error) { return large, nil }))
+		},
+		"commits": func(run *keelson.Run) error {
+			return errorOf(keelson.Commit(run, "poll", func(*keelson.Tx) ([]byte, error) { return large, nil }))
+		},
+		"branches": func(run *keelson.Run) error {
+			return keelson.Parallel(run, "all", func(run *keelson.Run) error {
+				return errorOf(keelson.Commit(run, "poll", func(*keelson.Tx) ([]byte, error) { return large, nil }))
+			})
+		},
+		"sleeps": func(run *keelson.Run) error { return keelson.Sleep(run, "pause", 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, shipment := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[bool, string]("shipment")
+			var refunds atomic.Int32
+			serve := func(version uint32) (stop func()) {
+				worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+				shipment.Handle(worker, func(run *keelson.Run, arrived bool) (string, error) {
+					run.Compensate(func(run *keelson.Run) error {
+						return run.Call("refund", func(context.Context, string) error { refunds.Add(1); return nil })
+					})
+					for !arrived {
+						if version > 0 && run.ShouldContinueAsNew() {
+							return "", shipment.ContinueAsNew(true)
+						}
+						if err := step(run); err != nil {
+							return "", err
+						}
+					}
+					return "delivered", nil
+				}, keelson.HandleOptions{Version: version})
+				return f.background(worker.Run)
+			}
+			stop := serve(0)
+			for _, id := range []string{"canceled", "mended"} {
+				f.ok(errorOf(shipment.Start(f.ctx, f.client, id, false)))
+			}
+			for _, id := range []string{"canceled", "mended"} {
+				info := f.endedOrBlocked(id)
+				f.fails(info.Err, keelson.ErrTooLarge)
+				f.gives(true)(info.EndedAt.IsZero(), nil)
+			}
+			f.gives(int32(0))(refunds.Load(), nil)
+			f.ok(f.client.CancelRun(f.ctx, "canceled", ""))
+			f.fails(errorOf(shipment.Await(f.ctx, f.client, "canceled")), keelson.ErrCanceled)
+			f.gives(int32(1))(refunds.Load(), nil)
+			if name == "branches" { // Code cannot leave a parallel step that may have begun.
+				return
+			}
+			stop()
+			serve(1)
+			f.gives("delivered")(shipment.Await(f.ctx, f.client, "mended"))
+			f.gives(int32(1))(refunds.Load(), nil)
+		})
+	}
+}
+
+func TestTheAdviceToContinueAsNewIsReplayedBeforeCompensations(t *testing.T) {
+	f, batch := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[int, int]("batch")
+	var undos atomic.Int32
+	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+	batch.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+		run.Compensate(func(run *keelson.Run) error {
+			return run.Call("undo", func(context.Context, string) error {
+				if undos.Add(1) == 1 {
+					panic("a bug, after which the run is replayed")
+				}
+				return nil
+			})
+		})
+		for page := 1; !run.ShouldContinueAsNew(); page++ {
+			if _, err := keelson.Call(run, "fetch", func(ctx context.Context, _ string) (_ []byte, err error) {
+				if page == 4 {
+					err = f.client.CancelRun(ctx, "r", "")
+				}
+				return make([]byte, 1_000_000), err
+			}); err != nil {
+				return 0, err
+			}
+		}
+		return 0, batch.ContinueAsNew(0)
+	})
+	f.background(worker.Run)
+	f.fails(errorOf(batch.Execute(f.ctx, f.client, "r", 0)), keelson.ErrCanceled)
+	f.gives(int32(2))(undos.Load(), nil)
+}

@@ -1,0 +1,191 @@
+package sdktest_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+// awaitUsage returns once these are the limits that hold work back.
+func (f fixture) awaitUsage(want ...keelson.LimitUsage) {
+	f.Helper()
+	for {
+		got, err := gathered(f.client.LimitUsage(f.ctx, keelson.LimitUsageFilter{Held: true}), func(u keelson.LimitUsage) keelson.LimitUsage { return u })
+		f.ok(err)
+		if reflect.DeepEqual(got, want) {
+			return
+		}
+	}
+}
+
+func TestALimitOfOneHoldsAcrossPartitionsAndForJobsThatWereThereBefore(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	const jobs = 30
+	for i := range jobs {
+		f.ok(errorOf(chores.Push(f.ctx, f.client, i, keelson.PushOptions{Route: fmt.Sprint(i)})))
+	}
+	one := keelson.LimitInfo{Queue: "chores", Limit: keelson.Limit{Concurrency: 1}}
+	f.ok(chores.SetLimit(f.ctx, f.client, one.Limit))
+	f.gives([]keelson.LimitInfo{one})(gathered(f.client.Limits(f.ctx), func(l keelson.LimitInfo) keelson.LimitInfo { return l }))
+
+	popped := make(chan keelson.Job[int], jobs)
+	f.background(func(ctx context.Context) error {
+		for {
+			job, err := chores.Pop(ctx, f.client, keelson.PopOptions{Lease: time.Hour})
+			if err != nil {
+				return nil
+			}
+			popped <- job
+		}
+	})
+	for left := uint64(jobs); left > jobs-3; left-- {
+		job := received(f, popped)
+		f.awaitCounts(keelson.QueueInfo{Leased: 1, Held: left - 1})
+		f.awaitUsage(keelson.LimitUsage{LimitInfo: one, Active: 1, Held: left - 1, AtConcurrency: true})
+		f.ok(job.Ack(f.ctx, f.client))
+	}
+	f.ok(chores.RemoveLimit(f.ctx, f.client))
+	f.awaitCounts(keelson.QueueInfo{Leased: jobs - 3})
+	f.fails(chores.SetLimit(f.ctx, f.client, keelson.Limit{Rate: -1}), keelson.ErrInvalid)
+}
+
+func TestARunSaysWhichLimitHoldsItAndOtherKeysGoAhead(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	errand := keelson.NewWorkflow[int, int]("errand")
+	f.ok(errand.SetLimit(f.ctx, f.client, keelson.Limit{EachKey: true, Rate: 0.0001}))
+	worker := keelson.NewWorker(f.client, keelson.WorkerOptions{})
+	errand.Handle(worker, func(_ *keelson.Run, n int) (int, error) { return n, nil })
+	f.background(worker.Run)
+	start := func(id, key string) {
+		f.ok(errorOf(errand.Start(f.ctx, f.client, id, 7, keelson.StartOptions{FairnessKey: key})))
+	}
+
+	start("first", "acme")
+	f.gives(7)(errand.Await(f.ctx, f.client, "first"))
+	start("second", "acme")
+	start("other", "zenith")
+	f.gives(7)(errand.Await(f.ctx, f.client, "other"))
+	limit := keelson.LimitInfo{Workflow: "errand", Limit: keelson.Limit{Key: "acme", Rate: 0.0001}}
+	f.awaitUsage(keelson.LimitUsage{LimitInfo: limit, Held: 1, AtRate: true})
+	info, err := f.client.DescribeRun(f.ctx, "second")
+	f.gives([]any{keelson.RunWaiting, &limit})([]any{info.Status, info.HeldBy}, err)
+
+	f.ok(errand.SetLimit(f.ctx, f.client, keelson.Limit{Key: "acme", Rate: 1000}))
+	f.gives(7)(errand.Await(f.ctx, f.client, "second"))
+}
+
+func TestParentsMakeRoomForTheirChildrenUnderALimitOfOne(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	tree := keelson.NewWorkflow[int, int]("tree")
+	f.ok(tree.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	var working atomic.Int32
+	work := func(context.Context, string) error {
+		defer working.Add(-1)
+		if working.Add(1) > 1 {
+			t.Error("two runs work at once")
+		}
+		time.Sleep(5 * time.Millisecond)
+		return nil
+	}
+	worker := keelson.NewWorker(f.client)
+	tree.Handle(worker, func(run *keelson.Run, depth int) (runs int, err error) {
+		children := make([]keelson.Child[int], 2*min(depth, 1))
+		for i := range children {
+			if children[i], err = tree.StartChild(run, "branch", fmt.Sprint(run.ID(), "/", i), depth-1); err != nil {
+				return 0, err
+			}
+		}
+		for _, child := range children {
+			n, err := child.Wait(run)
+			if runs += n; err != nil {
+				return 0, err
+			}
+			if err := run.Call("gather", work); err != nil {
+				return 0, err
+			}
+		}
+		return runs + 1, run.Call("work", work)
+	})
+	f.background(worker.Run)
+	f.gives(7)(tree.Execute(f.ctx, f.client, "root", 2))
+}
+
+func TestAParentMakesRoomForTheChildrenThatItsCompensationsWaitFor(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	tree := keelson.NewWorkflow[bool, int]("tree")
+	f.ok(tree.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	var undone atomic.Bool
+	worker := keelson.NewWorker(f.client)
+	tree.Handle(worker, func(run *keelson.Run, isParent bool) (int, error) {
+		if !isParent {
+			return 0, keelson.Sleep(run, "nap", time.Hour)
+		}
+		run.Compensate(func(run *keelson.Run) error {
+			return run.Call("undo", func(context.Context, string) error { undone.Store(true); return nil })
+		})
+		_, err := tree.StartChild(run, "branch", "leaf", false)
+		return 0, errors.Join(err, errors.New("no stock"))
+	})
+	f.background(worker.Run)
+	if _, err := tree.Execute(f.ctx, f.client, "root", true); err == nil || !undone.Load() {
+		t.Errorf("the run ended with %v, and compensated is %v", err, undone.Load())
+	}
+}
+
+func TestEachBoundOfALimitIsSetAndRemovedByItself(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	leaves := func(err error, want ...keelson.Limit) {
+		t.Helper()
+		f.ok(err)
+		f.gives(want)(gathered(f.client.Limits(f.ctx), func(l keelson.LimitInfo) keelson.Limit { return l.Limit }))
+	}
+	set := func(l keelson.Limit) error { return chores.SetLimit(f.ctx, f.client, l) }
+	f.ok(set(keelson.Limit{Rate: 5, Burst: 9000}))
+	leaves(set(keelson.Limit{Concurrency: 2}), keelson.Limit{Concurrency: 2, Rate: 5, Burst: 9000})
+	f.fails(set(keelson.Limit{Concurrency: 0}), keelson.ErrInvalid)
+	f.fails(set(keelson.Limit{Rate: 1e-7}), keelson.ErrInvalid) // The burst that stays would take too long.
+	leaves(set(keelson.Limit{Rate: 7}), keelson.Limit{Concurrency: 2, Rate: 7, Burst: 9000})
+	leaves(chores.RemoveLimit(f.ctx, f.client, keelson.RemoveLimitOptions{Concurrency: true}), keelson.Limit{Rate: 7, Burst: 9000})
+	f.ok(set(keelson.Limit{Concurrency: 3}))
+	leaves(chores.RemoveLimit(f.ctx, f.client, keelson.RemoveLimitOptions{Rate: true}), keelson.Limit{Concurrency: 3})
+	leaves(chores.RemoveLimit(f.ctx, f.client))
+}
+
+func TestEachBoundOfARetentionIsSetAndRemovedByItself(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	for _, change := range [][2]keelson.Retention{
+		{{MaxAge: time.Hour}, {MaxAge: time.Hour}},
+		{{MaxBytes: 50}, {MaxAge: time.Hour, MaxBytes: 50}},
+		{{MaxAge: keelson.AnyAge}, {MaxBytes: 50}},
+		{{MaxAge: time.Minute}, {MaxAge: time.Minute, MaxBytes: 50}},
+		{{MaxBytes: keelson.AnySize}, {MaxAge: time.Minute}},
+		{{}, {}},
+	} {
+		f.ok(readings.Retain(f.ctx, f.client, "a", change[0]))
+		info, err := readings.Describe(f.ctx, f.client, "a")
+		f.gives(change[1])(info.Retention, err)
+	}
+}
+
+// No job is leased at any time, so the limit has all of its room.
+func TestJobsThatNobodyPopsDoNotUseUpALimit(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.ok(chores.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 3}))
+	for range 3 {
+		f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{Route: "a truck that is off the road"})))
+	}
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 2, keelson.PushOptions{Route: "a truck at work"})))
+	patient, cancel := context.WithTimeout(f.ctx, 40*time.Second)
+	defer cancel()
+	if _, err := chores.Pop(patient, f.client, keelson.PopOptions{Route: "a truck at work"}); err != nil {
+		info, _ := chores.Describe(f.ctx, f.client)
+		t.Errorf("a consumer has waited 40 s for its job, under a limit of 3 leases of which none is out: %+v", info)
+	}
+}

@@ -1,0 +1,184 @@
+package worker
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+// Policy says how a step's code is tried. Only MaxAttempts may be 0, for no limit.
+type Policy struct {
+	Timeout time.Duration
+	// TimeoutGrows makes Timeout that of the first attempt only.
+	TimeoutGrows bool
+	MaxAttempts  int
+	FirstDelay   time.Duration
+	MaxDelay     time.Duration
+}
+
+// delay doubles with each failure. Its upper half is random, so that runs that failed together do
+// not return together.
+func (p Policy) delay(failures uint32) time.Duration {
+	doubled := float64(p.FirstDelay) * math.Pow(2, float64(failures-1))
+	longest := float64(min(p.MaxDelay, api.MaxDuration))
+	return jitter(time.Duration(min(doubled, longest)))
+}
+
+// timeoutAfter gives the time-out of an attempt at a step that has been due for so long. It doubles while attempts use up their
+// time, and hardly grows while they fail at once. Both inputs are in the log, so the growth carries over to the next worker.
+func (p Policy) timeoutAfter(failures uint32, due time.Duration) time.Duration {
+	doubled := float64(p.Timeout) * math.Pow(2, float64(failures))
+	return time.Duration(min(doubled, float64(p.Timeout)+float64(max(due, 0)), float64(api.MaxDuration)))
+}
+
+// isLast tells whether the attempt after so many failures is the last that is allowed.
+func (p Policy) isLast(failures uint32) bool {
+	return p.MaxAttempts > 0 && int(failures)+1 >= p.MaxAttempts
+}
+
+func jitter(d time.Duration) time.Duration { return d - rand.N(d/2+1) }
+
+// Attempt is what one execution of a step's code gave.
+type Attempt struct {
+	Result  []byte
+	Failure *api.Failure
+	// Permanent makes the failure the step's outcome.
+	Permanent bool
+	// Only a commit has these.
+	Conditions    []*api.Condition
+	Effects, Sent []*api.Effect
+	Turn          *driver.Turn
+	// ReadBusyKey says that the code has read a busy key at which the step is not open.
+	ReadBusyKey bool
+	// NeedsVersions says that it has looked at a key's version, and ReadLargeValue that it has read one too large to be prefetched.
+	NeedsVersions, ReadLargeValue bool
+
+	// conflict is set if the code has panicked on a stale read.
+	conflict *api.Error
+	// heldUp says that the failure is Keelson's, and not the step's.
+	heldUp bool
+}
+
+// attemptUntilRecorded sends attempts until one is recorded, or is sure to be. An attempt gives its command, or
+// else its outcome, if it is already known to have lost.
+func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Command, *api.StepOutcome)) *api.Event {
+	defer s.endAttempt(nil) // The run may stop in the middle of one.
+	var outcome *api.StepOutcome
+	switch {
+	case s.open.GetRemote():
+		outcome = s.await(s.run.News, remotePatience)
+	case s.open.GetWakeAtMs() != 0:
+		outcome = s.await(s.run.News, s.patienceUntil(s.open.WakeAtMs))
+	}
+	for {
+		refusal := outcome.GetRefusal()
+		if refusal.GetCode() == api.Code_CODE_CONFLICT {
+			s.conflicts++
+		} else if refusal != nil || outcome.GetEvent() != nil {
+			return s.eventOf(outcome)
+		}
+		s.leaveIfStopping()
+		if s.Canceled() && !s.compensating {
+			return s.record(s.failed(canceledFailure()))
+		}
+		var cmd *api.Command
+		if s.run.worker.executions.hasTooManyAbandoned(s.name) {
+			cmd = s.postponed(s.name, "the worker has too many attempts whose code has outlasted its time-out and not returned")
+		} else {
+			cmd, outcome = attempt(refusal)
+		}
+		if cmd != nil {
+			s.run.crashPoint(s, beforeRecord)
+			if event := s.runAhead(cmd); event != nil {
+				return event
+			}
+			outcome = s.confirmRefusal(cmd, s.send(cmd))
+		}
+		s.reads.Store(nil)
+		s.endAttempt(outcome.Refusal)
+	}
+}
+
+// try runs the step's code once.
+func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
+	r := s.run
+	s.announce(policy)
+	mayBegin := s.awaitClearance()
+	if mayBegin && r.worker.Observe != nil {
+		s.observe(Starting, nil)
+		mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
+	}
+	if !mayBegin {
+		return Attempt{Failure: canceledFailure(), Permanent: true}
+	}
+	attempt := s.execute(policy, code)
+	s.attempted(attempt)
+	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
+	s.endFirstReads(&attempt)
+	r.leaveIfStopped()
+	return attempt
+}
+
+// awaitClearance returns at a moment when the lease is sure to be live and, for a call, home has spoken lately.
+// It gives false for a call that a cancel stops.
+func (s *step) awaitClearance() bool {
+	for r := s.run; ; {
+		s.checked = time.Now()
+		if !r.lease.awaitLive(r.ctx) {
+			r.leave(nil)
+		}
+		if s.kind != api.StepKind_STEP_KIND_CALL {
+			return true
+		}
+		if !s.checkWithHome() {
+			return !s.Canceled() || s.compensating
+		}
+	}
+}
+
+func canceledFailure() *api.Failure {
+	return NewFailure(api.Failure_KIND_CANCELED, "the run was canceled")
+}
+
+// execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
+func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attempt Attempt) {
+	if policy.TimeoutGrows && s.failures > 0 {
+		policy.Timeout = policy.timeoutAfter(s.failures, s.dueFor().Round(time.Second))
+	}
+	e := &execution{step: s, policy: policy}
+	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
+	if !s.run.worker.executions.add(e) {
+		s.standDown()
+	}
+	defer func() { e.end(recover(), &attempt) }()
+	attempt = e.callListed(code)
+	attempt.heldUp = attempt.Failure != nil && e.wasHeldUp()
+	return attempt
+}
+
+// commandFor gives the command that records an attempt: as the step's outcome, or as one more failure.
+// If Keelson has held the attempt up, the step is only put off.
+func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
+	if attempt.heldUp {
+		return s.postponed(s.name, "the attempt ran out of time while Keelson kept it waiting")
+	}
+	cmd := s.command()
+	switch {
+	case attempt.Failure == nil:
+		cmd.Step.Result = attempt.Result
+		cmd.Conditions = attempt.Conditions
+		cmd.Effects = attempt.Effects
+		cmd.Step.Sent = attempt.Sent
+	case attempt.Permanent || policy.isLast(s.failures):
+		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
+	default:
+		s.failures++
+		s.logFailure(attempt.Failure)
+		cmd.Step.Retry = &api.Retry{Error: attempt.Failure.Message, AfterMs: TimerMillis(policy.delay(s.failures))}
+	}
+	return cmd
+}

@@ -1,0 +1,158 @@
+package worker
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+// Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
+func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context, key string) Attempt) Outcome {
+	s := newStep(api.StepKind_STEP_KIND_CALL, name)
+	return b.doStep(s, func() *api.Event {
+		key := s.idempotencyKey()
+		s.checkWithHome()
+		if b.run.historyFull.Load() && !s.mayHaveCalled() && !b.compensating {
+			return s.eventOf(&api.StepOutcome{Refusal: api.Errorf(api.Code_CODE_TOO_LARGE,
+				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
+					"keep large values in keys, or continue as new",
+				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes)})
+		}
+		return s.attemptUntilRecorded(func(*api.Error) (*api.Command, *api.StepOutcome) {
+			if cmd := s.openFirst(); cmd != nil {
+				return cmd, nil
+			}
+			if !s.beginCall() {
+				return s.postponed(name, "the worker has too many calls in progress"), nil
+			}
+			defer b.run.worker.calls.give(name)
+			defer s.endCall()
+			if !s.called {
+				s.called = true
+				b.run.unrecordedCalls.Add(1)
+			}
+			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
+			return s.commandFor(policy, attempt), nil
+		})
+	})
+}
+
+// mayHaveCalled tells whether the step is a call whose code has been run, or may have been by a former holder.
+func (s *step) mayHaveCalled() bool {
+	return s.kind == api.StepKind_STEP_KIND_CALL && (s.called || !s.advanced && (s.open != nil || !s.run.RefuseNewCalls))
+}
+
+// openFirst gives a command that only opens the call, if that must come before its code. It must if the activation asks
+// for it, or if the code has taken a new version's path that the partition has not heard of: an older worker could
+// otherwise take the run over, and never learn of the call. It must also if it is the first step of an arm of a nested
+// parallel step, which the next holder could refuse for lack of branches unless the history shows that it has begun.
+// And a compensation is opened, or a fork could count on what it has undone.
+func (s *step) openFirst() *api.Command {
+	v := &s.run.versions
+	if s.opening != nil { // The step is only tried again once that command has been accepted.
+		v.noteRecorded(s.opening.NeedsVersion)
+		return nil
+	}
+	beginsNestedArm := s.place.Number == 0 && s.open == nil && strings.Count(s.path, "/") > 1
+	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm && !s.compensating {
+		return nil
+	}
+	return s.commandToOpen()
+}
+
+// commandToOpen gives a command that only opens the step.
+func (s *step) commandToOpen() *api.Command {
+	cmd := s.command()
+	cmd.Step.Retry = &api.Retry{Postponed: true}
+	s.opening = cmd.Step
+	return cmd
+}
+
+// beginCall takes a slot for a call, if there is one, and lends the run's credit back meanwhile.
+func (s *step) beginCall() bool {
+	r := s.run
+	if !r.worker.calls.take(s.name) {
+		return false
+	}
+	s.calling = true
+	if r.calling.Add(1) == 1 {
+		r.lease.credit.add(1)
+	}
+	return true
+}
+
+// endCall takes the run's credit again, if the step has lent it. The slot is kept until the call's code returns,
+// which for an abandoned call is later.
+func (s *step) endCall() {
+	if r := s.run; s.calling && r.calling.Add(-1) == 0 {
+		r.lease.credit.add(-1)
+	}
+	s.calling = false
+}
+
+// checkWithHome asks home whether the run is canceled, and leaves it if it was paused or terminated. Any other step finds out as it
+// reaches home, but a call goes there only after its code has run. It asks only if home has not spoken lately, or if the branch's
+// last step was answered by its site, which cannot know. It tells whether it has asked.
+func (s *step) checkWithHome() bool {
+	bySite := s.answeredBySite != nil && !s.compensating
+	if !bySite && driver.Since(s.heard) <= newsLife {
+		return false
+	}
+	question := api.AwaitStep{Hold: s.run.Hold, Place: s.answeredBySite}
+	if !bySite {
+		question.Place, question.Early = &s.place, true // That may be asked of a place that is not open.
+	}
+	r := s.run
+	reply, err := r.worker.Driver.Ask(r.ctx, &api.Query{Namespace: r.worker.Namespace, Kind: &api.Query_AwaitStep{AwaitStep: &question}})
+	if err != nil {
+		r.leave(r.handBack())
+	}
+	s.answeredBySite, s.heard = nil, time.Now()
+	s.decided(reply.GetStep())
+	return true
+}
+
+// callSlots bounds the outside calls in progress. Calls of one name may take only half of what the
+// others leave, so that a service that hangs keeps no other from being called.
+type callSlots struct {
+	mu   sync.Mutex
+	free int
+	used map[string]int
+}
+
+func (c *callSlots) take(name string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.used[name] >= c.free {
+		return false
+	}
+	c.free--
+	c.used[name]++
+	return true
+}
+
+// areScarce tells whether the calls of some name have half of the slots that they may take.
+func (c *callSlots) areScarce() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, used := range c.used {
+		if 3*used >= c.free {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *callSlots) give(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.free++
+	c.used[name]--
+	if c.used[name] == 0 {
+		delete(c.used, name)
+	}
+}

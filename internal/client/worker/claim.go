@@ -1,0 +1,178 @@
+package worker
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+// keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
+// An extra loop, which claimMore has started, ends when its claim has waited in vain.
+func (l *lease) keepClaiming(extra bool) {
+	most := claimLimit
+	if extra {
+		most = extraClaimLimit
+		defer l.extraClaims.Add(-1)
+	}
+	for {
+		l.isolation.awaitOver(l.ctx)
+		limit := l.credit.reserve(l.ctx, most)
+		if limit == 0 || l.isStopping() || isClosed(l.split) {
+			return
+		}
+		claim := &api.Claim{
+			Lease: l.id, Sources: l.Sources, Limit: uint32(limit), Prefetch: *l.prefetcher.asked.Load(),
+			Busy: l.Driver.Zone() != "" && l.calls.areScarce(),
+		}
+		wait := l.untilOwnMoment(dozeTime, claimLag)
+		result, err := l.do(l.ctx, l.slot, &api.Effect{Kind: &api.Effect_Claim{Claim: claim}}, wait)
+		if err != nil {
+			l.end(err) // The claim may have taken runs that this worker will never hear of.
+			return
+		}
+		activations := result.GetClaim().GetRuns()
+		l.credit.add(limit - len(activations))
+		l.runs.add(len(activations))
+		l.claimed.Add(int64(len(activations)))
+		if len(activations) > 0 {
+			nudge(l.gotRuns)
+		}
+		keys, claimed := l.Driver.ReceivePrefetched(l.Namespace, result.GetClaim()), time.Now()
+		for _, activation := range activations {
+			n := len(activation.Prefetched)
+			go l.execute(activation, keys[:n], claimed)
+			keys = keys[n:]
+		}
+		if len(activations) > 0 {
+			l.claimMore(activations)
+		} else if extra {
+			return
+		}
+	}
+}
+
+// claimMore parks one more claim, if the leader prefers this worker: for its zone, or because it keeps the turn on a busy key.
+// The leader keeps no work back for such a worker, which therefore needs a claim for each entry that is on its way.
+func (l *lease) claimMore(claimed []*api.Activation) {
+	n := l.extraClaims.Load()
+	if n < maxExtraClaims && l.credit.plenty() && (l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
+		l.claims.Go(func() { l.keepClaiming(true) })
+	}
+}
+
+// execute is the goroutine of a run's main line.
+func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, claimed time.Time) {
+	growStack(false)
+	r := newRun(l.ctx, l.worker, l, activation)
+	r.firstReads.keys, r.firstReads.claimed = keys, claimed
+	r.main.heard = claimed
+	defer func() { r.main.unwound(recover()) }()
+	r.awaitProbation()
+	r.fetchResults()
+	r.play()
+}
+
+// letGo is for a run whose branches have all unwound.
+func (l *lease) letGo(r *run) {
+	r.dropFirstReads()
+	l.release(r)
+	r.endProbation()
+	l.credit.add(1)
+	l.runs.add(-1)
+}
+
+// growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs
+// about half of that, which leaves the rest for the user's code. Callers pass false, which the compiler cannot see.
+//
+//go:noinline
+func growStack(use bool) {
+	if use { // The frame counts even if it is never touched, and clearing it would cost more than the growth.
+		var frame [8 << 10]byte
+		runtime.KeepAlive(&frame)
+	}
+}
+
+// release tells the partition how the worker's hold on a run has ended.
+func (l *lease) release(r *run) {
+	if r.exit == nil || l.ctx.Err() != nil {
+		return
+	}
+	if failure := r.failure(); failure != nil {
+		l.Logger.Error("keelson: a run is blocked until other code can continue it", "workflow", r.Workflow, "run", r.Hold.RunId, "error", failure.Message)
+		r.traceOutcome("halt", failure)
+		if l.SealText != nil {
+			failure.Message = l.SealText(failure.Message)
+		}
+	}
+	var err error
+	if finish := r.exit.GetFinish(); finish != nil {
+		err = l.finish(r, finish)
+	} else {
+		r.exit.GetYield().Settled = r.unrecordedCalls.Load() == 0
+		err = l.tell(r.exit)
+	}
+	if err != nil && !isGone(driver.Refusal(err)) {
+		l.end(err)
+	}
+}
+
+// finish sends a run's end. If that is refused, it fails the run with the reason. If the run cannot be ended, it hands it back.
+func (l *lease) finish(r *run, finish *api.Finish) error {
+	err := l.tell(r.exit)
+	refusal := driver.Refusal(err)
+	if refusal.TooNew() {
+		return l.tell(r.awaitingUpgrade(refusal))
+	}
+	if err != nil && isFinal(refusal) && !isGone(refusal) {
+		finish.Outcome = &api.Finish_Failure{Failure: refusal.AsFailure()}
+		err = l.tell(r.exit)
+	}
+	if err != nil {
+		return l.tell(r.handBack())
+	}
+	r.traceOutcome("end", finish.GetFailure())
+	return nil
+}
+
+func (l *lease) tell(exit *api.Effect) error {
+	_, err := l.do(l.ctx, l.slot, exit, 0)
+	return err
+}
+
+// runCount is a wait group whose wait has a limit, since a workflow's code may never return.
+type runCount struct {
+	mu      sync.Mutex
+	n       int
+	emptied chan struct{}
+}
+
+func (c *runCount) add(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.n += n
+	if c.n == 0 && c.emptied != nil {
+		close(c.emptied)
+		c.emptied = nil
+	}
+}
+
+// none is closed when there are no runs.
+func (c *runCount) none() <-chan struct{} {
+	defer c.add(0) // which closes it at once if there are none now
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.emptied == nil {
+		c.emptied = make(chan struct{})
+	}
+	return c.emptied
+}
+
+func (c *runCount) awaitNone(limit time.Duration) {
+	select {
+	case <-c.none():
+	case <-time.After(limit):
+	}
+}

@@ -1,0 +1,181 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+const (
+	// minStallPatience is the least for which an attempt sits out one stall of the cluster, however short its time-out.
+	minStallPatience = 5 * time.Second
+	// stallCheckEvery is the shortest pause between two looks at an attempt whose clock stands still.
+	stallCheckEvery = 10 * time.Millisecond
+)
+
+// attemptClock is the context of a step's code, and ends when the code has had its time. The clock stands still while the
+// cluster holds up the code's requests, so the deadline only ever moves later. If one stall lasts as long as
+// the time-out, the context ends too, so that the step can be put off and leave the worker's memory.
+//
+// The timer is made only once somebody asks for more than the deadline. Most attempts never do, and a timer for each would
+// cost more than their code.
+type attemptClock struct {
+	parent    context.Context // has no deadline
+	began     time.Time
+	timeout   time.Duration
+	stopwatch driver.Stopwatch
+	// unlisted says that CallersStopwatch cannot find the attempt.
+	unlisted bool
+
+	mu     sync.Mutex
+	made   context.Context
+	cancel context.CancelCauseFunc
+	timer  *time.Timer
+	ended  bool
+	// expiredAt is when the time was up, if it is. stalled says that a stall was why.
+	expiredAt time.Time
+	stalled   bool
+}
+
+// Deadline is hidden from context.WithDeadline, http.Client and net.Dialer, which set no timer of their own if the context's
+// deadline comes first. This one may yet move past theirs.
+func (c *attemptClock) Deadline() (time.Time, bool) {
+	if returnsTo(withDeadlineFrame, searchedFrames) || isAskedByNetwork() {
+		return time.Time{}, false
+	}
+	deadline, _, _ := c.read()
+	return deadline, true
+}
+
+// isAskedByNetwork looks at the caller of Deadline, past the contexts that only hand the question on. It goes by names,
+// since it would take a request to learn these frames.
+func isAskedByNetwork() bool {
+	var callers [8]uintptr // The contexts of the standard library leave no frames of their own.
+	for _, pc := range callers[:runtime.Callers(3, callers[:])] {
+		if name := runtime.FuncForPC(pc - 1).Name(); !strings.HasSuffix(name, ".Deadline") {
+			return name == "net/http.timeBeforeContextDeadline" || name == "net.(*Dialer).dialCtx"
+		}
+	}
+	return false
+}
+
+// withDeadlineFrame is where package context asks a parent for its deadline.
+var withDeadlineFrame = func() uintptr {
+	probe := &deadlineProbe{Context: context.Background()}
+	_, cancel := context.WithDeadline(probe, time.Time{})
+	cancel()
+	return probe.caller[0]
+}()
+
+type deadlineProbe struct {
+	context.Context
+	caller [1]uintptr
+}
+
+func (p *deadlineProbe) Deadline() (time.Time, bool) {
+	runtime.Callers(2, p.caller[:])
+	return time.Time{}, false
+}
+
+func (c *attemptClock) Done() <-chan struct{} { return c.context().Done() }
+
+func (c *attemptClock) Err() error {
+	err := c.context().Err()
+	if err != nil && errors.Is(context.Cause(c.made), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return err
+}
+
+// AfterFunc spares each derived context a goroutine.
+func (c *attemptClock) AfterFunc(f func()) (stop func() bool) {
+	return context.AfterFunc(c.context(), f)
+}
+
+func (c *attemptClock) Value(key any) any {
+	if key == (driver.StopwatchKey{}) {
+		return &c.stopwatch
+	}
+	made := c.context()
+	value := made.Value(key)
+	// That is how package context finds a cause. But a derived context would also attach itself there, and
+	// then end with context.Canceled at the time-out, where otherwise it asks Err.
+	if value == any(made) && !errors.Is(c.Err(), context.Canceled) {
+		return nil
+	}
+	return value
+}
+
+// read gives the deadline as it stands, and how soon the time can be up. That is not positive if it is.
+func (c *attemptClock) read() (deadline time.Time, soonest time.Duration, stalled bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	if c.expiredAt.IsZero() {
+		held, stall := c.stopwatch.Read(now)
+		if c.unlisted {
+			more, other := unlistedStopwatch.Read(now)
+			held, stall = held+more, max(stall, other)
+		}
+		deadline = c.began.Add(c.timeout).Add(held)
+		left, patience := deadline.Sub(now), max(c.timeout, minStallPatience)-stall
+		switch {
+		case left <= 0:
+			c.expiredAt = deadline
+		case patience <= 0:
+			c.expiredAt, c.stalled = now, true
+		case stall > 0:
+			return deadline, min(max(left, stallCheckEvery), patience), false
+		default:
+			return deadline, left, false
+		}
+	}
+	return c.expiredAt, c.expiredAt.Sub(now), c.stalled
+}
+
+func (c *attemptClock) context() context.Context {
+	c.mu.Lock()
+	isNew := c.made == nil
+	if isNew {
+		c.made, c.cancel = context.WithCancelCause(c.parent)
+		if c.ended {
+			c.cancel(nil)
+		}
+	}
+	c.mu.Unlock()
+	if isNew {
+		c.check()
+	}
+	return c.made
+}
+
+// check ends the context if the time is up, and otherwise comes back when it may be.
+func (c *attemptClock) check() {
+	_, soonest, _ := c.read()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.ended:
+	case soonest <= 0:
+		c.cancel(context.DeadlineExceeded)
+	default:
+		c.timer = time.AfterFunc(soonest, c.check)
+	}
+}
+
+func (c *attemptClock) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended = true
+	if c.cancel != nil {
+		c.cancel(nil)
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+}

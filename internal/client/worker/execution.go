@@ -1,0 +1,242 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+// execution is a step's code while it runs, and is the context that the code is given.
+//
+// The code runs in its branch's goroutine, and most returns within milliseconds. So it costs no goroutine and no
+// timer, only a place in the worker's list. Whatever is in that list at a tick gets a goroutine that watches it.
+//
+// Go cannot stop code that ignores its context. Once such code has outlasted its time-out, the watcher abandons it,
+// and becomes the branch's goroutine in its place: it records the failed attempt, and hands the run back, since the
+// rest of the workflow's code is stuck behind the call. The next activation goes on from that record. If the
+// code ever returns, its goroutine ends, and its result is dropped.
+type execution struct {
+	attemptClock
+	step   *step
+	policy Policy
+
+	// The mutex of executions guards these.
+	prev, next *execution
+	// left is made for the watcher, and closed when the execution leaves the list.
+	left chan struct{}
+	// replaced is made when the code is abandoned, and closed when the watcher has done the branch's part.
+	replaced chan struct{}
+}
+
+// executions lists the steps' code that a worker is running.
+type executions struct {
+	mu    sync.Mutex
+	first *execution
+	// abandoned counts, by the step's name, the code that has been abandoned and has not returned.
+	abandoned      map[string]int
+	totalAbandoned atomic.Int64
+}
+
+// add lists an execution, unless its run has to make room for another.
+func (x *executions) add(e *execution) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if e.step.run.mustMakeRoom() {
+		return false
+	}
+	if e.next = x.first; e.next != nil {
+		e.next.prev = e
+	}
+	x.first = e
+	return true
+}
+
+func (x *executions) unlinkLocked(e *execution) {
+	if e.next != nil {
+		e.next.prev = e.prev
+	}
+	if e.prev != nil {
+		e.prev.next = e.next
+	} else {
+		x.first = e.next
+	}
+	e.prev, e.next = nil, nil
+	if e.left != nil {
+		close(e.left)
+	}
+}
+
+// returned takes note that the code has returned or panicked, and tells whether it had been abandoned.
+func (x *executions) returned(e *execution) (abandoned bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if e.replaced == nil {
+		x.unlinkLocked(e)
+		return false
+	}
+	x.totalAbandoned.Add(-1)
+	if x.abandoned[e.step.name]--; x.abandoned[e.step.name] == 0 {
+		delete(x.abandoned, e.step.name)
+	}
+	return true
+}
+
+// abandon tells whether the code is still running. If so, the caller must do the branch's part from now on.
+func (x *executions) abandon(e *execution) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if isClosed(e.left) {
+		return false
+	}
+	x.unlinkLocked(e)
+	e.replaced = make(chan struct{})
+	x.totalAbandoned.Add(1)
+	x.abandoned[e.step.name]++
+	return true
+}
+
+// hasTooManyAbandoned bounds the goroutines that abandoned code keeps, each with its run's history. As with
+// callSlots, steps of one name get half of what the others leave.
+func (x *executions) hasTooManyAbandoned(name string) bool {
+	if x.totalAbandoned.Load() == 0 {
+		return false
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return int64(x.abandoned[name]) >= api.MaxAbandonedAttempts-x.totalAbandoned.Load()
+}
+
+// watchAll gives each execution a watcher, and returns them.
+func (x *executions) watchAll() (all []*execution) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for e := x.first; e != nil; e = e.next {
+		if e.left == nil {
+			e.left = make(chan struct{})
+			e.step.retain() // It is never released, since clear may look at it after the watcher has ended.
+			go e.watch()
+		}
+		all = append(all, e)
+	}
+	return all
+}
+
+// clear ends the code that is running, as when the worker stops: it may finish for a moment, and is then told to
+// stop, and its run is handed back. The caller has made sure that no more begins.
+func (x *executions) clear(ctx context.Context) {
+	all := x.watchAll()
+	for range 2 {
+		grace, cancel := context.WithTimeout(ctx, stopGrace)
+		for _, e := range all {
+			select {
+			case <-e.left:
+			case <-grace.Done():
+			}
+			if r := e.step.run; !isClosed(e.left) {
+				r.stop(r.handBack())
+			}
+		}
+		cancel()
+	}
+}
+
+// end is deferred around the step's code, and is given what that has panicked with. It does not return after a
+// panic, since a workflow that recovered from it would go on past a step that has no record. But a panic
+// that rests on a stale read is only a conflict, which end puts in the attempt.
+func (e *execution) end(cause any, attempt *Attempt) {
+	s, r := e.step, e.step.run
+	e.attemptClock.end()
+	if s.interrupted != nil {
+		*attempt, s.interrupted = *s.interrupted, nil
+		defer attempt.Turn.Pass()
+	}
+	if r.worker.executions.returned(e) {
+		<-e.replaced // The functions that this goroutine has deferred use the step too.
+		runtime.Goexit()
+	}
+	if cause == nil {
+		return
+	}
+	s.turn = attempt.Turn
+	if attempt.conflict = s.confirm(); attempt.conflict == nil {
+		r.stopAfterUnwinding(cause)
+		r.leave(nil)
+	}
+}
+
+// wasHeldUp tells whether the time is up and Keelson is to blame: one stall has outlasted the attempt's patience, as in an outage or
+// for a turn on a busy key, or the worker's renewals are unanswered, so that even the requests which ask to wait may have been held up.
+func (e *execution) wasHeldUp() bool {
+	_, soonest, stalled := e.read()
+	return stalled || soonest <= 0 && e.step.run.lease.timeLeft() <= 0
+}
+
+// wasHeldUpAtDeadline is wasHeldUp for code that is abandoned, which happens stopGrace after its time was up.
+// A lease that has fallen into doubt only since then has cost the code none of its time.
+func (e *execution) wasHeldUpAtDeadline() bool {
+	_, soonest, stalled := e.read()
+	return stalled || e.step.run.lease.timeLeft() <= soonest
+}
+
+// untilAbandoned is how soon the code may have to be abandoned.
+func (e *execution) untilAbandoned() time.Duration {
+	_, soonest, _ := e.read()
+	return soonest + stopGrace
+}
+
+// watch abandons code that outlasts its time-out. Until then, it stops the run if a terminate or a
+// pause takes that away during a call, which nobody would notice otherwise before the call has ended.
+// It does so too if the worker has been cut off for so long that it has probably lost the run.
+func (e *execution) watch() {
+	s, r := e.step, e.step.run
+	for check := e.began.Add(holdCheckEvery); e.untilAbandoned() > 0; check = time.Now().Add(holdCheckEvery) {
+		select {
+		case <-e.left:
+			return
+		case <-time.After(min(time.Until(check), e.untilAbandoned())):
+		}
+		if s.kind == api.StepKind_STEP_KIND_CALL && r.ctx.Err() == nil {
+			asking, cancel := context.WithTimeout(r.ctx, min(leaseTime, e.untilAbandoned()))
+			_, err := s.askOutcome(asking, 0, false)
+			cutOff := asking.Err() != nil && r.lease.timeLeft() < -cutOffGrace
+			cancel()
+			if !isClosed(e.left) && (cutOff || driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST) {
+				r.stop(r.handBack())
+			}
+		}
+	}
+	if r.worker.executions.abandon(e) {
+		e.replaceBranch()
+	}
+}
+
+// replaceBranch does what the branch's goroutine would, had the code returned an error at its time-out. It does not return.
+func (e *execution) replaceBranch() {
+	s, r := e.step, e.step.run
+	defer close(e.replaced)
+	defer func() { s.unwound(recover()) }()
+	defer s.endAttempt(nil)
+	s.endCall()
+	r.worker.failureLogs.Do(func() {
+		r.worker.Logger.Warn("keelson: a step's code has ignored its context and outlasted its time-out, and is left running",
+			"workflow", r.Workflow, "run", s.RunID(), "step", s.name, "timeout", e.policy.Timeout)
+	})
+	attempt := Attempt{Failure: r.worker.EncodeFailure(fmt.Errorf(
+		"the attempt took longer than %v, and its code did not return when its context ended: %w", e.policy.Timeout, context.DeadlineExceeded))}
+	attempt.heldUp = e.wasHeldUpAtDeadline()
+	s.attempted(attempt)
+	if s.confirm() != nil {
+		s.standDown() // The attempt does not count, and the next activation makes another.
+	}
+	r.leaveIfStopped()
+	if outcome := s.send(s.commandFor(e.policy, attempt)); outcome.Event != nil || outcome.Refusal != nil {
+		s.eventOf(outcome)
+	}
+	s.standDown()
+}

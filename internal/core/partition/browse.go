@@ -1,0 +1,54 @@
+package partition
+
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/core/view/state"
+)
+
+// A query for many rows, such as a list or a scan, could hold up every write for tens of milliseconds.
+// So those stand in line, and between two looks at all its other work the loop gives them one short
+// slice of time. Whoever is not done by then keeps a draft of its answer, and goes to the back.
+
+// browsingTopic is the only one of reads.browsing.
+const browsingTopic state.Topic = 0
+
+// browse gives the line a slice, if its time has come. It is told how long all other work can wait, and
+// returns that for the line too. While that work is urgent, the line gets only its share of the time.
+func (p *Partition) browse(wait time.Duration) time.Duration {
+	rs, now := &p.reads, p.host.Mono()
+	share := (now - rs.slicedAt) / otherWorkPerSlice
+	if now < rs.restUntil || wait == 0 && share < browseSlice {
+		return min(wait, max(rs.restUntil-now, 0))
+	}
+	defer p.failOnBadRead()
+	end := now + min(max(browseSlice, share), maxBrowseSlice)
+	late := func() bool { return p.host.Mono() >= end }
+	p.browseFirst(now, late)
+	for rs.browsing.len() > 0 && !late() {
+		p.browseFirst(now, late)
+	}
+	p.out.flush()
+	rs.slicedAt = p.host.Mono()
+	return 0
+}
+
+// browseFirst works on the first query in line, until it is done or late says so.
+func (p *Partition) browseFirst(now time.Duration, late func() bool) {
+	rs := &p.reads
+	r := rs.browsing.takeFirst(browsingTopic)
+	if !p.mayAnswer(r, r.answeredBefore) {
+		return
+	}
+	reply, topic, draft := p.views.Browse(r.query, r.draft, late)
+	if draft == nil || rs.browsing.len() >= maxDrafts && !draft.Empty() {
+		r.draft = nil
+		p.answerOrPark(r, reply, topic, now)
+		return
+	}
+	r.draft, r.answeredBefore = draft, rs.answered
+	rs.browsing.park(r)
+	if p.leader != nil && now-p.leader.pacer.lastAt < busyLeader {
+		rs.restUntil = p.host.Mono() + browseSlice
+	}
+}

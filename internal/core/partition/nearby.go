@@ -1,0 +1,122 @@
+package partition
+
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/core/view/state"
+)
+
+// A worker in the leader's zone saves a round trip between zones on each step. So before a line of polls is given work,
+// the near ones are moved to its front. That is only an order: no work is ever kept back for a poll that is not
+// there, so whatever the near polls leave goes to the far ones in the same entry.
+//
+// A pop that waits is a consumer with nothing to do. A claim is not, since a worker parks several and keeps them parked
+// however slow it is. But it follows each answer with a new claim, and the time that this takes shows whether it is
+// overloaded, paused, out of credit or behind a bad link.
+
+// pollRank orders a line of polls, from the first to be served to the last.
+type pollRank int
+
+const (
+	// rankNear is also that of a poll if it, or the leader, names no zone.
+	rankNear pollRank = iota
+	// rankFar is also that of a near worker that says it is busy, which so takes turns with the far ones.
+	rankFar
+	// rankBehind is that of a near worker that is late with a claim, or has just been.
+	rankBehind
+)
+
+// nearWorker is what the leader knows about the holder of a lease in its own zone.
+type nearWorker struct {
+	busy bool
+	// answered has the times of the answers that no new claim has followed yet, oldest first.
+	answered []time.Duration
+	// behindUntil ends the time for which it counts as behind because a claim came late.
+	behindUntil time.Duration
+}
+
+type leaseOnTopic struct {
+	topic state.Topic
+	lease uint64
+}
+
+// locate is for a poll that has just arrived.
+func (l *leader) locate(r *Request) {
+	if l.zone == "" || r.command.Zone == "" {
+		return
+	}
+	r.far = r.command.Zone != l.zone
+	claim := r.command.Effects[0].GetClaim()
+	if r.far || claim == nil {
+		return
+	}
+	key := leaseOnTopic{r.topic, claim.Lease}
+	w := l.nearWorkers[key]
+	if w == nil {
+		if len(l.nearWorkers) == maxNearWorkers {
+			clear(l.nearWorkers) // Most are of leases that have ended, and the others come back with their next claims.
+		}
+		w = new(nearWorker)
+		l.nearWorkers[key] = w
+	}
+	r.worker, w.busy = w, claim.Busy
+	w.noteClaim(l.host.Mono(), l.claimPatience())
+}
+
+// claimPatience is how long a near worker may take over its next claim: as long as a commit takes. With replicas in
+// several zones that is a little over one round trip between them, which is about what a far worker would add to a step.
+func (l *leader) claimPatience() time.Duration { return max(l.ration.usual, leastClaimPatience) }
+
+// noteClaim keeps a worker behind for a while if it was late. One that is short of CPU runs in bursts, and sends all
+// of its claims in each. If that made it near again, it would get work just before every stall. The time grows with
+// the square of the lateness, because a healthy worker is often late by a little.
+func (w *nearWorker) noteClaim(now, patience time.Duration) {
+	if late := w.lateness(now, patience); late > 0 {
+		behind := time.Duration(lateFactor * float64(late) * float64(late) / float64(patience))
+		w.behindUntil = max(w.behindUntil, now+min(behind, longestBehind))
+	}
+	w.dropOldest()
+}
+
+func (w *nearWorker) noteAnswer(now time.Duration) {
+	if len(w.answered) < maxUnfollowed {
+		w.answered = append(w.answered, now)
+	}
+}
+
+func (w *nearWorker) dropOldest() {
+	if len(w.answered) > 0 {
+		w.answered = w.answered[:copy(w.answered, w.answered[1:])]
+	}
+}
+
+// lateness is by how much an answer has gone without a new claim for longer than patience. An old one is
+// forgotten, since both copies of a claim that was sent twice are answered, and only one claim follows.
+func (w *nearWorker) lateness(now, patience time.Duration) time.Duration {
+	for len(w.answered) > 0 && now-w.answered[0] > forgetUnfollowed {
+		w.dropOldest()
+	}
+	if len(w.answered) == 0 {
+		return 0
+	}
+	return max(now-w.answered[0]-patience, 0)
+}
+
+// sortPolls puts a line in the order of its ranks, and keeps the order within each.
+func (l *leader) sortPolls(topic state.Topic) {
+	if l.zone == "" {
+		return
+	}
+	now, patience := l.host.Mono(), l.claimPatience()
+	rank := func(r *Request) pollRank {
+		switch w := r.worker; {
+		case w != nil && (now < w.behindUntil || w.lateness(now, patience) > 0):
+			return rankBehind
+		case r.far || w != nil && w.busy:
+			return rankFar
+		}
+		return rankNear
+	}
+	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) <= rankFar })
+	l.polls.moveToFront(topic, func(r *Request) bool { return rank(r) == rankNear })
+}

@@ -1,0 +1,213 @@
+package partition
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/state"
+)
+
+// reads are the queries on their way to an answer. A query first waits until the state is new
+// enough for its consistency. If the views then have nothing for it yet, it is parked; since the
+// state only gets newer, it may be answered whenever it is woken.
+//
+// A query for one row is answered at once, since a step may be waiting for it. One for many rows
+// stands in line (browse.go).
+type reads struct {
+	arrived []*Request
+	// confirming counts those that wait for a majority to confirm the leader.
+	confirming int
+	// early ones are stale reads of an index that has not been applied here.
+	early  []*Request
+	woken  []*Request
+	parked *parkingLot
+
+	// browsing is that line: a parkingLot with one topic.
+	browsing *parkingLot
+	// slicedAt is when the line was last served, or found empty.
+	slicedAt time.Duration
+	// restUntil is set by a busy leader in the middle of a page. A loop that never sleeps keeps a thread
+	// from the log and the connections.
+	restUntil time.Duration
+	// answered counts the bytes of all answers.
+	answered int
+	// A round answers all that are woken. One that reads a lot is spread over several turns of the loop, so that it holds
+	// up no writes, and midRound is then set. roundBegan is answered as it was at the beginning of the round.
+	midRound   bool
+	roundBegan int
+	// lastLarge has, for the namespaces that have lately had a large answer, what answered was after that.
+	lastLarge map[string]int
+}
+
+// admitReads sends each new query the way that its consistency calls for.
+func (p *Partition) admitReads() {
+	rs, now := &p.reads, p.host.Mono()
+	var linearizable []*Request
+	waiting := rs.browsing.len()
+	if rs.midRound {
+		waiting += len(rs.woken)
+	}
+	outdated := false
+	if l := p.leader; l != nil && len(rs.arrived) > 0 {
+		outdated, waiting = l.isOutdated(), waiting+len(l.riders)
+	}
+	for _, r := range rs.arrived {
+		r.since = now
+		if p.leader != nil {
+			p.leader.turns.end(r.query.Namespace, r.query.EndsTurn)
+		}
+		switch consistency := r.query.Consistency; {
+		case rs.confirming+len(linearizable)+len(rs.early)+waiting >= parkedRequests:
+			p.refuse(r, errOverloaded)
+		case r.query.Partition != 0 && r.query.Partition != p.id:
+			p.refuse(r, api.Errorf(api.Code_CODE_MOVED, "the read is for partition %d, and came to %d", r.query.Partition, p.id))
+		case consistency == api.Consistency_CONSISTENCY_STALE:
+			rs.early = append(rs.early, r)
+		case p.leader == nil:
+			p.refuse(r, errNotLeader)
+		case r.query.Turn != api.Turn_TURN_UNSPECIFIED && p.leader.turns.join(r):
+			// It is answered in its turn.
+		case consistency == api.Consistency_CONSISTENCY_HINT && r.query.MinIndex <= p.ShownIndex():
+			// A leader that is behind its caller may have been deposed, and must find out.
+			rs.admit(r)
+		case p.leader.takeRider(r, outdated):
+			waiting++ // The next entry confirms the leader for it.
+		default:
+			linearizable = append(linearizable, r)
+		}
+	}
+	rs.arrived = emptied(rs.arrived)
+	if len(linearizable) > 0 {
+		p.confirm(linearizable)
+	}
+}
+
+// confirm admits queries once a majority has said that this replica still leads.
+func (p *Partition) confirm(batch []*Request) {
+	p.reads.confirming += len(batch)
+	p.Barrier(func(err error) {
+		p.reads.confirming -= len(batch)
+		for _, r := range batch {
+			if err != nil {
+				p.refuse(r, errNotLeader)
+			} else {
+				p.reads.admit(r)
+			}
+		}
+	})
+}
+
+// admit is for a query for which the state is new enough.
+func (rs *reads) admit(r *Request) {
+	r.deadline, r.watchedFrom = r.since+waitOf(r.query.WaitMs), r.query.GetChanges().GetAfter()
+	rs.woken = append(rs.woken, r)
+}
+
+func (rs *reads) wakeAll() { rs.woken = append(rs.woken, rs.parked.takeAny(every)...) }
+
+// admitEarly looks again at the stale reads that the state was too old for.
+func (p *Partition) admitEarly(now time.Duration) {
+	rs := &p.reads
+	rs.early = slices.DeleteFunc(rs.early, func(r *Request) bool {
+		switch {
+		case p.Serving() && r.query.MinIndex <= p.ShownIndex():
+			rs.admit(r)
+		case now-r.since >= followerPatience:
+			p.out.add(r, &api.Answer{Behind: true})
+		default:
+			p.ApplyNow()
+			return false
+		}
+		return true
+	})
+}
+
+func (p *Partition) answerReads() {
+	rs, now := &p.reads, p.host.Mono()
+	p.admitEarly(now)
+	for r := rs.parked.takeOverdue(now); r != nil; r = rs.parked.takeOverdue(now) {
+		rs.woken = append(rs.woken, r)
+	}
+	if rs.browsing.len() == 0 {
+		rs.slicedAt = now
+	}
+	if !rs.midRound {
+		rs.roundBegan = rs.answered
+	}
+	answeredBefore, workBefore := rs.roundBegan, p.views.Work()
+	for i, r := range rs.woken {
+		if p.views.Work()-workBefore > state.PhaseWork {
+			rs.woken = slices.Delete(rs.woken, 0, i)
+			rs.midRound = true
+			return
+		}
+		switch {
+		case view.Browses(r.query):
+			r.topic, r.answeredBefore = browsingTopic, answeredBefore
+			rs.browsing.park(r)
+		case p.mayAnswer(r, answeredBefore):
+			reply, topic := p.views.Query(r.query)
+			p.answerOrPark(r, reply, topic, now)
+		}
+	}
+	rs.woken, rs.midRound = emptied(rs.woken), false
+}
+
+// patience is how long the reads can do without another look.
+func (rs *reads) patience(now time.Duration) time.Duration {
+	if len(rs.early) > 0 {
+		return replica.TickInterval
+	}
+	return rs.parked.patience(now)
+}
+
+// mayAnswer turns a query away if the replica cannot serve, or if too many bytes have been answered
+// since reads.answered stood at answeredBefore. A namespace that has had no large answer since then may go on
+// to twice as many, so that one namespace's large reads do not keep out all others.
+func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
+	switch answered := p.reads.answered - answeredBefore; {
+	case !p.Serving():
+		p.out.add(r, &api.Answer{Behind: true})
+	case answered >= 2*readBytesPerRound, answered >= readBytesPerRound && p.reads.lastLarge[r.query.Namespace] > answeredBefore:
+		p.refuse(r, errOverloaded)
+	default:
+		return true
+	}
+	return false
+}
+
+func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic, now time.Duration) {
+	r.topic = topic
+	if r.query.GetChanges().GetAfter() != r.watchedFrom {
+		r.deadline = min(r.deadline, now+time.Duration(kv.UntoldMs(p.views.Config().Settings))*time.Millisecond)
+	}
+	if topic != 0 && now < r.deadline {
+		p.parkWithinLimit(p.reads.parked, r)
+		return
+	}
+	reply.Busy = r.keyIsBusy
+	encoded := api.Encode(reply)
+	p.out.add(r, &api.Answer{Reply: encoded, Index: p.ShownIndex()})
+	p.reads.countAnswer(r.query.Namespace, len(encoded))
+}
+
+func (rs *reads) countAnswer(namespace string, bytes int) {
+	if rs.answered += bytes; bytes <= lightBytes {
+		return
+	}
+	if rs.lastLarge == nil || len(rs.lastLarge) >= largeReaders {
+		rs.lastLarge = map[string]int{}
+	}
+	rs.lastLarge[strings.Clone(namespace)] = rs.answered
+}
+
+// emptied keeps a slice's room, and lets go of what it held.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}

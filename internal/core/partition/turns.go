@@ -1,0 +1,244 @@
+package partition
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
+)
+
+// turns keep read-then-swap loops on a busy key from undoing each other.
+//
+// Left alone, only one swap of a key can win in each commit, since all who read before it lose. So
+// readers of a busy key are answered one at a time, each with the key as the commands on their way
+// through the log will leave it. A turn ends when the reader's command arrives, and not when it
+// commits. Nothing here is needed for a right answer: a wrong guess costs one conflict.
+//
+// A key that comes with a claim has a turn too (prefetch.go). Unless another reader meets it there, it is
+// forgotten as soon as its swap has been applied.
+type turns struct {
+	*Partition
+	busy map[keyName]*busyKey
+	// wanted are the keys with readers in line, and held those with a turn out, by its number.
+	wanted []*busyKey
+	held   map[uint64]*busyKey
+
+	last    uint64 // the number of the latest turn
+	sweptAt time.Duration
+	// meetings counts the claimed runs that have found their key's turn out since then, and lastMeetings those of the second before.
+	meetings, lastMeetings int
+	// For one call of grant: the bytes of its answers, and of the writes and values that it has gone through for its guesses.
+	answered, guessed int
+}
+
+type keyName struct{ namespace, key string }
+
+type busyKey struct {
+	keyName
+	line []*Request
+	// writes are queued or in flight, in the order of the log.
+	writes []*Request
+	// turn is the one that is out, or 0.
+	turn      uint64
+	holder    clientID
+	turnUntil time.Duration
+	busyUntil time.Duration
+}
+
+func newTurns(p *Partition) *turns {
+	return &turns{Partition: p, busy: map[keyName]*busyKey{}, held: map[uint64]*busyKey{}}
+}
+
+// join puts a reader in line, and reports false if it should simply be answered.
+func (t *turns) join(r *Request) bool {
+	name := keyName{r.query.Namespace, r.query.GetGet().Key}
+	lost := r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
+	k := t.busy[name]
+	if k == nil && lost {
+		// The names lie in a buffer that should not be kept for long.
+		k = t.track(keyName{strings.Clone(name.namespace), strings.Clone(name.key)})
+	}
+	if k == nil || len(k.line) >= turnsInLine {
+		return false
+	}
+	if r.query.Turn == api.Turn_TURN_NOT_YET {
+		r.keyIsBusy = true
+		return false
+	}
+	if lost || len(k.writes) > 0 {
+		k.busyUntil = t.host.Mono() + busyTime
+	}
+	if len(k.line) == 0 {
+		t.wanted = append(t.wanted, k)
+	}
+	k.line = append(k.line, r)
+	return true
+}
+
+// track begins to keep turns for a key. It gives nil if there are too many such keys.
+func (t *turns) track(name keyName) *busyKey {
+	if len(t.busy) >= busyKeys {
+		return nil
+	}
+	k := &busyKey{keyName: name}
+	t.busy[name] = k
+	return k
+}
+
+func (k *busyKey) isHeld(now time.Duration) bool { return k.turn != 0 && now < k.turnUntil }
+
+// give begins a turn for the client of a request, in place of any that is out.
+func (t *turns) give(k *busyKey, r *Request, now time.Duration) (turn uint64) {
+	delete(t.held, k.turn)
+	t.last++
+	k.turn, k.turnUntil, k.holder = t.last, now+api.TurnTime, clientID{r.caller, r.client}
+	t.held[k.turn] = k
+	return k.turn
+}
+
+// lend gives a claimed run its key with a turn, if it need not wait for that. Otherwise it gives nil, and the step will ask.
+//
+// A worker that has the turn already need not wait, unless others do. The leader cannot know what the swaps that
+// the worker has yet to send will leave. But the worker can, so it is told to go on from its own last swap.
+func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time.Duration) *api.Prefetched {
+	k := t.busy[name]
+	if k != nil && (k.turn != 0 || len(k.writes)+len(k.line) > 0) {
+		k.busyUntil = now + busyTime
+	}
+	if k != nil && (k.isHeld(now) || len(k.line) > 0) {
+		if cameWithThisClaim := k.turnUntil == now+api.TurnTime; !cameWithThisClaim { // No favorite could improve on that.
+			t.meetings++
+		}
+		if len(k.line) > 0 || k.holder != (clientID{claim.caller, claim.client}) {
+			return nil
+		}
+		follows := k.turn
+		return &api.Prefetched{Key: &api.KeyValue{Key: name.key}, Turn: t.give(k, claim, now), Follows: follows}
+	}
+	kv := keys.Get(name.key)
+	if kv == nil {
+		return nil
+	}
+	if k != nil {
+		kv = t.guess(k, kv)
+	}
+	if len(kv.Value) > api.MaxPrefetchedBytes {
+		return nil
+	}
+	if k == nil {
+		if k = t.track(name); k == nil {
+			return &api.Prefetched{Key: kv}
+		}
+	}
+	return &api.Prefetched{Key: kv, Turn: t.give(k, claim, now)}
+}
+
+// grant answers the first in each line whose turn is free.
+func (t *turns) grant() {
+	now := t.host.Mono()
+	t.answered, t.guessed = 0, 0
+	t.wanted = slices.DeleteFunc(t.wanted, func(k *busyKey) bool {
+		// One that has waited this long is about to be sent again, and would leave its turn unused.
+		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
+			t.answerFirst(k, 0)
+		}
+		if len(k.line) > 0 && !k.isHeld(now) {
+			t.answerFirst(k, t.give(k, k.line[0], now))
+		}
+		return len(k.line) == 0
+	})
+	if now-t.sweptAt >= time.Second {
+		t.sweep(now)
+	}
+}
+
+// sweep forgets the keys that are busy no longer.
+func (t *turns) sweep(now time.Duration) {
+	t.sweptAt, t.lastMeetings, t.meetings = now, t.meetings, 0
+	for _, k := range t.busy {
+		t.forgetIfQuiet(k, now)
+	}
+}
+
+// forgetIfQuiet may be given a time that is a little old, which spares a look at the clock. The next sweep then does the rest.
+func (t *turns) forgetIfQuiet(k *busyKey, now time.Duration) {
+	if now >= k.busyUntil && !k.isHeld(now) && len(k.line)+len(k.writes) == 0 {
+		delete(t.held, k.turn)
+		delete(t.busy, k.keyName)
+	}
+}
+
+func (t *turns) answerFirst(k *busyKey, turn uint64) {
+	r := k.line[0]
+	k.line = slices.Delete(k.line, 0, 1)
+	if t.answered >= readBytesPerRound {
+		t.end(k.namespace, turn)
+		t.refuse(r, errOverloaded)
+		return
+	}
+	reply, _ := t.views.Query(r.query)
+	if found, ok := reply.Kind.(*api.Reply_Key); ok {
+		found.Key = t.guess(k, found.Key)
+		reply.Turn = turn
+	}
+	encoded := api.Encode(reply)
+	t.answered += len(encoded)
+	t.out.add(r, &api.Answer{Reply: encoded, Index: t.ShownIndex()})
+}
+
+// guess gives a key as the writes on their way will leave it. Thousands of readers may be answered at once, each
+// after thousands of writes. So once that has taken too long, it gives the key as it is stored.
+func (t *turns) guess(k *busyKey, stored *api.KeyValue) *api.KeyValue {
+	kv := stored
+	for _, write := range k.writes {
+		if t.guessed += write.weight + len(kv.Value); t.guessed > guessBytesPerRound {
+			return stored
+		}
+		kv = write.command.Leaves(kv)
+	}
+	return kv
+}
+
+// end ignores the turn of another namespace, whose number is easy to guess.
+func (t *turns) end(namespace string, turn uint64) {
+	if k := t.held[turn]; k != nil && k.namespace == namespace {
+		delete(t.held, turn)
+		k.turn = 0
+		t.forgetIfQuiet(k, t.sweptAt)
+	}
+}
+
+// queued takes note of a command that is on its way into the log.
+func (t *turns) queued(r *Request) {
+	cmd := r.command
+	t.eachWritten(cmd, func(k *busyKey) {
+		if n := len(k.writes); n == 0 || k.writes[n-1] != r {
+			k.writes = append(k.writes, r)
+		}
+	})
+	t.end(cmd.GetNamespace(), cmd.GetEndsTurn())
+}
+
+// settled undoes queued, for a command that has been applied or turned away.
+func (t *turns) settled(r *Request) {
+	t.eachWritten(r.command, func(k *busyKey) {
+		if i := slices.Index(k.writes, r); i >= 0 {
+			k.writes = slices.Delete(k.writes, i, i+1)
+			t.forgetIfQuiet(k, t.sweptAt)
+		}
+	})
+}
+
+func (t *turns) eachWritten(cmd *api.Command, do func(*busyKey)) {
+	if len(t.busy) == 0 {
+		return
+	}
+	for _, effect := range cmd.GetEffects() {
+		_, name := effect.Describe()
+		if k := t.busy[keyName{cmd.Namespace, name}]; k != nil {
+			do(k)
+		}
+	}
+}

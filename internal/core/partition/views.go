@@ -1,0 +1,40 @@
+package partition
+
+import (
+	"keelson.dev/keelson/internal/base/invariant"
+	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view5"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// OpenViews gives the machine that applies entries of a format to the state in s. The supervisor may be nil.
+func OpenViews(format uint32, s *store.Store, supervisor view.Supervisor) view.StateMachine {
+	if format == view5.Format {
+		m := view5.New(s)
+		m.Supervisor = supervisor
+		return frozenViews{m}
+	}
+	m := view.New(s)
+	m.Supervisor = supervisor
+	return m
+}
+
+// frozenViews leaves out the time of an earlier leap, which a recovery has waited for.
+type frozenViews struct{ *view5.Machine }
+
+func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
+	v.Machine.Leap(by, restoredMs, 0, nowMs)
+}
+
+func (m *machine) openViews(format uint32) {
+	m.views, m.viewsFormat = OpenViews(format, m.store, &m.supervisor), format
+	m.reads.wakeAll()
+}
+
+// followFormat changes machines once the replica has come to an entry of another format.
+func (m *machine) followFormat() {
+	if m.viewsFormat != m.Format() {
+		invariant.Assert(m.viewsFormat < m.Format(), "only a loaded state lowers the format")
+		m.openViews(m.Format())
+	}
+}

@@ -1,0 +1,150 @@
+package workflow_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
+)
+
+// isHeld plays the next run of a partition up to a call, and tells whether it is paused there. If it learns, it reads a signal first.
+func (c *cluster) isHeld(p int, learns bool) bool {
+	c.t.Helper()
+	c.settle()
+	h, at := c.worker(p, longLease).take(), "0"
+	if learns {
+		c.signal(h.id(), "invoice", "2")
+		h.step("0", signalOr("invoice", minute))
+		at = "1"
+	}
+	h.step(at, opening("charge"))
+	held := c.describe(h.id()).HasKeyInDoubt()
+	want(c.t, "a held run's calls are opened first", h.OpenCallsFirst || !held, true)
+	return held
+}
+
+func startOf(id string) *api.Start { return &api.Start{RunId: id, Workflow: flow} }
+
+// A commit may have read other data than in the lost history, so even the first call of the run that it starts is in doubt.
+func TestARunThatARepeatedStepStartsAgainIsHeld(t *testing.T) {
+	for name, effect := range map[string]func(id string) proto.Message{
+		"start":  func(id string) proto.Message { return startOf(id) },
+		"push":   func(id string) proto.Message { return &api.Push{Queue: jobs, RunId: id} },
+		"signal": func(id string) proto.Message { return &api.Signal{RunId: id, Name: "s", Start: startOf(id)} },
+	} {
+		for where, p := range map[string]int{"at home": home, "elsewhere": site} {
+			t.Run(name+" "+where, func(t *testing.T) {
+				c, _, h := afterLoss(t)
+				h.step("0", commit("open", effect(in(p, "account"))))
+				want(t, "held", c.isHeld(p, false), true)
+			})
+			t.Run(name+" "+where+" from the outbox", func(t *testing.T) {
+				c, _, h := afterLoss(t)
+				h.step("0", sending(commit("open"), effect(in(p, "account"))))
+				want(t, "held", c.isHeld(p, false), true)
+			})
+		}
+	}
+}
+
+func TestARunIsHeldIfTheLostHistoryMayHaveHadItsStart(t *testing.T) {
+	id := in(site, "account")
+	for name, play := range map[string]func(c *cluster, h *held, recoverSite func()){
+		"a request that is sent again": func(c *cluster, _ *held, recoverSite func()) {
+			cmd := &api.Command{Effects: effects(startOf(id))}
+			c.prepare(cmd)
+			recoverSite()
+			c.ok(c.try(cmd))
+		},
+		"a request that is sent again by a client whose clock is ahead": func(c *cluster, _ *held, recoverSite func()) {
+			cmd := &api.Command{Effects: effects(startOf(id))}
+			c.prepare(cmd)
+			cmd.Id.FirstSentMs += 60 * minute
+			recoverSite()
+			c.ok(c.try(cmd))
+		},
+		"a push that is sent again": func(c *cluster, _ *held, recoverSite func()) {
+			cmd := &api.Command{Effects: effects(&api.Push{Queue: jobs, RunId: id})}
+			c.prepare(cmd)
+			recoverSite()
+			c.ok(c.try(cmd))
+		},
+		"a message that is delivered again": func(c *cluster, h *held, recoverSite func()) {
+			h.step("0", sending(commit("open"), startOf(id)))
+			c.receive(c.unsent(home, site))
+			recoverSite()
+		},
+		"a child's start that is delivered again": func(c *cluster, h *held, recoverSite func()) {
+			h.step("0", child(id))
+			c.receive(c.unsent(home, site))
+			recoverSite()
+		},
+		"a step that its site has lost": func(c *cluster, h *held, recoverSite func()) {
+			h.step("0", commit("open", startOf(id)))
+			c.carry(home, site)
+			recoverSite()
+			c.settle()
+			h.step("0", commit("open", startOf(id)))
+		},
+		"a schedule": func(c *cluster, _ *held, _ func()) {
+			c.do(&api.Schedule{Name: id, Cron: "@every 1m", Workflow: flow})
+			s := c.copyOf(site)
+			c.pass(minute + second)
+			c.term++
+			c.partitions[site].store, c.partitions[site].machine = s, view.New(s)
+			c.partitions[site].machine.Leap(1<<40, 0, c.at.Now)
+			c.hearOfRecovery()
+		},
+		"a signal's start that waits for its id": func(c *cluster, _ *held, _ func()) {
+			c.do(startOf(id))
+			c.do(&api.Signal{RunId: id, Name: "next", Start: startOf(id)})
+			c.survivor(site)()
+			c.worker(site, longLease).take().finish("")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _, h := story(t)
+			play(c, h, c.survivor(site))
+			want(t, "held", c.isHeld(site, true), true)
+		})
+	}
+}
+
+// Whoever resumes one run cannot know what the runs that it starts are going to read.
+func TestTheChildOfAReleasedRunIsHeldOnceItHasLearnedSomething(t *testing.T) {
+	c, w, h := afterLoss(t)
+	h.step("0", commit("read"))
+	h.step("1", child(in(site, "first")))
+	c.ok(h.handBack())
+	c.control(h.id(), resume)
+	h = w.take()
+	h.step("1", child(in(site, "first")))
+	want(t, "held after a signal", c.isHeld(site, true), true)
+	h.step("2", child(in(site, "second")))
+	want(t, "held at once", c.isHeld(site, false), false)
+
+	h.continueAsNew("")
+	h = w.take()
+	h.step("0", child(in(site, "third")))
+	want(t, "held in the next generation", c.isHeld(site, true), true)
+
+	c.releaseRuns("")
+	h.step("1", child(in(site, "fourth")))
+	want(t, "held once all runs are released", c.isHeld(site, true), false)
+}
+
+func TestWhatIsFirstStartedAfterALossIsNotHeld(t *testing.T) {
+	c, _, h := story(t)
+	c.do(&api.Schedule{Name: in(site, "daily"), Cron: "@every 1m", Workflow: flow})
+	c.survivor(site)()
+	h.step("0", commit("open", startOf(in(site, "a"))))
+	want(t, "a step's run is held", c.isHeld(site, true), false)
+	h.step("1", child(in(site, "b")))
+	want(t, "a child is held", c.isHeld(site, true), false)
+	c.do(&api.Push{Queue: jobs, RunId: in(site, "c")})
+	want(t, "a job's run is held", c.isHeld(site, true), false)
+	c.pass(minute)
+	want(t, "a schedule's run is held", c.isHeld(site, true), false)
+}

@@ -1,0 +1,63 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	current "keelson.dev/keelson/internal/core/view/workflow"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/core/view5/state"
+)
+
+// Until it ends, a run is in the census column that has the number of its status, and may be in these too.
+const (
+	failingColumn = 0
+	stuckColumn   = 7
+)
+
+// stuckAfter is how many failures in a row are more than bad luck. A busy workflow always has runs with fewer.
+const stuckAfter = 5
+
+func (r *run) stuck() bool {
+	return r.Blocks >= stuckAfter || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts >= stuckAfter })
+}
+
+func (r *run) columns() state.Columns {
+	if !r.started() || r.ended() {
+		return 0
+	}
+	columns := state.Columns(1) << r.status()
+	if r.failing() {
+		columns |= 1 << failingColumn
+		if r.stuck() {
+			columns |= 1 << stuckColumn
+		}
+	}
+	return columns
+}
+
+// PopulationOf reads a workflow's row in the census.
+func PopulationOf(c state.Counts) current.Population {
+	return current.Population{
+		Ready: c[api.RunStatus_RUN_STATUS_READY], Running: c[api.RunStatus_RUN_STATUS_RUNNING],
+		Waiting: c[api.RunStatus_RUN_STATUS_WAITING], Paused: c[api.RunStatus_RUN_STATUS_PAUSED],
+		Failing: c[failingColumn], Stuck: c[stuckColumn],
+	}
+}
+
+// CountRuns counts the runs that have not ended, by workflow.
+func CountRuns(tx *state.Tx, slots state.Slots, q *api.CountRuns) *api.CountRunsResult {
+	result := &api.CountRunsResult{After: q.After}
+	page := tx.Page(q.Limit)
+	w := liveWorkers(tx)
+	for name, counts := range tx.Counted(Runs, "", q.After) {
+		p := PopulationOf(counts)
+		result.After = name
+		result.Workflows = append(result.Workflows, &api.CountRunsResult_Entry{
+			Workflow: name, Ready: uint64(p.Ready), Running: uint64(p.Running), Waiting: uint64(p.Waiting), Paused: uint64(p.Paused),
+			Failing: uint64(p.Failing), Stuck: uint64(p.Stuck), Served: w.served[name], Overcounted: tx.Overcounts(Runs, slots),
+		})
+	}
+	result.More, result.After = page.End(result.After)
+	return result
+}

@@ -1,0 +1,186 @@
+package raftlog
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+
+	"keelson.dev/keelson/internal/storage/durable"
+)
+
+// maxVerifyBytes bounds the entries that Open reads only to check them.
+const maxVerifyBytes = 64 << 20
+
+func openDisk(f folder, segmentBytes int64) (*disk, error) {
+	if err := f.fs.MkdirAll(f.dir, 0o700); err != nil {
+		return nil, err
+	}
+	segments, err := f.segments()
+	if err != nil {
+		return nil, err
+	}
+	d := &disk{folder: f, segmentBytes: segmentBytes}
+	// The manifest is older than any segment, so only a new log has neither.
+	if _, err := f.fs.Stat(f.path(manifestName)); errors.Is(err, fs.ErrNotExist) && len(segments) == 0 {
+		return d, d.create()
+	}
+	if err := d.load(segments); err != nil {
+		return nil, errors.Join(err, d.closeHead())
+	}
+	return d, nil
+}
+
+func (d *disk) create() error {
+	d.layout.Salt = rand.Uint32()
+	if err := durable.SyncDir(d.fs, d.fs.PathDir(d.dir)); err != nil {
+		return err
+	}
+	return d.saveManifest(d.layout)
+}
+
+// load recovers an existing log. It changes nothing on disk until it has found no damage.
+//
+// After a killed process or a failed sync, what it reads may exist only in the
+// page cache, perhaps in pages that are marked clean. That can be true only of
+// the last Write and of the manifest's rename, so it repeats both their syncs,
+// and writes the former again first.
+func (d *disk) load(segments []segment) error {
+	manifest, err := d.readFile(manifestName, 0, toEnd)
+	if err != nil {
+		return err
+	}
+	if d.layout, err = decodeLayout(manifest); err != nil {
+		return err
+	}
+	if err := checkSizes(d.layout.needs(), segments); err != nil {
+		return err
+	}
+	d.oldestKept = d.layout.oldestFile()
+	lastWrite, err := d.replay()
+	if err != nil {
+		return err
+	}
+	if err := d.verify(); err != nil {
+		return err
+	}
+	if d.layout.Head.File != 0 {
+		if err := d.openHead(); err != nil {
+			return err
+		}
+	}
+	if err := d.writeAgain(lastWrite); err != nil {
+		return err
+	}
+	return durable.SyncDir(d.fs, d.dir)
+}
+
+// writeAgain puts the last Write's bytes where they were read from, and syncs them.
+func (d *disk) writeAgain(lastWrite []byte) error {
+	size := int64(len(lastWrite))
+	if size == 0 {
+		return nil
+	}
+	buf := alignedBuffer(size)
+	copy(buf, lastWrite)
+	if _, err := d.head.WriteAt(buf, d.layout.End-size); err != nil {
+		return err
+	}
+	return d.head.SyncData()
+}
+
+// checkSizes looks for files that are missing or cut short. It empties needs.
+func checkSizes(needs map[uint64]int64, segments []segment) error {
+	for _, s := range segments {
+		if s.Size < needs[s.File] {
+			return damaged("%s has been cut to %d bytes from at least %d", segmentName(s.File), s.Size, needs[s.File])
+		}
+		delete(needs, s.File)
+	}
+	for file := range needs {
+		return damaged("%s is missing", segmentName(file))
+	}
+	return nil
+}
+
+// replay applies the Writes that came after the manifest, and returns the bytes
+// of the last one.
+//
+// A Write begins only when the one before it is synced. So where the chain of
+// records ends, the next Write may be torn, but a trace of any later one proves
+// that something synced is lost. What a recycled file held before has lower numbers.
+func (d *disk) replay() (lastWrite []byte, err error) {
+	l := &d.layout
+	var head, spare []byte
+	if l.Head.File != 0 {
+		if head, err = d.readFile(segmentName(l.Head.File), l.End, toEnd); err != nil {
+			return nil, err
+		}
+	}
+	if l.Spare.File != 0 {
+		if spare, err = d.readFile(segmentName(l.Spare.File), 0, toEnd); err != nil {
+			return nil, err
+		}
+	}
+	lastWrite, head = l.applyWrites(head)
+	if headers, _ := l.nextWrite(spare); headers != nil {
+		l.roll()
+		lastWrite, spare = l.applyWrites(spare)
+	}
+	if newest := max(newestWrite(head, l.Salt), newestWrite(spare, l.Salt)); newest > l.Writes+1 {
+		return nil, damaged("write %d is unreadable, yet write %d followed it", l.Writes+1, newest)
+	}
+	return lastWrite, nil
+}
+
+// applyWrites applies the Writes at the start of buf. It returns the bytes of the last, and those after it.
+func (l *layout) applyWrites(buf []byte) (lastWrite, rest []byte) {
+	for {
+		headers, size := l.nextWrite(buf)
+		if headers == nil {
+			return lastWrite, buf
+		}
+		for _, h := range headers {
+			l.apply(h)
+		}
+		lastWrite, buf = buf[:size], buf[size:]
+	}
+}
+
+// nextWrite returns the headers and size of the Write that continues l, if buf
+// starts with all of it.
+func (l *layout) nextWrite(buf []byte) (headers []header, size int64) {
+	for previous := l.LastSum; ; {
+		h, _, ok := decodeRecord(buf[size:], l.Salt)
+		if !ok || h.Write != l.Writes+1 || h.Previous != previous {
+			return nil, 0
+		}
+		headers = append(headers, h)
+		size += h.size()
+		previous = h.Sum
+		if h.Final {
+			return headers, size
+		}
+	}
+}
+
+// newestWrite returns the highest number in any intact header in buf.
+func newestWrite(buf []byte, salt uint32) (newest uint64) {
+	for offset := 0; offset < len(buf); offset += blockSize {
+		if h, ok := decodeHeader(buf[offset:], salt); ok {
+			newest = max(newest, h.Write)
+		}
+	}
+	return newest
+}
+
+// verify reads the newest entries, which the replica is likely to need.
+func (d *disk) verify() error {
+	l := &d.layout
+	for i, read := len(l.spans)-1, int64(0); i >= 0 && read < maxVerifyBytes; i-- {
+		if _, err := d.read(l.spans[i], l.lastOf(i)); err != nil {
+			return err
+		}
+		read += l.spans[i].size()
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package raftlog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/storage/scrub"
+)
+
+// Parts lists what a restart or a lagging follower would need of the files as they are now.
+func (l *Log) Parts() []scrub.Part {
+	d := l.disk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	dir, salt, writes := d.dir, d.layout.Salt, d.layout.Writes
+	parts := []scrub.Part{{
+		Name:   d.path(manifestName),
+		Check:  func(fs vfs.FS) error { return folder{fs, dir}.checkReplay(writes) },
+		Needed: func() bool { return true },
+	}}
+	// The newest come first, since the oldest of a busy log are about to go.
+	for i, s := range slices.Backward(d.layout.spans) {
+		last := d.layout.lastOf(i)
+		parts = append(parts, scrub.Part{
+			Name: d.path(segmentName(s.File)),
+			Check: func(fs vfs.FS) error {
+				reader := &disk{folder: folder{fs, dir}, layout: layout{summary: summary{Salt: salt}}}
+				_, err := reader.read(s, last)
+				return err
+			},
+			Needed: func() bool { return d.stillHas(s) },
+		})
+	}
+	return parts
+}
+
+// stillHas tells whether a span, which may have grown since, is part of the log.
+func (d *disk) stillHas(s span) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	i := d.layout.find(s.First)
+	return i >= 0 && d.layout.spans[i].File == s.File && d.layout.spans[i].Start == s.Start && d.layout.spans[i].Term == s.Term
+}
+
+// checkReplay makes sure that a restart would get from the manifest as far as a Write that has been synced.
+// That also covers the records that have only a term or a vote, and belong to no span.
+func (f folder) checkReplay(writes uint64) error {
+	manifest, err := f.readFile(manifestName, 0, toEnd)
+	if err != nil {
+		return err
+	}
+	l, err := decodeLayout(manifest)
+	if err != nil {
+		return err
+	}
+	for l.Writes < writes && err == nil {
+		if l.Head.File != 0 {
+			var records []byte
+			records, err = f.readFile(segmentName(l.Head.File), l.End, toEnd)
+			l.applyWrites(records)
+		}
+		if l.Spare.File == 0 {
+			break
+		}
+		l.roll()
+	}
+	if l.Writes >= writes {
+		return nil
+	}
+	// Once there is a newer manifest, the segments that this one names may be reused.
+	if now, unread := f.readFile(manifestName, 0, toEnd); unread != nil || !bytes.Equal(now, manifest) {
+		return unread
+	}
+	if err != nil {
+		return err
+	}
+	return damaged("write %d of %d is unreadable", l.Writes+1, writes)
+}

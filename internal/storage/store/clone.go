@@ -1,0 +1,80 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/internal/storage/durable"
+)
+
+// Clone makes a second store with the rows that a Store had at one moment. Unlike a Flush's Checkpoint it waits
+// for no flush: it shares the files that there are, and writes whatever was in memory into the new store itself.
+//
+// A flush that was running at that moment may or may not be in those files, which does not matter, since its rows
+// are written again. But the next one must not be frozen before Checkpoint has returned.
+type Clone struct {
+	disk *disk
+	// unflushed are the frozen layers and then the active ones.
+	unflushed []*Flush
+}
+
+// Clone ends all savepoints, and captures everything written so far. Any goroutine may use the result.
+func (s *Store) Clone() *Clone {
+	s.Forget()
+	frozen, active := new(Flush), &Flush{size: s.dirty, digest: s.digest}
+	for id, t := range s.tables {
+		if t == nil {
+			continue
+		}
+		if !t.frozen.empty() {
+			frozen.parts = append(frozen.parts, &part{table: byte(id), rows: t.frozen.unordered()})
+		}
+		if !t.active.empty() {
+			rows := t.active.unordered()
+			for _, r := range rows {
+				r.given = true // so that its memory is not reused
+			}
+			active.parts = append(active.parts, &part{table: byte(id), rows: rows})
+		}
+	}
+	if s.flush == nil {
+		return &Clone{s.disk, []*Flush{active}}
+	}
+	frozen.size, frozen.digest = s.flush.size, s.flush.digest
+	return &Clone{s.disk, []*Flush{frozen, active}}
+}
+
+// Checkpoint creates dir with the files that the new store shares. It must be alone in its parent folder.
+// It leaves all syncs to the batch, and dir lacks rows until Open has added them.
+func (c *Clone) Checkpoint(dir string, syncs *durable.Batch) error {
+	d := c.disk
+	d.late.clone.Store(&cloneFolder{dir, syncs})
+	defer d.late.clone.Store(nil)
+	err := d.db.Checkpoint(dir)
+	if err := cmp.Or(d.guard.err(), err); err != nil {
+		return fmt.Errorf("clone store %s: %w", d.dir, err)
+	}
+	return nil
+}
+
+// Open completes the new store, and returns it open. dir is what Checkpoint made, which may have been moved since.
+func (c *Clone) Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
+	s, err := Open(fs, dir, opts)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range c.unflushed {
+		for _, p := range f.parts {
+			sortRows(p.rows)
+		}
+		if err := s.disk.write(f); err != nil {
+			return nil, errors.Join(fmt.Errorf("complete the clone %s: %w", dir, err), s.Close())
+		}
+		s.digest = f.digest
+	}
+	s.disk.measure()
+	return s, nil
+}

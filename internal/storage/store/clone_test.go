@@ -1,0 +1,106 @@
+package store
+
+import (
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/storage/durable"
+)
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestACloneHasTheRowsOfItsMomentWhereverAFlushIs(t *testing.T) {
+	states := history(t, 3)
+	for _, flushEnds := range []string{"before the checkpoint", "after it"} {
+		fs := vfs.NewMem()
+		s, err := Open(fs, dir, Options{Strict: true})
+		succeed(t, err)
+		writeRound(s, 0)
+		succeed(t, flush(s))
+		writeRound(s, 1)
+		running := s.Freeze()
+		writeRound(s, 2)
+		clone := s.Clone()
+		writeRound(s, 18) // replaces the rows of round 2, whose memory would then be reused
+		s.Recycle()
+
+		if flushEnds == "before the checkpoint" {
+			succeed(t, running.Write())
+			s.Finish(running)
+		}
+		var syncs durable.Batch
+		succeed(t, clone.Checkpoint("scratch/clone", &syncs))
+		succeed(t, syncs.Sync())
+		copied, err := clone.Open(fs, "scratch/clone", Options{})
+		succeed(t, err)
+		if copied.Digest() != states[3].digest {
+			t.Errorf("with a flush that ends %s, the clone has another digest", flushEnds)
+		}
+		succeed(t, copied.Close())
+		expectOneOf(t, fs, "scratch/clone", states[3:])
+		succeed(t, s.Close())
+	}
+}
+
+// The clone stays open while its draft is published, and then flushes as any store does.
+func TestPowerLossAtEveryWriteOfACloneInADraft(t *testing.T) {
+	t.Parallel()
+	type crash struct {
+		fs        vfs.FS
+		confirmed int // rounds that the clone must have
+	}
+	var (
+		mu        sync.Mutex
+		crashes   []crash
+		confirmed int
+	)
+	mem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	cut := func(nowConfirmed int) {
+		mu.Lock()
+		defer mu.Unlock()
+		confirmed = max(confirmed, nowConfirmed)
+		for _, percent := range []int{0, 50} {
+			crashes = append(crashes, crash{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), confirmed})
+		}
+	}
+	fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isWrite(op) {
+			cut(0)
+		}
+		return nil
+	}))
+	s := open(t, fs, dir)
+	defer s.Close()
+	writeRound(s, 0)
+	succeed(t, flush(s))
+	writeRound(s, 1)
+
+	var syncs durable.Batch
+	clone, draft := s.Clone(), durable.NewDraft(fs, &syncs, "node/draft", "node/child")
+	succeed(t, draft.MkdirAll("node/child", 0o700))
+	succeed(t, clone.Checkpoint("node/draft/store", &syncs))
+	copied, err := clone.Open(draft, "node/child/store", Options{})
+	succeed(t, err)
+	succeed(t, draft.Publish())
+	cut(2)
+	writeRound(copied, 2)
+	succeed(t, flush(copied))
+	cut(3)
+	succeed(t, copied.Close())
+
+	states := history(t, 3)
+	for _, c := range crashes {
+		if _, err := c.fs.Stat("node/child"); err == nil || c.confirmed > 0 {
+			expectOneOf(t, c.fs, "node/child/store", states[max(c.confirmed, 2):])
+		}
+	}
+}

@@ -1,0 +1,335 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"keelson.dev/keelson/internal/storage/durable"
+)
+
+// stampKey's row is written by every flush: the number of flushes so far, then the digest.
+var stampKey = []byte{ownTable, 's', 0xFF, 0xFF}
+
+// flushMarker is an empty file whose name repeats the number of flushes. Pebble takes a damaged
+// manifest for one that a crash cut short, and opens an older state; the marker gives that away.
+const flushMarker = "flushes"
+
+// A batch of more than maxKeptBatchBytes is worth one more sync to be rid of.
+const maxKeptBatchBytes = 256 << 10
+
+// disk is the Pebble database under a Store. It has no write-ahead log: a flush is one batch, which
+// reaches the manifest in one edit. Only the goroutine that holds the Flush writes to it.
+type disk struct {
+	fs        vfs.FS
+	dir       string
+	guard     *guard
+	scheduler *scheduler
+	tidier    *tidier // nil until the disk is open
+	lock      *pebble.Lock
+	db        *pebble.DB
+	fileCache *FileCache // may be nil
+	flushes   uint64
+	bytes     atomic.Uint64 // of its files, as of the last flush
+
+	idleSince time.Time // the end of the last flush
+	paces     paces
+	wasteful  atomic.Bool // much of the blob files is dead
+	late      lateSyncs
+	// noAnchorRow is true of a table that is known to have no row at its anchor's key, which spares each flush a read.
+	noAnchorRow [ownTable]bool
+
+	repeatable  bool
+	uncompacted int           // the flushes of a repeatable store since it was opened or compacted
+	flushEnded  chan struct{} // holds a token once one of Pebble's flushes has ended
+}
+
+func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
+	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
+	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
+	d.flushEnded, d.fileCache = make(chan struct{}, 1), opts.FileCache
+	d.fs = newGuardedFS(d.fileCache.counting(fs), g, &d.paces, &d.late)
+	if err := durable.MakeDir(fs, dir); err != nil {
+		return nil, 0, err
+	}
+	if d.lock, err = pebble.LockDirectory(dir, fs); err != nil {
+		return nil, 0, err
+	}
+	if err = d.removeOptions(); err == nil {
+		d.db, err = pebble.Open(dir, pebbleOptions(d, opts))
+	}
+	if err != nil {
+		return nil, 0, errors.Join(cmp.Or(g.err(), markDamage(err)), d.lock.Close())
+	}
+	d.measure()
+	digest, err = d.readStamp()
+	if err = cmp.Or(g.err(), err, d.findBlobFiles()); err != nil {
+		return nil, 0, errors.Join(err, d.close())
+	}
+	d.scheduler.Done() // compactions may start
+	d.awaitCleaning()
+	d.tidier = newTidier(d, cmp.Or(opts.tidyAfter, defaultTidyAfter))
+	return d, digest, nil
+}
+
+func (d *disk) close() error {
+	d.paces.hurry() // Pebble waits for its compaction
+	if d.tidier != nil {
+		d.tidier.close()
+	}
+	err := d.db.Close()
+	_ = d.late.Sync() // This only closes files, which a failure has kept out of the manifest.
+	return errors.Join(err, d.lock.Close())
+}
+
+// removeOptions removes Pebble's record of its last options. It has no checksum, so damage to it
+// would pass for a change of configuration and keep the store shut. Pebble writes a new one.
+func (d *disk) removeOptions() error {
+	names, err := d.fs.List(d.dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.dir, name)))
+		}
+	}
+	return err
+}
+
+// findBlobFiles does for blob files what pebble.Open does only for tables.
+func (d *disk) findBlobFiles() error {
+	for file := range d.db.DebugCurrentVersion().BlobFiles.All() {
+		if _, err := d.fs.Stat(d.fs.PathJoin(d.dir, file.Physical.FileNum.String()+blobSuffix)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readStamp sets flushes, and checks it against the marker.
+func (d *disk) readStamp() (digest uint64, err error) {
+	stamp, closer, err := d.db.Get(stampKey)
+	if err == nil {
+		d.flushes, digest = binary.BigEndian.Uint64(stamp), binary.BigEndian.Uint64(stamp[8:])
+		err = closer.Close()
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return 0, err
+	}
+	marked, err := atomicfs.ReadMarker(d.fs, d.dir, flushMarker)
+	if n, _ := strconv.ParseUint(marked, 10, 64); n > d.flushes {
+		return 0, fmt.Errorf("%w: it holds only %d of its %d flushes", ErrDamaged, d.flushes, n)
+	}
+	return digest, err
+}
+
+func (d *disk) writeMarker(dir string) error {
+	marker, _, err := atomicfs.LocateMarker(d.fs, dir, flushMarker)
+	if err != nil {
+		return err
+	}
+	err = marker.Move(strconv.FormatUint(d.flushes, 10))
+	return errors.Join(err, marker.RemoveObsolete(), marker.Close(), d.guard.err())
+}
+
+// write makes a flush durable, as one batch.
+func (d *disk) write(f *Flush) error {
+	if !d.repeatable {
+		d.paceCompactions()
+		if f.hurried.Load() {
+			d.paces.flush.restPercent.Store(0)
+		}
+		defer func() { d.idleSince = time.Now() }()
+	}
+	if err := d.guard.err(); err != nil {
+		return err
+	}
+	d.late.flush.Store(f)
+	defer d.late.flush.Store(nil)
+	d.flushes++
+	b := d.db.NewBatchWithSize(f.size)
+	defer b.Close()
+	for _, p := range f.parts {
+		if err := errors.Join(d.addRows(b, p.rows), d.anchor(b, p)); err != nil {
+			return err
+		}
+	}
+	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.flushes), f.digest)
+	if err := errors.Join(b.Set(stampKey, stamp, nil), b.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	d.awaitOwnFlush()
+	if err := d.flushMemtables(); err != nil {
+		return err
+	}
+	// Pebble's queue of memtables keeps a flushed batch from the garbage collector until the queue next grows.
+	if f.size > maxKeptBatchBytes {
+		if err := d.flushMemtables(); err != nil {
+			return err
+		}
+	}
+	if err := d.compactIfDue(); err != nil {
+		return err
+	}
+	d.tidier.noteFlush(f.parts)
+	if err := d.warm(f.parts); err != nil {
+		return err
+	}
+	d.awaitCleaning()
+	return d.writeMarker(d.dir)
+}
+
+func (d *disk) flushMemtables() error {
+	flushed, err := d.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+	case <-d.guard.working.Done(): // Pebble would try for ever
+	}
+	return d.guard.err()
+}
+
+// measure updates bytes, and returns the metrics that it took for that.
+func (d *disk) measure() *pebble.Metrics {
+	m := d.db.Metrics()
+	d.bytes.Store(uint64(m.Total().TablesSize) + m.BlobFiles.LiveSize)
+	return m
+}
+
+// paceCompactions sets how the next compactions work, and waits for them if they are far behind.
+func (d *disk) paceCompactions() {
+	m := d.measure()
+	d.wasteful.Store(float64(m.BlobFiles.ReferencedValueSize) < (1-maxBlobWaste)*float64(m.BlobFiles.ValueSize))
+	d.paces.set(time.Since(d.idleSince), int(m.Levels[0].Sublevels))
+	for m.Levels[0].Sublevels > maxDepth && d.scheduler.awaitCompaction() {
+		m = d.db.Metrics()
+	}
+}
+
+// addRows is given them in order, which spares Pebble from sorting.
+func (d *disk) addRows(b *pebble.Batch, rows []*row) (err error) {
+	for i, r := range rows {
+		d.paces.flush.restAt(i)
+		if r.exists() {
+			err = b.Set(r.key(), r.value(), nil)
+		} else {
+			err = b.Delete(r.key(), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// warm looks up some keys, so that the loop finds their new files open, and their filters and indexes cached.
+// That is no gain in a simulation's virtual time, where it would only open many files that are compacted before anything reads them.
+func (d *disk) warm(parts []*part) error {
+	if d.repeatable {
+		return nil
+	}
+	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	for _, p := range parts {
+		if p.cached && it.Error() == nil {
+			it.SeekPrefixGE(p.rows[0].key())
+		}
+	}
+	return it.Close()
+}
+
+// awaitOwnFlush makes a repeatable store wait for the flush that Pebble begins by itself for a large batch.
+// Otherwise the scheduler would decide whether the flush that write asks for joins that one or follows it,
+// and so whether the manifest gets one record or two.
+func (d *disk) awaitOwnFlush() {
+	for d.repeatable && d.db.Metrics().MemTable.Count > 1 {
+		select {
+		case <-d.flushEnded:
+		case <-d.guard.working.Done():
+			return
+		}
+	}
+}
+
+func (d *disk) noteFlushEnd(pebble.FlushInfo) {
+	select {
+	case d.flushEnded <- struct{}{}:
+	default:
+	}
+}
+
+// compactIfDue compacts a repeatable store as a part of some flushes, since Pebble may not do so in the
+// background. Otherwise every flush would make reads slower, and a simulation could afford only a few.
+func (d *disk) compactIfDue() error {
+	if !d.repeatable {
+		return nil
+	}
+	if d.uncompacted++; d.uncompacted < compactionDepth {
+		return nil
+	}
+	d.uncompacted = 0
+	err := d.db.Compact(d.guard.working, []byte{0}, append(bytes.Clone(stampKey), 0), false)
+	return cmp.Or(d.guard.err(), err)
+}
+
+// awaitCleaning makes a repeatable store wait for Pebble to delete the files that it is done with.
+func (d *disk) awaitCleaning() {
+	if d.repeatable {
+		d.db.TestOnlyWaitForCleaning()
+	}
+}
+
+// anchor restates one key at the far end of the part's table, without changing it.
+//
+// Pebble compacts flushed files where they overlap most. Those of a table that only grows at its end
+// would never overlap, and would pile up by the hundred, slowing every read. The anchor makes them
+// overlap each other, and none of the table's older files but the last.
+func (d *disk) anchor(b *pebble.Batch, p *part) error {
+	key := []byte{p.table, 0xFF, 0xFF, 0xFF, 0xFF}
+	if bytes.Compare(p.rows[len(p.rows)-1].key(), key) >= 0 {
+		d.noAnchorRow[p.table] = false // This flush may write one.
+		return nil
+	}
+	if d.noAnchorRow[p.table] {
+		return b.Delete(key, nil)
+	}
+	value, closer, err := d.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		d.noAnchorRow[p.table] = true
+		return b.Delete(key, nil)
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	return b.Set(key, value, nil)
+}
+
+func (d *disk) checkpoint(dir string) error {
+	d.late.checkpoint.Store(&dir)
+	defer d.late.checkpoint.Store(nil)
+	err := d.draftCheckpoint(dir)
+	if err := d.late.Sync(); err != nil {
+		d.guard.fail(err) // The files of a compaction may have been among these.
+	}
+	return cmp.Or(err, d.guard.err())
+}
+
+func (d *disk) draftCheckpoint(dir string) error {
+	if err := d.db.Checkpoint(dir); err != nil {
+		return err
+	}
+	return d.writeMarker(dir)
+}

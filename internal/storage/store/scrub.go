@@ -1,0 +1,129 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"keelson.dev/keelson/internal/storage/scrub"
+)
+
+// Parts lists the files of a store that is on a disk. Their checks use none of Pebble's caches.
+func (s *Store) Parts() []scrub.Part {
+	d := s.disk
+	parts := []scrub.Part{{
+		Name:   d.fs.PathJoin(d.dir, "MANIFEST"),
+		Check:  d.verifyManifest,
+		Needed: func() bool { return true },
+	}}
+	for _, name := range slices.Sorted(maps.Keys(d.liveFiles())) {
+		path, verify := d.fs.PathJoin(d.dir, name), d.verifyTable
+		if strings.HasSuffix(name, blobSuffix) {
+			verify = verifyBlobFile
+		}
+		parts = append(parts, scrub.Part{
+			Name:   path,
+			Check:  func(fs vfs.FS) error { return verify(fs, path) },
+			Needed: func() bool { return d.liveFiles()[name] },
+		})
+	}
+	return parts
+}
+
+// liveFiles names the tables and blob files. The folder also has some that are half written, or about to be deleted.
+func (d *disk) liveFiles() map[string]bool {
+	levels, err := d.db.SSTables()
+	must(err) // Without options, it reads nothing.
+	names := map[string]bool{}
+	for _, tables := range levels {
+		for _, table := range tables {
+			names[table.BackingSSTNum.String()+tableSuffix] = true
+			for _, id := range table.GetBlobReferenceFiles() { // No blob file is rewritten, so its id is its number.
+				names[fmt.Sprintf("%06d%s", uint64(id), blobSuffix)] = true
+			}
+		}
+	}
+	return names
+}
+
+// verifyManifest can fail by mistake if the manifest is replaced meanwhile, so a failure must be confirmed.
+func (d *disk) verifyManifest(fs vfs.FS) error {
+	synced := d.late.manifestSynced.Load()
+	name, err := atomicfs.ReadMarker(fs, d.dir, "manifest")
+	if err != nil {
+		return err
+	}
+	if name == "" {
+		return fmt.Errorf("%w: no marker names a manifest", ErrDamaged)
+	}
+	f, err := fs.Open(fs.PathJoin(d.dir, name))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for records := pebblerecord.NewReader(io.NewSectionReader(f, 0, math.MaxInt64), 0); err == nil; {
+		var r io.Reader
+		if r, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case errors.Is(err, pebblerecord.ErrUnexpectedEOF) && d.late.manifestWrites.Load() != synced:
+		return nil // The last record was being written, and a disk may stall in the middle of one.
+	case pebblerecord.IsInvalidRecord(err):
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}
+
+// verifyBlobFile reads every block. Pebble has no call for that, so this decodes the file's index: a count
+// of four bytes, and then two columns, of which the second has the offset of each block and of the end.
+func verifyBlobFile(fs vfs.FS, path string) error {
+	const indexHeaderSize, offsetsColumn = 4, 1
+	f, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return err
+	}
+	ctx := context.Background()
+	file, err := blob.NewFileReader(ctx, readable, blob.FileReaderOptions{})
+	if err != nil {
+		return err
+	}
+	index, err := file.ReadIndexBlock(ctx, block.NoReadEnv, nil)
+	if err != nil {
+		return err
+	}
+	defer index.Release()
+	var columns colblk.BlockDecoder
+	columns.Init(index.BlockData(), indexHeaderSize)
+	offsets := colblk.DecodeColumn(&columns, offsetsColumn, columns.Rows()+1, colblk.DataTypeUint, colblk.DecodeUnsafeUints)
+	for i := range columns.Rows() {
+		start, end := offsets.At(i), offsets.At(i+1)
+		values, err := file.ReadValueBlock(ctx, block.NoReadEnv, nil, block.Handle{Offset: start, Length: end - start - block.TrailerLen})
+		if err != nil {
+			return err
+		}
+		values.Release()
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// journal/design/view-storage.md and disk-cost.md have the measurements behind these.
+const (
+	// compactionDepth is how many flushes of a table are merged downward together. More saves
+	// rewriting, but each costs a read from disk one more filter.
+	compactionDepth = 16
+	// maxDepth is the depth at which a flush waits for compactions to catch up.
+	maxDepth = 2 * compactionDepth
+
+	// fileBytes keeps a file's filter and index small enough to load on the loop.
+	fileBytes = 8 << 20
+	// flushFileBytes makes one file of a table's share of a flush, so that its iterator stays open.
+	flushFileBytes = 8 * fileBytes
+
+	// separateValues is the size from which a value goes to a blob file, which most compactions leave
+	// alone. The row of a small run is larger.
+	separateValues = 256
+	// blobFilesPerTable is how many one table may point into. Past it, a compaction gathers their values.
+	blobFilesPerTable = 256
+	// maxBlobWaste is the share of blob files' bytes that may be dead before compactions copy what is alive.
+	maxBlobWaste = 0.4
+
+	never = 1 << 20
+)
+
+func pebbleOptions(d *disk, opts Options) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 d.fs,
+		Lock:               d.lock,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		Cache:              opts.BlockCache,
+		CacheSize:          defaultBlockCacheBytes,
+		Logger:             d.guard,
+		EventListener: &pebble.EventListener{
+			BackgroundError: d.guard.fail,
+			FlushEnd:        d.noteFlushEnd,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.guard.fail(info.Details) },
+		},
+
+		// A batch that does not fit the memtable bypasses it, so it can be tiny.
+		MemTableSize: 64 << 10,
+		// A stalled write could not be woken by a failure, so disk.write does the waiting.
+		MemTableStopWritesThreshold: never,
+		L0StopWritesThreshold:       never,
+
+		L0CompactionThreshold:     2 * compactionDepth, // Pebble halves it
+		L0CompactionFileThreshold: never,
+		FlushSplitBytes:           flushFileBytes,
+		LBaseMaxBytes:             256 << 20,
+		MaxManifestFileSize:       4 << 20, // every checkpoint copies it
+	}
+	o.DisableAutomaticCompactions, o.DisableTableStats = opts.Repeatable, opts.Repeatable
+	if opts.FileCache != nil {
+		o.FileCache = opts.FileCache.readers
+	}
+	for i := range o.TargetFileSizes {
+		o.TargetFileSizes[i] = fileBytes
+	}
+	o.TargetFileSizes[0] = flushFileBytes
+	o.Levels[0] = pebble.LevelOptions{ // the other levels inherit these
+		BlockSize:      8 << 10,
+		FilterPolicy:   bloom.FilterPolicy(10),
+		IndexBlockSize: 256 << 10,
+		Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+	}
+	x := &o.Experimental
+	x.CompactionScheduler = d.scheduler
+	x.FileCacheShards = 1 // each has a goroutine
+	x.ReadSamplingMultiplier = -1
+	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job
+	x.SpanPolicyFunc = splitAtTables
+	x.ValueSeparationPolicy = d.blobPolicy
+	return o
+}
+
+// blobPolicy is asked before each compaction.
+//
+// Large values mostly go in the order in which they came, and a whole file with them, so they are
+// written once. But one that stays pins its file. While that wastes much, the first compaction of a run
+// of flushes copies what is alive, which also sorts it by key, among values that will go with it.
+func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{
+		Enabled: true, MinimumSize: separateValues, MaxBlobReferenceDepth: blobFilesPerTable,
+		// Never rewrite a blob file on its own. That would free dead values sooner, a gain that was not measured, but Pebble
+		// panics at any error in it. Turn it on only once Pebble reports those. See journal/design/view-storage.md.
+		TargetGarbageRatio: 1,
+	}
+	if d.wasteful.Load() {
+		policy.MaxBlobReferenceDepth = compactionDepth / 2
+	}
+	return policy
+}
+
+// splitAtTables keeps tables out of each other's files, so a busy one does not drag a quiet one
+// through its compactions.
+func splitAtTables(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if len(key) > 0 && key[0] != ownTable {
+		end = tableStart(int(key[0]) + 1)
+	}
+	return pebble.SpanPolicy{}, end, nil
+}

@@ -1,0 +1,269 @@
+# Bugs
+
+Each of these says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. An id is only a name, and a *lead* was first found by reading.
+Earlier bugs are in [one list](bugs.md), and those that are open are among the [known issues](../../docs/guarantees.md#known-issues).
+
+| bug | what went wrong |
+|---|---|
+| [A1](A1-fork-while-an-end-is-on-its-way.md) | A fork lost the end of a child that was still on its way to its source. |
+| [A2](A2-new-group-in-a-trimmed-stream.md) | A new group failed as truncated in a stream that was being trimmed. |
+| [A3](A3-fork-loses-a-kept-timeout.md) | A fork's wait timed out a day late after a signal that was set aside. |
+| [A4](A4-pop-after-a-scan-that-gave-up.md) | Just after a split, a pop in a transaction still said that no job was ready. |
+| [A5](A5-watch-cursor-after-a-quiet-time.md) | `keelson kv watch` gave a cursor that had left the window. |
+| [A6](A6-emptied-turns-behind-a-job-that-stays.md) | One tenant's job still waits behind another's backlog if an older job stays at the front. |
+| [AA1](AA1-a-leader-with-a-long-round-trip.md) | A leader with a round trip of over half a second never served. |
+| [AA2](AA2-a-large-entry-on-narrow-links.md) | One large write on narrow links between nodes deposed leader after leader. |
+| [AA3](AA3-a-slow-learner-gets-no-vote.md) | Under steady writes, a learner with a slow disk or a far link never got its vote. |
+| [BB1](BB1-extensions-behind-writes.md) | A consumer's extensions waited behind its own client's writes. |
+| [BB2](BB2-code-between-steps.md) | TypeScript did not pace a workflow's code between its steps. |
+| [BB3](BB3-a-signal-after-a-rollback.md) | After a rollback, a signal that did not decode blocked a run. |
+| [BB4](BB4-details-without-json.md) | In TypeScript, an error whose details have no JSON lost its code. |
+| [BB5](BB5-forever-overflows.md) | A time-out of `Forever`, and a far time, overflowed. |
+| [BB6](BB6-two-answers-of-keelsontest.md) | Two answers of `keelsontest` differed from a cluster's. |
+| [C1](C1-raised-retention.md) | A raised retention left out what was already there. |
+| [C2](C2-lifted-retention.md) | A retention that was lifted during an outage still deleted records. |
+| [C3, C4, C5, Q11](C3-C4-C5-Q11-one-wrong-clock.md) | One wrong clock lengthened delays, lost a time-out, and backdated records, runs and schedules. |
+| [CC1](CC1-a-revoked-token-revokes-others.md) | A revoked admin token could still revoke other tokens. |
+| [CC2](CC2-a-leader-that-takes-no-connections.md) | A leader that took no new connections kept its lead for ever. |
+| [CC3](CC3-a-revocation-is-not-answered-in-time.md) | With a frozen node, `token revoke` often did not say that it had revoked. |
+| [CC4](CC4-a-disk-that-a-vouch-gave-up.md) | A vouch counted a disk that an earlier vouch had given up. |
+| [E1](E1-a-split-that-is-made-twice.md) | A vouch that gave up a split destroyed partitions that nobody had vouched for. |
+| [E2](E2-a-vouch-that-gives-up-a-move.md) | A vouch for disks from before a move. |
+| [EE1](EE1-handlers-that-are-resumed-together.md) | In TypeScript, handlers that one callback resumed still lost their leases. |
+| [EE2](EE2-an-error-with-a-stack.md) | An error with its own marshaler and a stack blocked its run. |
+| [EE3](EE3-a-member-that-has-left-joins-again.md) | In TypeScript, a member that had left joined again through the thread. |
+| [F1, F2](F1-F2-a-backlog-starves-the-event-loop.md) | In TypeScript, a backlog and a synchronous handler starved every lease. |
+| [F3](F3-an-error-too-large-for-headers.md) | Over gRPC, a failed swap of a large value had no code. |
+| [F4](F4-runs-of-one-millisecond.md) | A page of runs had no bound. |
+| [F5](F5-cursors-and-unicode.md) | A watch's cursor depended on the runtime's Unicode tables. |
+| [F6](F6-values-that-never-came-back.md) | The Go SDK accepted values that came back changed, or never. |
+| [F7, F8](F7-F8-a-large-answer-on-a-narrow-link.md) | On a narrow link, a large answer never arrived, or cost a worker its lease. |
+| [FF1](FF1-a-stale-reader-during-a-vouch.md) | During a vouch, a stale reader skipped a deposed leader's record. |
+| [FK1](FK1-a-fork-sets-aside-its-sources-signal.md) | A terminated fork set aside a signal that its source had acted on. |
+| [G1, N3](G1-N3-a-deploy-charges-twice-in-a-parallel.md) | A deploy made a call in a parallel step twice. |
+| [G2](G2-awaiting-callers-starved-their-worker.md) | Callers who awaited runs kept their client's worker from claiming them. |
+| [G3](G3-no-bytes-differed-at-a-replay.md) | A call's empty result differed at a replay. |
+| [G4](G4-errors-as-panicked-on-a-wrapped-cause.md) | `errors.As` panicked on a recorded error with an `Err error` field. |
+| [G6](G6-a-stale-read-missed-a-seen-end.md) | A stale read lacked the steps of a run that was seen to end. |
+| [G8](G8-a-watch-lost-a-change-to-its-codec.md) | A watch lost a change when the payload codec failed. |
+| [G9](G9-now-depended-on-the-time-zone.md) | `Run.Now` depended on the worker's time zone. |
+| [G10](G10-a-crash-when-c-had-called.md) | A request crashed the process if C was among its callers. |
+| [G11](G11-idempotency-keys-by-route.md) | Idempotency keys were kept by slot. |
+| [G12, N4](G12-N4-an-outbox-undid-anothers-write.md) | A step's outbox undid another's write. |
+| [G13, T7](G13-T7-a-missing-key-decided-a-run.md) | A codec that failed decided a run's path. |
+| [G14, N5](G14-N5-a-call-that-was-made-is-refused.md) | A call that had been made was reported as refused. |
+| [G14b](G14b-results-that-are-kept-apart.md) | The calls of a wide parallel step blocked their run. |
+| [G15](G15-one-wrong-clock-closed-every-client.md) | One node with a wrong clock closed every client for good. |
+| [GG1](GG1-a-given-up-member-that-has-heard-a-newer-table.md) | A member that a vouch had given up waited for good, once it had heard of a newer table. |
+| [GG2](GG2-a-vouch-on-a-slow-disk.md) | On a slow disk, the first `cluster vouch --all` broke off. |
+| [H1](H1-the-true-side-waits-for-a-stray.md) | After a power cut, the true nodes waited for one with another history. |
+| [H2](H2-lone-effect-in-a-transaction.md) | A transaction with one effect saw only the first partition. |
+| [H3, H7, lead 12](H3-H7-lead12-ignored-parts-of-requests.md) | Parts of HTTP and gRPC requests were ignored. |
+| [H4](H4-bare-500.md) | A small request got a bare 500 while memory was short. |
+| [H6](H6-keelsontest-forgets-runs.md) | `keelsontest` never forgot a run. |
+| [H8](H8-vouch-ignores-without.md) | `vouch --without` without `--all` vouched for the local node. |
+| [H9](H9-watch-cursor.md) | `keelson kv watch` printed a cursor beyond a change that it had failed to print. |
+| [H12](H12-dev-after-a-removal.md) | `keelson dev` never started again after `cluster remove`. |
+| [H13](H13-forks-keep-children.md) | A fork lost a child's result. |
+| [HH1](HH1-followers-need-a-turn-that-the-leader-does-not.md) | Followers needed a turn for entries that their leader made without one. |
+| [I1](I1-an-await-before-the-blocking-part.md) | In TypeScript, one await before a handler's blocking part starved every lease. |
+| [I2](I2-a-restore-onto-a-removed-machine.md) | A restore onto a machine that had been removed hung. |
+| [I3](I3-a-marshaler-without-its-unmarshaler.md) | The Go SDK accepted a type that can be written and not read. |
+| [I4](I4-an-answer-that-comes-in-bursts.md) | A large answer that came in bursts never arrived. |
+| [II1](II1-branches-that-begin-in-one-block.md) | TypeScript began all the branches of a parallel step in one block. |
+| [J2, U4](J2-U4-an-epoch-of-another-history.md) | An epoch of an abandoned history was taken for an ancestor. |
+| [J3](J3-zones-with-the-balancer-off.md) | With the balancer off, a zone that returned never got its replicas back. |
+| [J4](J4-cluster-wait-and-groups-of-two.md) | `cluster wait` succeeded for groups of two. |
+| [J5](J5-stale-reads-after-a-vouch.md) | After a vouch that lost entries, running clients' stale reads were never answered. |
+| [J6](J6-a-late-copy-of-a-command.md) | An operator's command that had failed over applied a second time. |
+| [J7](J7-release-ignores-its-time-out.md) | `workflow release` ignored `--timeout`. |
+| [JJ1](JJ1-a-leader-with-a-narrow-card-kept-the-lead.md) | A leader whose own links were narrow kept the lead. |
+| [K1](K1-folder-left-behind.md) | A folder that was left behind voted. |
+| [K2](K2-a-suspended-worker-runs-a-recorded-step.md) | A worker whose machine was suspended ran a recorded step again. |
+| [K4, lead 6, lead 7](K4-lead6-lead7-forks.md) | A fork repeated a compensation that was under way. |
+| [K5](K5-slow-crash-beside-progress.md) | A call that killed its workers was never caught while another branch went on. |
+| [K6](K6-a-group-skips-records-after-a-recovery.md) | After a recovery, a consumer group skipped new records. |
+| [K7](K7-stepped-clocks-end-a-lease.md) | Wall clocks that were set forward during a restart gave a job a second holder. |
+| [K8](K8-room-for-compensations.md) | A long run ended with compensations undone. |
+| [K9, G7](K9-G7-values-that-were-stored-as-something-else.md) | The Go SDK stored something else than was written. |
+| [K10](K10-empty-condition.md) | A condition that named only a key always held. |
+| [K11](K11-undelivered-messages-are-kept.md) | Undelivered messages were deleted to make room. |
+| [K12, G16](K12-G16-a-call-outlives-its-run.md) | A call began, or went on, long after its run was stopped. |
+| [K13](K13-idle-permits.md) | A few jobs that nobody popped used up a limit. |
+| [K14](K14-a-leader-readmits-a-rebooted-member.md) | With one node of five dead, two reboots stopped the partition. |
+| [K15](K15-a-recovery-renumbers-splits.md) | A recovery just after a split lost half of a partition. |
+| [K16](K16-a-deposed-heir-applies-a-step-twice.md) | A recovery from a deposed leader applied a step twice. |
+| [K17](K17-long-away.md) | A node that had missed 1,024 changes of tokens never caught up. |
+| [K18](K18-old-signal-keys.md) | A busy run took a repeated signal for a new one. |
+| [K19](K19-code-that-hangs-between-steps.md) | Code that hung between steps looked healthy, and starved its worker. |
+| [KK1](KK1-narrow-links-and-a-node-down.md) | With a node down, a large write on narrow links still deposed leader after leader. |
+| [L25](L25-write-buffers-of-many-partitions.md) | Replicas' write buffers had no bound for the node. |
+| [L26](L26-a-removed-nodes-key-is-revoked.md) | The certificate of a removed node kept all its rights. |
+| [L27](L27-an-idle-table-is-compacted.md) | An idle store kept the room of deleted values. |
+| [L32](L32-a-vouched-site-repeats-a-request.md) | After a vouch, a site applied a request that it had refused. |
+| [L33](L33-a-time-out-inside-a-step-is-dropped.md) | In Go, a time-out inside a step could be overrun. |
+| [L34](L34-chores-wait-for-the-directory.md) | All clean-up waits for the directory. |
+| [L35](L35-a-stopping-members-name.md) | A member that took the name of a stopping one never got streams. |
+| [L36](L36-an-outage-of-reads-is-no-damage.md) | An outage of all reads was taken for damage. |
+| [L37](L37-a-table-that-was-given-up.md) | A table that was given up counted as the newest. |
+| [L38](L38-a-chain-of-distinct-errors.md) | A chain of 40 errors with distinct codes took 6 s to record. |
+| [L39](L39-epochs-headers-and-cursors.md) | Two epochs were dropped, and two ambiguous inputs were accepted. |
+| [L40](L40-idle-permits-of-jobs-with-a-run-id.md) | A job with a run id and no route kept idle permits. |
+| [L41](L41-a-recovery-drops-settings-that-the-heir-has.md) | A recovery of the directory dropped settings that its heir had acknowledged. |
+| [L42](L42-a-halted-node-is-asked-last.md) | A halted node answered the command line for a history that was given up. |
+| [L43](L43-a-wait-tries-the-links.md) | `cluster wait` succeeded while two followers had no link. |
+| [L44](L44-digests-of-two-histories.md) | A node that returned after a vouch set off a false report that states differ. |
+| [L49](L49-a-probe-that-proved-too-little.md) | The probe of a disk proved too little. |
+| [L50](L50-the-time-outs-of-the-network.md) | In Go, the time-outs of `http.Client` and `net.Dialer` inside a step could be overrun. |
+| [L51](L51-methods-that-come-from-elsewhere.md) | An arrow function hid a lost field, and an embedded pointer made `Get` panic. |
+| [L53](L53-a-set-in-another-order.md) | A set that was written in another order looked like a dropped field. |
+| [L54](L54-a-fraction-of-a-second.md) | `@every 1500ms` was cut to one second. |
+| [L60](L60-changes-judged-by-a-stale-layout.md) | `cluster remove ADDRESS` and `cluster replicas` trusted one node's layout. |
+| [L61](L61-a-damaged-heir.md) | A recovery chose a damaged heir over a whole one. |
+| [L64](L64-a-group-is-sent-back-to-a-record-that-goes.md) | A group stopped if retention removed the record that it had just been sent back to. |
+| [L65](L65-stream-read-names-no-provenance.md) | `keelson stream read` advised an epoch without its provenance. |
+| [L75, L77](L75-L77-empty-keys-and-flags.md) | An empty key or flag was taken for a real one, or for none. |
+| [L79](L79-a-backup-waits-for-a-frozen-node.md) | A backup took 100 s if a frozen node was named first. |
+| [L82](L82-a-refusal-that-is-only-in-memory.md) | `cluster refuse` reopened replicas whose nodes had not saved the refusal. |
+| [LL1](LL1-a-follower-forgets-its-leader.md) | A follower said for ever that it had no leader, though it followed one. |
+| [M1](M1-a-vouch-shuts-a-limit.md) | After a vouch that lost entries, a limit stayed shut for good. |
+| [M2](M2-a-snapshots-check-is-no-stall.md) | A new replica counted as stalled while its leader checked the snapshot. |
+| [N2, N6, G5](N2-N6-G5-keelsons-own-failure-counts-against-a-step.md) | What Keelson did was counted as a step's failure. |
+| [N2b, N2c](N2b-N2c-the-clock-stands-still.md) | A time-out blamed the wrong side (N2b, N2c). |
+| [N2d](N2d-a-renewal-that-is-late-after-the-time-out.md) | In Go, a renewal that was late only after a time-out excused that time-out. |
+| [NN1](NN1-a-map-whose-data-is-in-its-names.md) | After a rollback, older code dropped a map of zeros, such as a set, from a continued run's input. |
+| [NN2](NN2-quick-terms-outrun-the-time.md) | Quick restarts took versions past the time, so the next restore gave out lower ones. |
+| [NN3](NN3-one-entry-for-each-turn.md) | Followers got one large entry for each turn, and so fell ever further behind. |
+| [O1](O1-a-learner-remembers-its-leader.md) | `cluster recover` was refused for ever because a learner remembered its leader. |
+| [O2](O2-a-panic-hangs-a-replica.md) | A panic in a replica's loop hung the replica in silence. |
+| [O3](O3-data-of-an-earlier-build.md) | Data of an earlier build was misread. |
+| [O4](O4-a-drain-frees-a-full-disk.md) | A node with a full disk never deleted the replicas that had moved away. |
+| [O5](O5-one-hung-replica-hides-the-rest.md) | One hung replica made a node's other replicas look stopped. |
+| [O7](O7-a-scrub-stops-a-group-of-two.md) | A scrub cost a group of two its majority. |
+| [O8, H5](O8-H5-exit-codes.md) | The command line said "not applied" of writes that had applied, and of runs that went on. |
+| [O9](O9-backup-time-in-the-future.md) | One backup through a fast clock silenced the alert for old backups. |
+| [O10, O11, O12](O10-O11-O12-operations-wait-for-ever.md) | A drain, a replacement or a split waited for ever. |
+| [OO1](OO1-a-pop-says-empty-while-jobs-are-ready.md) | A pop said that no job was ready, while ten were. |
+| [OO2](OO2-an-await-that-is-sent-again.md) | After a node had failed, an await gave the end of a later run. |
+| [OO3](OO3-a-panic-without-a-verdict.md) | In Go, a panic that rested on torn reads went on if their confirmation got no verdict. |
+| [OO4](OO4-a-timer-overtakes-a-delayed-job.md) | In `keelsontest`, a timer fired before a delayed job that was due up to 1% sooner. |
+| [OO5](OO5-a-follower-from-a-time-is-overtaken.md) | A follower that began at a time skipped records without an error. |
+| [P1](P1-an-applied-write-said-not-applied.md) | A write that had applied failed with an error that matched `ErrNotApplied`. |
+| [P2](P2-two-calls-share-a-key-after-a-loss.md) | After a restore or a recovery, one payment got the idempotency key of another. |
+| [P2b](P2b-a-release-stands-for-its-loss.md) | After one recovery, a chain of runs was held at every link. |
+| [P3, N1](P3-N1-a-step-that-fails-in-a-visit-goes-round.md) | A step that failed during a visit went round for ever. |
+| [P4](P4-renewals-behind-a-large-step.md) | On a narrow link, a worker lost its lease to its own step. |
+| [P5, lead 17](P5-lead17-kills-in-a-split.md) | Plain kills in a split left the new half down. |
+| [PP1](PP1-a-half-that-forks-after-a-vouch.md) | After a power cut in a split, `vouch --all` reported success and left the new half stopped. |
+| [PP2](PP2-a-removal-is-saved-late.md) | After a power cut, a directory of one replica waited for a node that had just been removed. |
+| [PP3](PP3-a-release-needs-every-partition.md) | `workflow release` released no run while any partition was down. |
+| [Q1](Q1-order-key-and-workflows.md) | Jobs with one order key ran all at once if a workflow took them. |
+| [Q2, Q6](Q2-Q6-a-pop-says-that-no-job-is-ready.md) | A pop said that no job was ready while some were. |
+| [Q3](Q3-a-busy-key-makes-a-transaction-too-large.md) | A transaction within the limits was too large on a busy key. |
+| [Q4](Q4-live-watch-truncated.md) | A watch that had missed nothing failed as truncated. |
+| [Q5](Q5-redrive-all.md) | RedriveAll left dead letters out, and revived others twice. |
+| [Q7](Q7-fair-turns-after-removals.md) | After pops by route, one tenant's job waited behind another's whole backlog. |
+| [Q8](Q8-expired-key-after-an-outage.md) | After an outage, linearizable reads returned keys that had expired during it. |
+| [Q9](Q9-stopping-member-shares-its-stream.md) | A member that was stopping lost its stream while its handler ran. |
+| [Q10](Q10-dead-member-shown-as-owner.md) | On an idle partition, a dead member was shown as a stream's owner for minutes. |
+| [QQ1](QQ1-an-outage-that-one-clock-hides.md) | Open: after a reboot of all, one slow clock of the two that answer lets a key outlive its TTL. |
+| [R1](R1-bad-sector.md) | A replica that met an unreadable sector stayed down for good. |
+| [R2, R3, O6](R2-R3-O6-no-way-out-of-a-standstill.md) | A group without a leader had no named way out. |
+| [R4](R4-snapshot-spreads-damage.md) | A snapshot carried one disk's damage to a sound replica. |
+| [R5, S1](R5-S1-silent-nodes-are-fenced.md) | A node that was silent at a vouch or a refusal came back as if nothing had happened. |
+| [R5b](R5b-a-vouch-counts-as-a-loss.md) | After a vouch for an old disk, a call got the idempotency key of a lost one. |
+| [R5c](R5c-two-vouches-make-rival-histories.md) | A second vouch with clocks set back lost what was written after it. |
+| [S2](S2-a-repeated-restore-trusts-the-cache.md) | A repeated restore trusted files whose sync had failed. |
+| [S3](S3-a-stall-passes-for-damage.md) | A stall made the scrub condemn a sound replica. |
+| [S4](S4-second-refusal.md) | A second refusal in one entry dropped another item. |
+| [SS1](SS1-a-vouch-gives-up-before-its-node.md) | A vouch for one node gave up after 15 s, while the node waited 30 s for a replica to open. |
+| [T1, K3](T1-K3-pops-with-dead-leases.md) | `popFrom` in TypeScript, and a pop in a transaction, handed out jobs that others held. |
+| [T2](T2-a-run-spun-on-a-failure-too-large.md) | A TypeScript run whose error could not be stored was replayed for ever. |
+| [T3](T3-a-commit-with-a-codec-gave-a-placeholder.md) | A TypeScript commit with a codec gave a placeholder. |
+| [T4](T4-a-typo-in-a-step-failed-the-run.md) | In TypeScript, a bug in a step failed the run for good. |
+| [T5](T5-new-group-skips-lost-records.md) | A group at position 0 skipped lost records without an error. |
+| [T8](T8-snapshot-floods-a-slow-link.md) | A snapshot flooded a slow link, and never arrived. |
+| [U1, U3](U1-U3-recalled-jobs-stand-in-the-way.md) | After a pause of its consumers, a limited queue ignored priorities, and refused pops in transactions. |
+| [V1](V1-a-step-that-replaces-a-child.md) | A run waited for ever for a child that its own step had replaced. |
+| [V2](V2-one-origin-for-each-start.md) | Two runs had the same uid and the same idempotency keys. |
+| [V3](V3-followers-that-are-gone.md) | Parents that had ended filled the list of a shared child. |
+| [V4](V4-blocked-forks-keep-permits.md) | Forks that an older worker had met passed their limit. |
+| [V5, V6](V5-V6-successors.md) | A run that waited for its id was not treated as a run. |
+| [V7](V7-refused-messages.md) | A run whose step's message was refused could never be ended. |
+| [VV1](VV1-an-errors-own-marshaler.md) | An error whose marshaler wrote its message blocked its run. |
+| [VV2, VV3](VV2-VV3-answers-that-wait-in-line.md) | In TypeScript, an answer's wait in line timed its call out, and a signal let all answers go at once. |
+| [VX1](VX1-a-forged-call-moves-leads.md) | A stranger's forged call made a node with an expired certificate take leads. |
+| [W1](W1-a-closed-link-still-brought-calls.md) | A revoked token got through a link that was being closed. |
+| [W14](W14-steps-that-won-only-by-luck.md) | A step on a busy key starved if it looked up another key, was refused at its site, or touched two routes. |
+| [W2](W2-cluster-wait-after-a-recovery.md) | `cluster wait` returned while a group had one replica. |
+| [W3](W3-slow-client-clock.md) | A slow clock left a client without the outcome of a write. |
+| [W4](W4-ttl-beside-a-fast-clock.md) | A TTL that was set beside a fast clock did not count an outage. |
+| [W5](W5-a-deposed-leaders-records-are-skipped.md) | After a recovery from a deposed leader, a reader skipped records. |
+| [W5b](W5b-no-step-beyond-the-mark.md) | After a leap by a fast clock, a deposed leader's write had the version of a lost one. |
+| [W6](W6-two-kills-after-a-reboot.md) | After a reboot, two kills from outside quarantined a sound replica. |
+| [W8](W8-a-newcomer-halts.md) | A node of the true side stopped its replicas because its saved layout was a little old. |
+| [W9](W9-a-timely-signal-lost.md) | Beside a fast clock, a signal that was just in time lost to its deadline. |
+| [W10](W10-a-late-confirmation-breaks-no-links.md) | A node that confirmed a revocation late kept its links to one that had not heard. |
+| [W11](W11-a-recovery-waits-for-a-hundred-syncs.md) | On a slow disk, a recovery waited for a sync of each table, twice. |
+| [W12](W12-a-voter-is-replaced-while-another-is-silent.md) | A working voter was replaced while another member was silent. |
+| [W13](W13-a-command-gives-up-at-one-nodes-doubt.md) | An operator's command gave up when one node could not tell its outcome, though others could. |
+| [X1](X1-end-of-stream-frames.md) | A stranger ran a node out of memory with end-of-stream frames. |
+| [X2, X3, X4, X9](X2-X3-X4-X9-uncounted-work.md) | Small requests started work that nothing counted. |
+| [X5](X5-colliding-labels.md) | Two queue names made `/metrics` fail for everybody. |
+| [X6](X6-repeated-cancel.md) | A repeated cancel undid a pause. |
+| [X7](X7-a-revoked-token-recovers.md) | A revoked admin's token could stop the cluster from a node that was cut off. |
+| [X8, T6, X12](X8-T6-X12-stalled-requests.md) | Requests that made no progress kept the memory that others waited for. |
+| [X8](X8-shares-for-tenants.md) | X8, continued: one token or namespace kept large values from all others. |
+| [X10, H11](X10-H11-pages-from-many-partitions.md) | A page from each partition was too much for one request. |
+| [X11](X11-padded-lease.md) | A lease with megabytes of leading zeros left a run that nobody could end. |
+| [XX1](XX1-an-error-that-is-trusted.md) | An error that is trusted can still lose a field. |
+| [Y1](Y1-the-version-of-an-input.md) | An input was stamped with the version of a worker that had not made it. |
+| [Y3](Y3-a-second-round-of-calls-on-a-full-history.md) | A deploy amid a wide parallel step blocked its run, and so did large failures. |
+| [Y4](Y4-fields-that-json-drops.md) | TypeScript lost a field to a `toJSON` with a list of names, and the fields of an array. |
+| [YY1](YY1-more-methods-without-their-other-half.md) | The Go SDK accepted more values that can be written and not read. |
+| [YY2, YY4](YY2-YY4-one-line-for-all.md) | In TypeScript, answers and calls waited behind a whole backlog. |
+| [YY3](YY3-blocks-after-an-outside-await.md) | In TypeScript, blocks that follow an outside await add up. |
+| [Z1, Z2](Z1-Z2-members-that-a-vouch-gave-up.md) | A move that a vouch had given up left a group without a way on. |
+| [Z3](Z3-a-backlog-beside-live-work.md) | A backlog that nobody pops slows another key's jobs. |
+| [Z4](Z4-a-late-pop-woke-no-job.md) | A pop late in a large transaction never got a recalled job. |
+| [ZZ1](ZZ1-a-disk-from-before-a-recovery.md) | Going on from a disk from before a recovery gave out versions and epochs again, or lower ones. |
+| [eviction](an-evicted-connection-reads-on.md) | An evicted connection went on reading until it was closed. |
+| [lead 4](lead4-a-transaction-in-doubt-ran-again.md) | A transaction in doubt was run again. |
+| [lead 8](lead8-held-back-steps-at-a-split.md) | A reply that was held back outlasted a split. |
+| [lead 9](lead9-abandoned-pop-across-a-split.md) | A pop that was abandoned across a split cost its job an attempt. |
+| [lead 11](lead11-four-wrong-answers-in-typescript.md) | Four wrong answers in the TypeScript SDK. |
+| [lead 13](lead13-flags-in-base-ten.md) | The command line read the flag `010` as 8. |
+| [lead 13](lead13-schedules.md) | Two schedules could share their run ids, and an interval could be negative. |
+| [lead 14](lead14-token-from-a-fast-clock.md) | A token that was made through a node whose clock was ahead lived longer. |
+| [lead 15](lead15-older-code-drops-fields-of-an-input.md) | Older code dropped fields of an input that newer code had made. |
+| [lead 16](lead16-a-dropped-split-is-reported-as-done.md) | `cluster split` reported a split that a recovery had dropped. |
+| [lead 18](lead18-a-replica-is-never-started.md) | A replica that was never started. |
+| [lead 19](lead19-a-late-failure-of-a-restore.md) | A restore that failed late could not be repeated. |
+| [lead 20](lead20-a-removed-nodes-place.md) | An empty node took up the place of a removed one. |
+| [lead 22](lead22-large-group-slow-link.md) | A large group on a slow link never saved its positions. |
+| [lead 23](lead23-scrubs-and-restarts.md) | Restarts hid that no scrub ended. |
+| [lead 25](lead25-queues-of-many-partitions.md) | A flood that was spread over many partitions had no bound for the node. |
+| [lead 26](lead26-scrapes-flows-and-terminals.md) | Stalled scrapes, forged flows, raw control characters, and a removed node's certificate. |
+| [lead 27](lead27-a-quota-is-no-failed-disk.md) | A quota counted as a failed disk. |
+| [lead 29](lead29-a-calls-key-outlives-its-record.md) | A write under a call's key can apply twice. |
+| [lead 30](lead30-a-refused-write-can-come-back.md) | The report of a recovery did not say that a refused write can come back. |
+
+## Since format 5
+
+| entry | what it is about |
+|---|---|
+| [PU1-canceled-parent-leaves-its-children](PU1-canceled-parent-leaves-its-children.md) | PU1: a canceled parent was compensated while its children went on |
+| [PU10-a-byte-order-mark](PU10-a-byte-order-mark.md) | PU10: a certificate with a byte order mark was refused |
+| [PU2-older-code-erases-a-field](PU2-older-code-erases-a-field.md) | PU2: older code erased a field of a key |
+| [PU7-a-full-history-blocks](PU7-a-full-history-blocks.md) | PU7: a full history refunded a sound run |
+| [PU8-cron-steps](PU8-cron-steps.md) | PU8: a cron expression with a step starts runs on other days |
+| [PU9-the-command-line-in-pipes](PU9-the-command-line-in-pipes.md) | PU9: `kv get` added a byte to a file, and other faults in pipes |
+| [PY1-PY2-turns-on-a-busy-key](PY1-PY2-turns-on-a-busy-key.md) | PY1 and PY2: two more ways to starve on a busy key |
+| [PY4-a-refusal-is-no-proof](PY4-a-refusal-is-no-proof.md) | PY4: a rollback dropped a set from an input whose type decodes itself |
+| [PY5-a-forged-call-after-a-wrong-authority](PY5-a-forged-call-after-a-wrong-authority.md) | PY5: a stranger could move leads, once a node had another authority's certificates |
+| [PY6-restored-parent-gives-its-child-new-keys](PY6-restored-parent-gives-its-child-new-keys.md) | PY6: after a restore, a child's payment got a new key |
+| [a-slow-link-looks-like-a-wrong-clock](a-slow-link-looks-like-a-wrong-clock.md) | An operator on a slow link could never recover |
+| [an-sdk-that-is-too-old](an-sdk-that-is-too-old.md) | An SDK that is too old, or too new, spoils runs |
+| [bounds-that-drop-each-other](bounds-that-drop-each-other.md) | A bound of 0 removed a limit, and setting one bound dropped the others |
+| [bugs](bugs.md) | Bugs, and how they were found |
+| [leads](leads.md) | Leads |

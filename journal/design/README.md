@@ -1,0 +1,142 @@
+# Design decisions
+
+## The log and its replicas
+
+| entry | what was decided |
+|---|---|
+| [The Raft loop](consensus.md) | etcd's Raft library, driven by one loop with no goroutine or clock of its own, so that a simulator can run it. |
+| [The log's files](log-files.md) | Our own log, in files that are written beforehand, with a manifest. That halves the time of a synced append. |
+| [Snapshots](snapshots.md) | A follower pulls a checkpoint's files beside Raft, and installs them by the code of a restart. |
+| [Log time](log-time.md) | Each entry carries two clocks: one that follows a majority, for timers, and one that never runs fast, for leases. Retention counts on a third, made from both. |
+| [Old and empty disks](old-disks.md) | A note in shared memory proves a disk current. Without it, a replica must hear from every peer before it votes. |
+| [Scrubbing](scrubbing.md) | Each replica reads its files daily. One that finds damage serves on until its leader is known to be whole. |
+| [Getting over a fault](recovery.md) | A follower catches up at a set pace, and clients leave a silent node about as soon as its peers do. |
+| [An entry that kills](quarantine.md) | A replica that has died twice on one entry stays closed. The layout then tells all replicas to refuse the one command, if none has ever applied it. |
+| [Idle groups](idle-groups.md) | An idle group takes one tick a second. Stopping it altogether saved no more. |
+| [Formats](formats.md) | One version number for entries, files and messages, which an operator raises. |
+
+## The cluster
+
+| entry | what was decided |
+|---|---|
+| [The clients' memory](client-memory.md) | Memory is reserved before it is read, and the heaviest clients are the ones that wait. |
+| [Finding the leader](gateway.md) | Only a leader accepts a connection for its partition, so there are no redirects. The directory is one more partition. |
+| [Joining and leaving](joining.md) | An empty node is known by its address, and only the directory can have a replica deleted. |
+| [How a layout spreads](layouts.md) | By gossip. That costs more in total than having all watch the directory, but no node's cost grows with the cluster. |
+| [Placement](placement.md) | One function of the layout and the statuses. It moves something only for a gain of 15% that has lasted a minute. |
+| [Moves](moves.md) | A group brings itself to where the layout says, by joint consensus. |
+| [Splits](splits.md) | Each replica forks its state in place at one entry, so nothing is copied. |
+| [Gray failures](gray-failures.md) | Calls take a tunnel through a third node where a link is cut, and a leader hands over when its replicas' own measurements show that another would do much better. |
+| [Zones](zones.md) | Leaders are spread over zones unless some are preferred. A leader serves near workers first, keeps nothing back for them, and passes over one that has been late. |
+| [Many partitions](many-partitions.md) | Unused links send no pings, and workers share out the partitions without a list of who serves which. |
+| [Idle workers](idle-workers.md) | A lease without runs is renewed twice a minute, so that its group can rest. |
+| [10,000 nodes](ten-thousand-nodes.md) | Nothing: it lists, on paper, what would break first. |
+
+## Keys, streams and queues
+
+| entry | what was decided |
+|---|---|
+| [The views' storage](view-storage.md) | Rows stay in memory and reach Pebble in batches, for a tenth of the CPU of writing each one through. |
+| [Applying a request once](duplicate-detection.md) | A reply is stored with its effects, in a session that needs no opening or closing. |
+| [Busy keys](busy-keys.md) | Readers of a contended key take turns at the leader. Plain retry collapsed. |
+| [Prefetching](prefetching.md) | A claim brings the keys that workers have learned its runs will read, each with a turn. Runs that meet on keys go to one worker at a time. |
+| [Ready work](ready-work.md) | Jobs and runs wait in one kind of index, with priorities and fair turns among tenants. |
+| [One queue over many partitions](pops-across-partitions.md) | A consumer waits for a count in each partition, and pops only where there are jobs. |
+| [Abandoned pops](abandoned-pops.md) | A pop whose caller has gone is sent once more as abandoned, and the log gives back what it took. |
+| [Limits across partitions](limits.md) | One slot counts for each limit, and gives a permit to each job or run. |
+
+## Workflows
+
+| entry | what was decided |
+|---|---|
+| [How a run is stored](workflow-journaling.md) | In one row, history included, until that passes 2 KiB. |
+| [Steps across partitions](steps-across-partitions.md) | They go through both logs. Going straight to the data was faster, and kept the promises only without faults. |
+| [Fencing](fencing.md) | One lease for each worker and partition, and one epoch for each claim. |
+| [Timers](timers.md) | The log's stamps decide whether a signal or a timer wins, with no worker involved. |
+| [The worker](worker.md) | A run leaves memory by ending its goroutine, and no new step starts until its whole history has matched. |
+| [Runs that kill their workers](crashing-runs.md) | A lost lease blames nobody, and only a death in a short probation counts. Code that ignores its time-out is replaced by its watcher. |
+| [Signals at a run's end, and ids that are used again](signals-and-ids.md) | What cannot be delivered is a dead letter of one queue. A signal starts at most one run, and a uid tells the runs of one id apart. |
+| [Cycles of children](cycles-of-children.md) | When a run adopts one that exists, a search goes up through the followers, and fails one wait of any circle. |
+| [Deploys](deploys.md) | A worker declares its code's version, and the log keeps a run on the path of a holder that it has lost. A run that code cannot continue is offered once to each other worker. |
+| [Short waits](short-waits.md) | A run stays in memory through a wait of up to 250 ms. Staying longer saved nothing. |
+| [Traces](traces.md) | A run stores its trace, and a replay makes no span again. |
+
+## Clients
+
+| entry | what was decided |
+|---|---|
+| [The wire](wire-protocol.md) | Our own batched frames on an upgraded HTTP connection, since gRPC-style calls and streams cost several times as much. |
+| [Direct links](direct-links.md) | A client's link to a leader is an ordinary connection to its node, and only a shortcut. What that did to failover, and why calls no longer overtake each other. |
+| [Calls and errors](client-api.md) | Why each request has a twin for transactions, failures have codes, and a codec lies below all types. "Not applied" only when it is sure. Also, what a first application taught us. |
+| [The TypeScript SDK](typescript.md) | It speaks the same protocol as Go's, and refuses `Promise.all` over steps. |
+
+## Running it
+
+| entry | what was decided |
+|---|---|
+| [TLS and trust](trust.md) | A certificate's subject gives its role, and the files are read at each handshake. Also, what an attack found. |
+| [Tokens](tokens.md) | They live in the layout, rights are a ladder, and the leader judges each call. |
+| [Backups](backups.md) | All leaders pause for one round trip, which makes a backup one instant of the whole cluster. |
+| [Two histories](two-histories.md) | A node believes only a layout that descends from its own, and a lone voter waits for every node that it has been told of. |
+| [A majority that is gone](lost-majority.md) | Recovery is one edit of the layout, made while the survivors run, and it says first what may be lost. |
+| [Metrics, readiness and logs](monitoring.md) | Each part keeps plain numbers that a scrape reads. A node is ready once it has caught up. |
+| [The console](console.md) | Static files on the public API. A search walks all runs, so that starting one pays for no index. |
+| [Following our own instructions](deploying.md) | What changed when somebody set up four machines from the operations page alone. |
+
+## Speed
+
+In about the order of the work.
+
+| entry | what was decided |
+|---|---|
+| [The benchmark](benchmark.md) | Everything is drawn from a seed, so that an audit can check every answer. Also, what that cannot see. |
+| [The lab's network](lab-network.md) | The node that accepts a connection delays both directions, and learns from the socket who is at the other end. |
+| [The baseline](baseline.md) | The first version that ran a booking, which could not carry the peak. |
+| [Batching](batching.md) | A busy leader's entries are up to 3 ms apart: 14 to 27% less CPU, for 1.7 ms at the median. |
+| [A budget for each entry](entry-budget.md) | The state counts rows and bytes. What an entry has no budget for goes into a later one, so no request can exhaust a replica. |
+| [The cost of applying](apply-cost.md) | Start the garbage collector early, and reuse memory. Both aims were missed. |
+| [Earlier figures](../runs/earlier-figures.md) | Every run from before the work on the peak. |
+| [The commit cycle](commit-cycle.md) | Entries overlap, followers apply several at a time, and fewer threads are woken. |
+| [A commit by any majority](any-majority.md) | A leader answers ahead of its own disk. Forks, changes of members and flushes still wait for it. |
+| [A shorter interval](entry-interval.md) | Entries are about 1.5 ms apart at the peak, and further when they queue. It saves 3 ms for a tenth more CPU. |
+| [Rows in memory](rows-in-memory.md) | Hash tables in place of sorted ones, and sleeping runs stay in a cache. |
+| [Fewer rows](fewer-rows.md) | The numerous rows are the cheap ones, so they stay. The row cache keeps runs that sleep for long, and small tables drop their order. |
+| [The cost of workers](client-cost.md) | Many small savings, which still miss the aim of 40 µs a step at the peak. |
+| [Untuned workers](untuned-workers.md) | Steps come from a pool, and a booking allocates a third less. That saves 7% of the CPU; running runs as coroutines saved nothing. |
+| [A faster TypeScript worker](typescript-speed.md) | Messages get compiled functions, a booking makes fewer promises, and maps stay young: 1.5 times the rate, with Go's round trips. |
+| [Fewer commands](commands-per-booking.md) | A run's last call and its end are one command. It saves a commit, and no CPU that we could show. |
+| [Backlogs and overload](backlogs.md) | A wave of timers is rationed, and clients take turns in a leader's queue. |
+| [Flows of deadlines, and retry budgets](flows.md) | One backlog delays no other's deadlines, and a dead service gets few retries. |
+| [The cost of the disk](disk-cost.md) | Large values go to blob files, flushes are paced, and retention deletes runs without reading them. |
+| [Heavy reads](heavy-reads.md) | A list gets 250 µs of the loop at a time. Why the p99 drifts over an hour is still open. |
+| [Long runs](long-runs.md) | A leader says where a slow entry's time went. Compactions are spread out, and a busy heap is not given back. Reading ahead and short time slices lost. |
+| [Reserving sooner](reserving-sooner.md) | A step's read and swap skip the gathering, and replaced rows' memory is reused: a millisecond at the median, and 2 to 3% of CPU. |
+
+## Checking
+
+| entry | what it tells |
+|---|---|
+| [Bugs](../bugs/bugs.md) | Each bug: how it was found, its cause, its fix and its test. |
+| [Leads](../bugs/leads.md) | What was suspected from reading, and the verdict on each. |
+| [The simulator](simulator.md) | The real node code in virtual time, where one seed decides everything; and the planted bugs that it must catch. |
+| [A review of every changed test](review-of-changed-tests.md) | Most changes follow from a fix. The excuses after a vouch were too wide, and are now bounded. |
+| [Tests that fail now and then](flaky-tests.md) | `make stress` crowds the suite. Most of what it finds is a wait for many syncs in a row, so those that need no order are made side by side. |
+| [Chaos](chaos.md) | Real processes under random faults, judged by what clients sent and got back. |
+| [The check from outside](verify.md) | A third checker, written from the documents alone. |
+| [Field tests](field-tests.md) | Separate machines with real power cuts, 150 GB through one partition, and floods of bad clients. |
+
+## Since format 5
+
+| entry | what it is about |
+|---|---|
+| [a-newcomers-first-hour](a-newcomers-first-hour.md) | What stops a newcomer who has only the manual |
+| [backups-of-format-1](backups-of-format-1.md) | Backups of format 1 |
+| [changes-to-format-5](changes-to-format-5.md) | Every change between the releases of formats 1 and 5 |
+| [children-end-with-their-parents](children-end-with-their-parents.md) | Children end with their parents, by a scope that the view keeps |
+| [cold-workload](cold-workload.md) | Measuring state that is larger than memory, and comparing with an earlier commit |
+| [generator](generator.md) | The benchmark's generator: its freeze, its lateness and its CPU |
+| [manual](manual.md) | The manual: where each kind of fact lives |
+| [missed-starts](missed-starts.md) | What a schedule does about the starts that it has missed |
+| [platform-assumptions](platform-assumptions.md) | Where the code disagreed with its libraries and platforms |
+| [review-of-tests-for-format-6](review-of-tests-for-format-6.md) | A review of the tests that changed with format 6 |
+| [view-fuzzer](view-fuzzer.md) | The fuzzer of the views, and a job's row that stayed on the agenda |

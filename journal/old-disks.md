@@ -1,140 +1,0 @@
-# Old and empty disks
-
-Raft assumes that a member never forgets an acknowledgment or a vote. A restored backup forgets both, and looks
-healthy from inside. Say a write is on nodes 1 and 2, node 1 is down, and node 2 comes back with yesterday's disk:
-2 and 3 are a majority, and the write is gone. They must wait. Yet when two processes of three are merely killed,
-the first to return must resume, and after a power cut of all three the group must resume by itself.
-
-## The witness
-
-After each log sync, and before any message that depends on it, the replica stores a **mark** in a page of tmpfs: its
-term, its vote and its last entry. The page outlives the process, but not the boot, and is in no backup. At a start,
-a disk is **proven** if it holds the mark: a term at least as high, the same vote in the same term, and that entry.
-By Raft's log matching it then holds everything before that entry too.
-
-The design suggested a counter of writes. But two copies of a disk that have both been run count along different
-histories, and a higher count does not show that one contains the other. A position in the log does. Its one
-weakness is a write that replaces the marked entry, so before such a write the mark is taken back to the part that
-stays. What a later leader overwrites was never committed, so nothing that matters is given up.
-
-Each heartbeat also names the entry that the leader is committing for that follower. A follower that lacks it has
-forgotten something, whatever its witness says.
-
-## The rule
-
-A replica that is not proven is **in doubt**. It takes no part in Raft, serves no reads, and calls the roll. Every
-node answers with its term and last entry, even if it is in doubt or empty itself.
-
-1. It waits for a report from **every** other node, in a round that began after each of those had last started.
-   Each report names the reporter's process, and a new name starts a new round.
-2. It adopts the highest term reported, and spends its vote in that term on nobody else.
-3. The best log reported is its **floor**. It takes appends, but helps to elect no log below the floor, not even its own.
-4. When its own synced log has reached the floor, it is proven, and starts to use the witness again. A restart
-   before that begins again at 1.
-
-If a leader is at work, there is a second way: join as a new member, which has promised nothing. A replica takes it
-if its disk is empty or damaged, if it was removed, or if the leader remembers more of it than it holds (Raft never
-resends that). Its old folder is deleted only when the new member is a voter with all
-the data. Status says what a replica waits for, and `Vouch` lets an operator end the wait, which [fences the silent nodes](bug-R5-S1-silent-nodes-are-fenced.md).
-Between 1 and 2 it also claims a new [incarnation](bug-K1-folder-left-behind.md), so that a folder on its former machine does not pass for proven.
-
-## Proof
-
-Assume that fewer than half of the nodes lose data, so every quorum has an **intact** member. Let C be in doubt,
-with a full round that began at time τ. Every report was made after τ, by a process that started before τ.
-
-**Entries.** Let a leader process L commit entry e, at any time, counting an acknowledgment from before C's restart.
-We show that some report is at or above e, in Raft's order of logs.
-
-- If L made a report in the round: L had e before it sent e to C, so before τ. It still has e when it reports, since
-  only a later leader could overwrite e, and every later leader has it.
-- If not, L had ended before τ, because a node runs one process at a time. (L may be an earlier life of C.) So the
-  commit came before τ, and by then an intact member of its quorum had synced e. That member reports after τ. If it is C
-  itself, C has forgotten nothing.
-
-So the floor is at or above e. Raft's proof that later leaders have e uses C only to say that it votes for no log
-below its own, which is at or above e. The floor says the same. Once C's own log reaches the floor, the ordinary rule
-takes over. The argument holds for any full round, so C keeps calling the roll, and lowers its floor to the lowest.
-
-**Votes.** Let a candidate process X win term t, at any time, counting a vote from before C's restart. If X made a
-report, it was at term t or more by then. If not, it won before τ, and an intact voter had synced t. Either way C
-adopts t or more, and does not vote in t again. A candidate syncs its term before it asks for votes, so a crash
-cannot make it run for the same term twice. For the same reason C answers no heartbeat of a leader that it once
-helped to depose, so reads stay linearizable. The one vote that is sent unasked is a founder's first, after a [fork](splits.md). Its candidate may
-still report an earlier term, so a founder in doubt always adopts the child's first term at the least.
-
-**Progress.** With all nodes up, the best log is everyone's floor, and its holder can be elected.
-
-The proof takes it that a vote is not delivered after both its sender and its receiver have restarted with old disks.
-Messages travel on connections between two processes, so it is not. Rolling back a machine's memory along with its
-disk defeats the witness, and is out of scope.
-
-## Why every node, and not just enough to meet each quorum
-
-The design asked for enough peers to cover every quorum: both others of three, but only three of the other four in a
-group of five. That is too few. A write is on 1, 2 and 3; 2 and 3 come back old; 2 hears from 3, 4 and 5, and none has
-it (`TestTwoOldDisksOfFiveDoNotVouchForEachOther`). And the one node not heard from may be the leader, about to count
-a forgotten acknowledgment. The price is that a rebooted node waits for as long as any peer is dead, unless the others are a working majority and
-[readmit it](bug-K14-a-leader-readmits-a-rebooted-member.md), or an operator vouches for it. A node with another history [may count as empty](bug-H1-the-true-side-waits-for-a-stray.md).
-
-## When the nodes change
-
-So far "every other node" was a fixed set. Once groups [move](moves.md), an old disk's table may name only nodes that have left. The assumption
-becomes: **in each table that the group has had, fewer than half of the voters have lost data** (of the old and of the new, in a joint one).
-Deleting a folder that the group has left is no loss. The rule gains four parts.
-
-1. Roll calls and reports carry the newest committed table that their sender has heard of. The **roll** is the nodes of the newest of all, T.
-   A newer table starts a new round. If T lacks C's member, C never resumes. So a wait for a dead node ends when that is replaced.
-2. A report counts only once its node has applied what it knew to be committed at its first answer in the round.
-3. Whoever has heard of a table ignores the members that it has removed, and their logs make no floor. The floor is at least T's own entry.
-4. If a voter of T may have deleted its folder, or C is T's only voter, the roll also has all nodes of the newest placement that C or any report
-   knows, those that are leaving too, unless T has reached that placement. A node saves its layout before it deletes a folder. What
-   stands in a deleted folder's place is empty, or else fresh from a [fork](splits.md).
-
-**T is recent enough.** Let T′ and T″ be the next two tables. A member is a learner for at least one table, so all voters of T′ are on the roll.
-Had T″ been committed before τ, an intact voter of T′ would have synced it, and with it a commit index at or above T′. By part 2 it would
-have reported T′. So every leader that C can have answered before τ was a voter of T′ at the latest.
-
-That voter may have deleted its folder since. If its node runs no replica, it does not answer, and C waits. If it does, then by a placement
-that is newer than the one which let it delete, and part 4 applies. At the time of that placement all members were on its nodes, and the group
-was past T. One of those nodes reports a newer table, or has in turn deleted its folder and has a newer placement, and placements run out.
-
-**The leader L is on the roll, or harmless.** If it is, the proof above stands, as the quorum's intact member is on it too. If not, L was
-removed by T or before. An entry before T's is below the floor. To commit one after it, L must hold T's entry without having applied it. It then
-leads the joint table before T, and needs an intact voter of T. That one ignores L from the moment that it reports, so its report has the entry.
-The same voter has synced any term that L has won.
-
-**A group of one** that is restored is a majority that has lost data, and no proof covers it. But it must not elect itself if the group has grown
-since. Its witness may show that, or its placement, by part 4. After a reboot with a backup of the whole folder it has neither. So a lone voter in
-doubt waits until its node [knows that its layout is current](two-histories.md#when-a-lone-voter-may-start). It also waits for two seconds, and calls back whoever speaks to it.
-
-If it starts all the same, it has a history of its own, in terms that the group has used too, so Raft cannot see the difference. As a rule the layouts show it, and the node stops. Besides, only a lone voter can make
-its group's next table. So when it hears of a newer one, or from a member that a newer one added, it knows that it has strayed. It is then rebuilt, and its folder is kept for an operator.
-
-`olddisk_move_test.go` has a story for each part, and one of them fails when any part is taken out.
-
-## What we got wrong
-
-- **One report from each node seemed enough.** The second case of the proof would not close, and the gap was real. C
-  acknowledges e and is rewound. Node 2 reports, then gets e. The leader commits e with 2 and C's old acknowledgment,
-  dies before its own sync, restarts and reports. Neither report shows e, though node 2 has applied it. 6,000 random
-  runs had passed. Scripted as `TestReportsFromBeforeAPeersRestartDoNotCount`, it gave a stale read at once. Hence the rounds.
-- **The floor ignored reports from nodes that had lost data.** The simulation cut the power, then wiped the node with
-  the longest log, and the other two waited for that log for ever.
-- **The best log can be on a learner.** A leader sends before it syncs, so after a power cut a learner had one entry more
-  than any voter, and could not be elected. Leaving learners out of the floor would be unsafe, since one may have been
-  promoted without knowing it. Now a learner is sent only committed entries.
-- **A learner's disk can be old too.** A leader reported only what voters had acknowledged. So a learner that was rewound
-  just after the old voter had left never learned that it must join anew, and waited for ever (simulator seed 14). A roll
-  call now names its member. `TestLearnerWithAnOldDiskJoinsAgain`.
-- **A rebooted node of five used to take the second way after 5 s**, so as not to wait for a dead peer (5631fb7). That
-  gives up a sound disk's vote for a while. Two other disks failed in that while, and the group was stuck for good (1 seed
-  in 6,000). Letting the learner go back to its old folder did not help: the old member's removal was already in the log.
-  Now only a disk that is known to be of no use asks to be replaced.
-
-## Beyond a minority
-
-If a replica's witness names an entry that no log has any more, and most nodes know that they have lost data, it waits
-for an operator. That is what a group of one does with an old disk. After a reboot it has no way to tell, and starts.
-With a majority of the disks empty or damaged, no leader can add new members. The group then waits with all its
-folders kept, until an operator [recovers](lost-majority.md) it.

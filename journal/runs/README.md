@@ -1,0 +1,8 @@
+# Past runs
+
+| entry | what it is about |
+|---|---|
+| [benchmarks-to-format-5](benchmarks-to-format-5.md) | Benchmark runs up to the release of format 5 |
+| [costs-to-format-5](costs-to-format-5.md) | What backups, limits, the console and floods cost, up to the release of format 5 |
+| [earlier-figures](earlier-figures.md) | The figures before the work on the peak |
+| [verification-to-format-5](verification-to-format-5.md) | Verification runs up to the release of format 5 |
