@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -71,5 +72,35 @@ result {"run": "RUN/audit"} -> "still here"
 `, "RUN", run), user, user)
 		}
 		user.begin(`add {"key": "undone", "by": 10}`).want("10")
+	})
+}
+
+// The results of the children overrun the history and its reserve. The run gets them all, and is blocked at its next step.
+func TestTheLastReleasesWorkersAreBlockedByAFullHistoryAndStillCompensate(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
+	eachSDK(t, func(t *testing.T, sdk string) {
+		place := newPlace(c)
+		user := client{startSubject(t, "go"), t, place}
+		defer client{startReleasedSubject(t, process.LastRelease, sdk), t, place}.begin("work").stop()
+		var branches, open []string
+		for i := range 12 {
+			branches = append(branches, fmt.Sprintf(`[{"op": "child", "name": "pay", "run": "%d", "steps": [{"op": "wait"}, {"op": "large", "count": 1000000}]}]`, i))
+			open = append(open, `"~wait pay"`)
+		}
+		user.begin(`start {"run": "parent", "steps": [
+			{"op": "compensate", "steps": [{"op": "add", "name": "undo", "key": "undone", "by": 1}]},
+			{"op": "parallel", "name": "all", "branches": [%s]}, {"op": "sleep", "name": "nap", "ms": 1}]}`, strings.Join(branches, ", ")).value()
+		playText(t, `describe {"run": "parent"} ~> {"open": [`+strings.Join(open, ", ")+`]}`, user, user)
+		for i := range branches {
+			user.begin(`signal {"run": "%d", "value": "go", "early": true}`, i).value()
+		}
+		awaitBlocked(user, "parent", "too_large")
+		playText(t, `
+add {"key": "undone", "by": 10} -> 10
+cancel {"run": "parent"}
+result {"run": "parent"} -> error {"is": "canceled"}
+get {"key": "undone"} -> "11"
+`, user, user)
 	})
 }
