@@ -16,4 +16,4 @@ The first draft forgot that a cancel turns a continue-as-new into compensations,
 The census goes by a stored flag, since rows of format 5 were never counted in the new column.
 
 Left: new code cannot free a run that is blocked inside a parallel step, and that block cuts off the calls of other branches, which are
-made again under their keys. Parallel waits whose results overrun half of the reserve still fail as too large.
+made again under their keys. Parallel waits whose signals overrun a quarter of the reserve still fail as too large.

@@ -18,8 +18,11 @@ start, a signal with a start, and a push with a run id, from a commit or from it
 
 A run that began before format 6 keeps the old rule, since a lost history may have used those keys.
 
-**What is left.** Commits of one name are counted as calls are, so if one of them starts a run in only one of the two histories,
-the later ones give other keys. A job without a run id gets another id after a loss, and so other keys, as before. A run that begins
+**A count for each id after all.** At first, commits of one name were counted together. So if one of them started a run in only one
+of the two histories, all later ones gave other keys, where format 5 had given the same. The run now keeps a mark for each start,
+and a request takes along the ids that its label has started in its site's slot, which serves a visit too. That list is empty for most steps.
+
+**What is left.** Above 1,024 such ids the list would be too heavy, and the starts are counted together again. A job without a run id gets another id after a loss, and so other keys, as before. A run that begins
 on one side of the raise in the lost history, and on the other side afterwards, changes its rule.
 
 **Tests.** `origin_test.go` in the view has eight ways to start a run, and compares the old rule with the views of format 5.

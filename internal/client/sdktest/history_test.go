@@ -13,9 +13,10 @@ import (
 func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 	t.Parallel()
 	large := make([]byte, 1_000_000)
+	var polls atomic.Int32
 	for name, step := range map[string]func(*keelson.Run) error{
 		"calls": func(run *keelson.Run) error {
-			return errorOf(keelson.Call(run, "poll", func(context.Context, string) ([]byte, error) { return large, nil }))
+			return errorOf(keelson.Call(run, "poll", func(context.Context, string) ([]byte, error) { polls.Add(1); return large, nil }))
 		},
 		"commits": func(run *keelson.Run) error {
 			return errorOf(keelson.Commit(run, "poll", func(*keelson.Tx) ([]byte, error) { return large, nil }))
@@ -58,6 +59,9 @@ func TestAFullHistoryBlocksItsRunUntilACancelOrNewCode(t *testing.T) {
 				f.gives(true)(info.EndedAt.IsZero(), nil)
 			}
 			f.gives(int32(0))(refunds.Load(), nil)
+			if name == "calls" { // Nine fill each history, and the one that was refused has not been made.
+				f.gives(int32(2*9))(polls.Load(), nil)
+			}
 			f.ok(f.client.CancelRun(f.ctx, "canceled", ""))
 			f.fails(errorOf(shipment.Await(f.ctx, f.client, "canceled")), keelson.ErrCanceled)
 			f.gives(int32(1))(refunds.Load(), nil)
