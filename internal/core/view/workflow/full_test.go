@@ -221,3 +221,18 @@ func TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem(t *testing.T) {
 	}
 	h.step("0.0/0", call("charge", largest[:1000]))
 }
+
+func TestEveryBranchThatWaitsForOneChildGetsItsLargeResult(t *testing.T) {
+	family(t, func(c *cluster, _ *worker, parent *held, _ *worker, id string) {
+		kid := c.startAndTake(parent, "0", id)
+		places := times(api.MaxBranches, func(i int) string { return fmt.Sprintf("1.%d/0", i) })
+		for _, at := range places {
+			parent.step(at, awaitChild(id))
+		}
+		kid.finish(largest)
+		c.settle()
+		for _, at := range places {
+			want(c.t, "bytes in the result", len(c.ok(parent.await(at)).GetStep().Event.Result), len(largest))
+		}
+	})
+}

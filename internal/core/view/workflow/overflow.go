@@ -36,15 +36,21 @@ func (r *run) overflows(step *api.Step) bool {
 	return size > room-overflowMargin && size-apart <= room && r.Overflow.GetChunkBytes()+uint64(apart) <= r.EarlierOverflowBytes+maxOverflowBytes
 }
 
-// recordApart records the event of such a step, and gives it back whole.
-func (r *run) recordApart(event *api.Event) *api.Event {
+// storeApart keeps the outcome of such a step.
+func (r *run) storeApart(result []byte, why *api.Failure) {
+	if why != nil {
+		result = api.Encode(why)
+	}
 	r.Overflow = cmp.Or(r.Overflow, new(pb.Tape))
+	r.extendTape(r.Overflow, result)
+}
+
+// recordApart records an event whose outcome was the last to be stored apart, and gives it back whole.
+func (r *run) recordApart(event *api.Event) *api.Event {
 	result, why := event.Result, event.Failure
 	if why != nil {
-		r.extendTape(r.Overflow, api.Encode(why))
 		event.Failure = failure(why.Kind, "(kept apart)")
 	} else {
-		r.extendTape(r.Overflow, result)
 		event.Result = nil
 	}
 	event.ResultApart = r.Overflow.End

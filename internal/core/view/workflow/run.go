@@ -31,6 +31,8 @@ type run struct {
 	outbox []*pb.Message
 	// predecessor is set if the run has no row yet, and waits in that one's.
 	predecessor *run
+	// lastApart is the outcome of a wait that this operation has last stored apart.
+	lastApart *pb.Arrival
 	// The row's tapes and its usual list of open steps lie here, so that loading it takes no allocation for them.
 	tapes [3]pb.Tape
 	opens [1]*pb.Open

@@ -112,6 +112,7 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 	case step.Kind == api.StepKind_STEP_KIND_SET_ASIDE:
 		return r.setAside(step)
 	case r.overflows(step):
+		r.storeApart(step.Result, step.Failure)
 		event = r.recordApart(newEvent(tx, step))
 	case step.Finish != nil:
 		return r.recordLast(step), nil

@@ -167,6 +167,10 @@ func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
 	}) {
 		event := r.eventOf(o, outcome)
 		event.FromChild = event.Failure == nil
+		if r.lastApart != outcome { // Hundreds of branches may wait for one child, and share its end.
+			r.lastApart = outcome
+			r.storeApart(outcome.Result, outcome.Failure)
+		}
 		return r.recordApart(event)
 	}
 	event := r.winningEvent(o, outcome)
