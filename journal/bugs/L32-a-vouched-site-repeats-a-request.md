@@ -104,8 +104,8 @@ It does not ask if a peer leads, or if most voters end at that entry and are sti
 
 **Test.** `TestRebootedDisksAskHomeBeforeTheyElectALogWithAnUnconfirmedStep`.
 
-**Cost.** After a power cut under load, a partition whose machines are all back may wait for a home that has lost its majority, and for good if no copy of that home is left. The time that the questions add to a cold start
-was not measured. The simulator has no node around its replicas, and does not play this wait.
+**Cost.** After a power cut under load, a partition whose machines are all back may wait for a home that has lost its majority, and for good if no copy of that home is left. On a crowded machine, 64 partitions on three nodes had leaders
+3.3, 3.7 and 3.6 s after a power cut under load, and 2.9, 4.1 and 3.7 s without the questions. The simulator has no node around its replicas, and does not play this wait.
 
 **Two more found by reading.** The new half of a split counted as having denied while any replica of the old half had yet to apply the fork, even if the only copy that could know was closed.
 And one replica that was opening or far behind kept its whole node from denying, for all of its partitions.

@@ -31,3 +31,11 @@ The next release serves only SDKs that state their revision, and can delete the 
 
 We also ran the whole conformance suite of format 5, with its SDKs, against the new nodes. Of its 70 tests, 66 passed, and so did 31 of the 32 files of TypeScript's own. Two tests and that file hold up or lose the answer to a
 client's first command, which they take for the real one, and which now only asks for the time. The other expects an older rule for readers after a recovery.
+
+## A sound SDK could be refused
+
+A second reading found one more way for a client to learn the time elsewhere. A renewal opens the lease link even if it is never written to the first connection, as when it is aborted or stuck behind reads.
+The next renewal asks for the time there, and the first connection's first command then has a right time, and was refused for good. The question now counts for both connections.
+We showed this at the gateway, and not with a real SDK. It is still possible where a load balancer gives the lease link to another node.
+
+A command that asks for the time never applies, so the probe cannot make one apply twice. An SDK of format 5 that only reads is never judged, so it gets no direct links, and does not move to its zone.

@@ -17,6 +17,8 @@ These verdicts come from reading each change beside the test that it replaces. T
 | `TestAScrubDoesNotCostAGroupOfTwoItsMajority` | As strict. Only the fault is made sure of. |
 | `TestOnlyACallWithTheSecretOfALinkIsBelieved` | Stricter: the old test's forged call is refused whatever the certificate. No test plays PY5 on whole nodes. |
 | The trial of an upgrade | Stricter, with a real old build. But its made-up format changed every entry, so replicas that switched at different entries differed at once. Now they differ only where the formats do. |
+| `TestAnOlderProgramStopsAtANewerFormatAndHarmsNothing` | As strict. It restarts the node sooner, while the raise's entry is still in the log, and its last case covers a later start. |
+| `TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs` | It leaves out only the backup of format 1, which must now restore, and also checks the error's advice. |
 | The fuzzer's leftovers | As strict. It leaps only while that ends turns, and then demands the same empty tables. |
 | `heavy_test.go` | The same seeds and checks, each in a process. |
 | The mutants' hunt | As strict. A saved seed that misses falls back on all 500, and a catch must still pass without the bug. As before, a mutant's time-out counts as a catch, which a low priority makes likelier. |
