@@ -49,3 +49,8 @@ The pacer had 7%, and drawing the order 5%. Of the first part, JSON was 11 point
 
 The harness can only send more at each wake-up, and the table shows what that saves: 7% at 0.5 ms, and 18% at 1 ms. A tick adds about half its length to
 a latency, so pushes have 0.25 ms, and signals and reads 1 ms. That mix was not timed by itself, and nor was using the warmest idle sender first.
+
+## Still open
+
+Two later trials had a load average near 90 on the 32 cores, so they settle nothing. On shared cores, a small `zone-loss.json` had a lag of 12.6 ms with the old
+generator and 25.1 with the new, once each. At the peak's rate, with two cores of its own and a cluster that was far behind, the lag was 8.8 ms.
