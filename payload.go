@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/driver"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // PayloadCodec changes the bytes of all that a Client stores, as to encrypt or compress them. It works

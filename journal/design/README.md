@@ -141,3 +141,4 @@ In about the order of the work.
 | [review-of-tests-for-format-6](review-of-tests-for-format-6.md) | A review of the tests that changed with format 6 |
 | [view-fuzzer](view-fuzzer.md) | The fuzzer of the views, and a job's row that stayed on the agenda |
 | [review-of-children-histories-and-schedules](review-of-children-histories-and-schedules.md) | A second reading of format 6's children, keys, full histories, schedules and bounds |
+| [defaults-from-reading](defaults-from-reading.md) | Defaults that were doubted from reading, each with its verdict |

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/view/state"
-	pb "keelson.dev/keelson/internal/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // A keyed signal is remembered by its sum: the hash of its key, of which all after keyBytes gives way to a hash of its payload.

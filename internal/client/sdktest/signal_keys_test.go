@@ -1,4 +1,4 @@
-package keelson_test
+package sdktest_test
 
 import (
 	"testing"

@@ -45,7 +45,7 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature (issue
 | Without `--certs`, every local user is an admin. | **Limit.** That is the mode for one's own machine. |
 | Disks and backups are not encrypted, and a codec leaves some things in the clear. | **Limit.** The folders have mode 0700, and volumes can be encrypted. The cluster must read names and counters. Accepting plain values is how a codec is introduced. |
 | The lease of a pop in a step can be read in the history. | **Limit.** Using it takes the right to write in that namespace, which can pop and ack its jobs anyway. |
-| `WithTTL(0)` makes a key permanent. | **Fixed**: Go and `--ttl` refuse 0, as TypeScript did. Over HTTP and gRPC 0 is still the field's absence, and generated clients send it for that. |
+| `WithTTL(0)` makes a key permanent. | **Limit.** A refusal was built and taken back: `3eb67e4f` documents 0 as no expiry, and programs pass an unset TTL, our own recorder among them. A time that is worked out is 0 for only a nanosecond: less is refused, and more is rounded up. One counted in whole seconds can still meet this. `--ttl 0`, which no page described, is **refused**. Over HTTP and gRPC 0 is the field's absence. |
 | So does a put without a TTL. | **Limit.** A put replaces the whole key, as Redis's `SET` does. Keeping the expiry would delete data that was put to stay. |
 | Streams and undelivered messages are kept for ever, and no namespace has a quota. | Deleting is **the planned erasure**. Keeping is the default that loses nothing. A quota is a **limit**. |
 
@@ -55,7 +55,7 @@ Two payments with one order's id as their key gave "duplicate" and no error. The
 
 A second tape of payloads' hashes would have cost each booking 16 bytes. Instead the last 6 of the 16 bytes of a key's hash now hold the payload's. Keys are compared within
 one run id, so 80 bits are plenty. A hash of format 5 is whole, which reads as "payload unknown", and so needs no migration. Comparing a codec's output would have refused
-honest repeats, so SDKs send `payload_digest`. Without one, as from an older SDK, the signal is a duplicate as before.
+honest repeats, so the Go SDK sends `payload_digest`. Without one the signal is a duplicate as before. **Open:** TypeScript with a codec does not send it yet.
 
 The simulator's carts and `TestRandomRuns` gave each copy its own payload, to trace it. They now take the refusal where they took "duplicate".
 
