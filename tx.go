@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -68,6 +69,8 @@ type Tx struct {
 	readBusyKey bool
 	// choseTurn is set once a read has been picked for the turn.
 	choseTurn bool
+	// inTurn has the values that came with turns on several keys.
+	inTurn []*api.KeyValue
 	// readLargeValue is set by a read that no claim would bring.
 	readLargeValue bool
 
@@ -101,6 +104,8 @@ func (k *readKeys) put(kv *api.KeyValue) {
 // rerunState is what each attempt at a transaction passes on to the next.
 type rerunState struct {
 	contended string // the key of the last conflict that a turn could have avoided
+	// lostOn has, in order, the keys of all conflicts that the last attempt has still read. With several, the next takes a turn on each.
+	lostOn []string
 	// needsVersions is set if some key must be read without a turn: those in versioned, or with noTurns all.
 	needsVersions, noTurns bool
 	versioned              map[string]bool
@@ -266,7 +271,15 @@ func (tx *Tx) awaitRerun(ctx context.Context, conflict *api.Error) {
 	}
 	if !tx.needsVersion(lostOn) {
 		tx.contended = lostOn
-	} else if lostOn != "" && !tx.retryRight.IsFor(lostOn) {
+	}
+	keys := slices.DeleteFunc(append([]string{lostOn}, tx.lostOn...), func(key string) bool {
+		return tx.noTurns || tx.keys.get(key) == nil || api.Route(key) != api.Route(cmp.Or(lostOn, key))
+	})
+	slices.Sort(keys)
+	if tx.lostOn = slices.Compact(keys); len(tx.lostOn) > 1 {
+		lostOn = tx.lostOn[0]
+	}
+	if lostOn != "" && (len(tx.lostOn) > 1 || tx.needsVersion(lostOn)) && !tx.retryRight.IsFor(lostOn) {
 		c := tx.client
 		tx.retryRight.Release()
 		tx.retryRight = c.driver.AwaitRetryRight(ctx, c.namespace, lostOn)
@@ -369,9 +382,12 @@ func (tx *Tx) storedKey(key string) (kv *api.KeyValue, err error) {
 }
 
 // fetch reads a key, unless a claim has brought it. It takes a turn on one key of each run: the one that it last lost on, or else its first.
-// It passes over keys whose versions the function looks at, which swaps on their way don't have yet. If the
-// command would reach the key only through the relay, it only finds out whether the key is busy.
+// It passes over keys that are absent and quiet, and those whose versions the function looks at, which swaps on their way don't have yet.
+// If the command would reach the key only through the relay, it only finds out whether the key is busy.
 func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
+	if kv, err := tx.fetchAmongBusy(key); kv != nil || err != nil {
+		return kv, publicError(err)
+	}
 	wantsTurn := !tx.choseTurn && !tx.needsVersion(key) && (key == tx.contended || tx.contended == "")
 	tx.choseTurn = tx.choseTurn || wantsTurn
 	kv, turn, err := tx.firstReads.Read(tx.ctx, key, tx.turn == nil && !tx.needsVersion(key))
@@ -383,16 +399,37 @@ func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
 	if !wantsTurn {
 		return c.readKey(tx.ctx, key, hint)
 	}
-	if layout := c.driver.Layout(); tx.inStep() && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(c.namespace, key)) {
+	if tx.isRelayed(key) {
 		reply, err := c.ask(tx.ctx, &api.Query{
 			Consistency: hint, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})
 		tx.readBusyKey = reply.GetBusy()
+		tx.choseTurn = tx.readBusyKey || reply.GetKey().GetVersion() != 0
 		return reply.GetKey(), err
 	}
 	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended}
 	kv, tx.turn, err = c.driver.TakeTurn(tx.ctx, swap)
+	tx.choseTurn = tx.turn != nil || kv.GetVersion() != 0
 	return kv, publicError(err)
+}
+
+func (tx *Tx) isRelayed(key string) bool {
+	layout := tx.client.driver.Layout()
+	return tx.inStep() && layout.Owner(tx.stepSlot) != layout.Owner(api.NameSlot(tx.client.namespace, key))
+}
+
+// fetchAmongBusy is for a function that has lost on several keys. Its first read takes a turn on each. It gives nil for any other key.
+func (tx *Tx) fetchAmongBusy(key string) (_ *api.KeyValue, err error) {
+	if len(tx.lostOn) > 1 && !tx.choseTurn && !tx.isRelayed(tx.lostOn[0]) {
+		tx.choseTurn = true
+		tx.inTurn, tx.turn, err = tx.client.driver.TakeTurns(tx.ctx, tx.client.namespace, tx.lostOn)
+	}
+	for _, kv := range tx.inTurn {
+		if kv.Key == key && (kv.Version != api.Uncommitted || !tx.needsVersion(key)) {
+			return kv, nil
+		}
+	}
+	return nil, err
 }
 
 func (tx *Tx) readEnd(stream string) (end uint64, err error) {

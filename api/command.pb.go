@@ -85,6 +85,11 @@ const (
 	Turn_TURN_AFTER_CONFLICT Turn = 2
 	// The reader could not use a turn yet, and only wants to know whether the key is busy.
 	Turn_TURN_NOT_YET Turn = 3
+	// The reader has lost conflicts on several keys, and asks for each in the order of their names. Such a turn waits for the
+	// writes on their way, and no claim follows it. The reader ends each with a query, once its command is sent.
+	Turn_TURN_FIRST_OF_SEVERAL Turn = 4
+	// The same for a reader who holds the turns on the earlier keys. It gets every other turn, so that those do not run out.
+	Turn_TURN_NEXT_OF_SEVERAL Turn = 5
 )
 
 // Enum value maps for Turn.
@@ -94,12 +99,16 @@ var (
 		1: "TURN_IF_BUSY",
 		2: "TURN_AFTER_CONFLICT",
 		3: "TURN_NOT_YET",
+		4: "TURN_FIRST_OF_SEVERAL",
+		5: "TURN_NEXT_OF_SEVERAL",
 	}
 	Turn_value = map[string]int32{
-		"TURN_UNSPECIFIED":    0,
-		"TURN_IF_BUSY":        1,
-		"TURN_AFTER_CONFLICT": 2,
-		"TURN_NOT_YET":        3,
+		"TURN_UNSPECIFIED":      0,
+		"TURN_IF_BUSY":          1,
+		"TURN_AFTER_CONFLICT":   2,
+		"TURN_NOT_YET":          3,
+		"TURN_FIRST_OF_SEVERAL": 4,
+		"TURN_NEXT_OF_SEVERAL":  5,
 	}
 )
 
@@ -2775,12 +2784,14 @@ const file_api_command_proto_rawDesc = "" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +
-	"\x10CONSISTENCY_HINT\x10\x02*Y\n" +
+	"\x10CONSISTENCY_HINT\x10\x02*\x8e\x01\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x10TURN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTURN_IF_BUSY\x10\x01\x12\x17\n" +
 	"\x13TURN_AFTER_CONFLICT\x10\x02\x12\x10\n" +
-	"\fTURN_NOT_YET\x10\x03B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\fTURN_NOT_YET\x10\x03\x12\x19\n" +
+	"\x15TURN_FIRST_OF_SEVERAL\x10\x04\x12\x18\n" +
+	"\x14TURN_NEXT_OF_SEVERAL\x10\x05B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once

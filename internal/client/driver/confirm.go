@@ -80,7 +80,7 @@ func (d *Driver) Confirm(ctx context.Context, namespace string, reads *Reads, tu
 	for _, route := range routes {
 		for conditions := range slices.Chunk(byRoute[route], api.MaxOperations) {
 			var own *Turn
-			if turn != nil && !turn.passed && api.Route(turn.line.key) == route {
+			if turn != nil && !turn.passed && turn.line != nil && api.Route(turn.line.key) == route {
 				own = turn
 			}
 			_, err := d.DoInTurn(ctx, &api.Command{Namespace: namespace, Conditions: conditions}, own)

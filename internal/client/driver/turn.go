@@ -71,7 +71,9 @@ type handover struct {
 
 // Turn is one reader's, and is for one goroutine. It must be given to DoInTurn, or passed.
 type Turn struct {
+	// It has either a line or a set.
 	line  *turnLine
+	set   *turnSet
 	chain int
 	// ends is the number that its command carries.
 	ends uint64
@@ -284,7 +286,7 @@ func (l *turnLine) dissolve() {
 
 // numberToEnd gives the number that the turn's command must carry: 0 if others will share the turn.
 func (t *Turn) numberToEnd() uint64 {
-	if t == nil || t.passed {
+	if t == nil || t.passed || t.set != nil {
 		return 0
 	}
 	t.line.lock()
@@ -297,7 +299,8 @@ func (t *Turn) numberToEnd() uint64 {
 
 // passAfter passes the turn once its command has a place on the connection.
 func (t *Turn) passAfter(cmd *api.Command) {
-	if t.passed {
+	if t.passed || t.set != nil {
+		t.Pass()
 		return
 	}
 	t.passed, t.unanswered = true, true
@@ -333,6 +336,10 @@ func (t *Turn) Pass() {
 		return
 	}
 	t.passed = true
+	if t.set != nil {
+		t.set.end()
+		return
+	}
 	l := t.line
 	l.lock()
 	defer l.unlock()

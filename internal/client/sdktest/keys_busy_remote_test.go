@@ -26,27 +26,34 @@ func newBusyFixture(t *testing.T, elsewhere bool) (f fixture, id string) {
 	for i := 1; (owner(id) != owner(busyTruck)) != elsewhere; i++ {
 		id = fmt.Sprintf("{first-%d}", i)
 	}
-	f.ok(busyLoads.Put(f.ctx, f.client, busyTruck, 0))
+	f.keepBusy(busyTruck, func(*keelson.Tx) error { return nil })
+	return f, id
+}
 
+// keepBusy has the transactions of another client swap a key without rest. Each does something else first.
+func (f fixture) keepBusy(key string, first func(*keelson.Tx) error) {
+	f.ok(busyLoads.Put(f.ctx, f.client, key, 0))
 	var swaps atomic.Int64
 	rivals := f.in("").client
 	for range 4 {
 		f.background(func(ctx context.Context) error {
 			for ; ctx.Err() == nil; swaps.Add(1) {
 				_ = rivals.Transact(ctx, func(tx *keelson.Tx) error {
-					load, err := busyLoads.GetTx(tx, busyTruck)
+					if err := first(tx); err != nil {
+						return err
+					}
+					load, err := busyLoads.GetTx(tx, key)
 					if err != nil {
 						return err
 					}
 					time.Sleep(time.Millisecond)
-					return busyLoads.PutTx(tx, busyTruck, load+1)
+					return busyLoads.PutTx(tx, key, load+1)
 				})
 			}
 			return nil
 		})
 	}
 	f.cluster.Await("the truck to be busy", func() bool { return swaps.Load() > 100 })
-	return f, id
 }
 
 // A booking's second leg reads a busy truck, and returns an ordinary error. After its MaxAttempts it must fail, and the run
@@ -202,4 +209,53 @@ func TestALookupOfAQuietKeyLeavesTheBusyOneItsTurn(t *testing.T) {
 		time.Sleep(30 * time.Millisecond) // That leaves no chance to an attempt without a turn.
 		return errors.Join(quiet, err, busyLoads.PutTx(tx, busyTruck, load+1))
 	}))
+}
+
+// slowSwap adds one to each of some keys, so slowly that an attempt needs a turn on all that are busy.
+func slowSwap(keys ...string) func(*keelson.Tx) error {
+	attempts := 0
+	return func(tx *keelson.Tx) error {
+		if attempts++; attempts > 20 {
+			return keelson.Permanent(errors.New("the function starves"))
+		}
+		for _, key := range keys {
+			load, err := busyLoads.GetTx(tx, key)
+			if err := errors.Join(err, busyLoads.PutTx(tx, key, load+1)); err != nil {
+				return err
+			}
+		}
+		time.Sleep(30 * time.Millisecond)
+		return nil
+	}
+}
+
+func TestAFunctionEndsOnKeysThatOthersKeepBusySeparately(t *testing.T) {
+	const trailer, driver = busyTruck + "/trailer", busyTruck + "/driver"
+	for name, elsewhere := range map[string]bool{"at home": false, "in another partition": true} {
+		t.Run(name, func(t *testing.T) {
+			f, id := newBusyFixture(t, elsewhere)
+			for _, key := range []string{trailer, driver} {
+				f.keepBusy(key, func(*keelson.Tx) error { return nil })
+			}
+			booking, worker := keelson.NewWorkflow[int, int]("booking"), keelson.NewWorker(f.client)
+			plan := slowSwap(busyTruck, trailer, driver)
+			booking.Handle(worker, func(run *keelson.Run, _ int) (int, error) { return 0, run.Commit("plan", plan) })
+			f.background(worker.Run)
+			f.ok(errorOf(booking.Start(f.ctx, f.client, id, 0)))
+			f.ok(f.client.Transact(f.ctx, slowSwap(trailer, busyTruck)))
+			f.ok(errorOf(booking.Await(f.ctx, f.client, id)))
+		})
+	}
+}
+
+// TransactOnce begins in this way too.
+func TestRivalsThatFirstFindAKeyAbsentStillTakeTurns(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory})
+	f.keepBusy(busyTruck, func(tx *keelson.Tx) error {
+		if _, err := busyLoads.GetTx(tx, busyTruck+"/closed"); !errors.Is(err, keelson.ErrNotFound) {
+			return err
+		}
+		return nil
+	})
+	f.ok(f.client.Transact(f.ctx, slowSwap(busyTruck)))
 }

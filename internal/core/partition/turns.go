@@ -45,6 +45,10 @@ type busyKey struct {
 	holder    clientID
 	turnUntil time.Duration
 	busyUntil time.Duration
+	// exclusive is set if the holder will not hand its turn on to a claimed run.
+	exclusive bool
+	// favored is set if the last reader to be answered held turns on other keys.
+	favored bool
 }
 
 func newTurns(p *Partition) *turns {
@@ -54,7 +58,7 @@ func newTurns(p *Partition) *turns {
 // join puts a reader in line, and reports false if it should simply be answered.
 func (t *turns) join(r *Request) bool {
 	name := keyName{r.query.Namespace, r.query.GetGet().Key}
-	lost := r.query.Turn == api.Turn_TURN_AFTER_CONFLICT
+	lost := r.query.Turn == api.Turn_TURN_AFTER_CONFLICT || wantsSeveral(r)
 	k := t.busy[name]
 	if k == nil && lost {
 		// The names lie in a buffer that should not be kept for long.
@@ -77,6 +81,24 @@ func (t *turns) join(r *Request) bool {
 	return true
 }
 
+func wantsSeveral(r *Request) bool {
+	return r.query.GetTurn() == api.Turn_TURN_FIRST_OF_SEVERAL || holdsOthers(r)
+}
+
+func holdsOthers(r *Request) bool { return r.query.GetTurn() == api.Turn_TURN_NEXT_OF_SEVERAL }
+
+// chooseNext brings the reader who gets the next turn to the head of the line, and tells whether that turn can begin.
+//
+// A guess goes by one key alone. So a wrong one would pass from each swap of several keys to the next, without end, and such a
+// reader waits for the writes instead. Writers who take no turns can hold it up only until the last turn would have run out.
+func (k *busyKey) chooseNext(now time.Duration) bool {
+	if i := slices.IndexFunc(k.line, holdsOthers); i > 0 && !k.favored {
+		r := k.line[i]
+		k.line = slices.Insert(slices.Delete(k.line, i, i+1), 0, r)
+	}
+	return !wantsSeveral(k.line[0]) || len(k.writes) == 0 || now >= k.turnUntil
+}
+
 // track begins to keep turns for a key. It gives nil if there are too many such keys.
 func (t *turns) track(name keyName) *busyKey {
 	if len(t.busy) >= busyKeys {
@@ -94,6 +116,7 @@ func (t *turns) give(k *busyKey, r *Request, now time.Duration) (turn uint64) {
 	delete(t.held, k.turn)
 	t.last++
 	k.turn, k.turnUntil, k.holder = t.last, now+api.TurnTime, clientID{r.caller, r.client}
+	k.exclusive = wantsSeveral(r)
 	t.held[k.turn] = k
 	return k.turn
 }
@@ -111,7 +134,7 @@ func (t *turns) lend(claim *Request, name keyName, keys view.KeyReader, now time
 		if cameWithThisClaim := k.turnUntil == now+api.TurnTime; !cameWithThisClaim { // No favorite could improve on that.
 			t.meetings++
 		}
-		if len(k.line) > 0 || k.holder != (clientID{claim.caller, claim.client}) {
+		if len(k.line) > 0 || k.exclusive || k.holder != (clientID{claim.caller, claim.client}) {
 			return nil
 		}
 		follows := k.turn
@@ -144,7 +167,7 @@ func (t *turns) grant() {
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
 			t.answerFirst(k, 0)
 		}
-		if len(k.line) > 0 && !k.isHeld(now) {
+		if len(k.line) > 0 && !k.isHeld(now) && k.chooseNext(now) {
 			t.answerFirst(k, t.give(k, k.line[0], now))
 		}
 		return len(k.line) == 0
@@ -172,7 +195,7 @@ func (t *turns) forgetIfQuiet(k *busyKey, now time.Duration) {
 
 func (t *turns) answerFirst(k *busyKey, turn uint64) {
 	r := k.line[0]
-	k.line = slices.Delete(k.line, 0, 1)
+	k.line, k.favored = slices.Delete(k.line, 0, 1), holdsOthers(r)
 	if t.answered >= readBytesPerRound {
 		t.end(k.namespace, turn)
 		t.refuse(r, errOverloaded)

@@ -50,3 +50,17 @@ func TestATurnThatIsNotUsedRunsOutAndAQuietKeyIsForgotten(t *testing.T) {
 	d.pass(time.Minute)
 	want(t, "turn on a key that has calmed down", d.reply(d.read(api.Turn_TURN_IF_BUSY)).Turn, 0)
 }
+
+func TestAReaderOfSeveralKeysGetsEveryOtherTurnAndACommittedValue(t *testing.T) {
+	d := newDesk(t)
+	a, c := d.read(api.Turn_TURN_AFTER_CONFLICT), d.read(api.Turn_TURN_IF_BUSY)
+	b, last := d.read(api.Turn_TURN_NEXT_OF_SEVERAL), d.read(api.Turn_TURN_NEXT_OF_SEVERAL)
+	d.appendTo(a, 'a')
+	want(t, "answered before the commit", d.reply(b) != nil || d.reply(c) != nil, false)
+	d.commit()
+	want(t, "a guess", d.reply(b).GetKey().GetVersion() == api.Uncommitted, false)
+	d.appendTo(b, 'b')
+	d.appendTo(c, 'c')
+	d.commit()
+	want(t, "the key", string(d.reply(last).GetKey().GetValue()), "abc")
+}
