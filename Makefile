@@ -1,4 +1,4 @@
-.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format test test-short race open-bugs stress test-programs lint vuln generate typescript help
+.PHONY: build release chaos verify verify-clock demo sim sim-seeds sim-heavy sim-replay mutants fuzz save-format compile-tests test test-short race open-bugs stress test-programs lint vuln generate typescript help
 
 # Go alone builds everything, and Pebble keeps its cache on the Go heap, which the node paces.
 export CGO_ENABLED ?= 0
@@ -6,7 +6,7 @@ export CGO_ENABLED ?= 0
 # With -trimpath, all checkouts share one build cache.
 export GOFLAGS += -trimpath
 # Tests make the costly checks of internal/base/invariant too.
-test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=invariants
+compile-tests test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=invariants
 
 # Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
 C_COMPILER = gcc:gcc gencat:libc6-dev
@@ -23,12 +23,16 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 	bin/tidewell demo
 
 SUITE = go run ./internal/lab/cmd/suite
-test: test-programs ## Run every test, after installing the programs that they drive
+# Programs that are built side by side would each compile the packages that they share.
+compile-tests:
+	go list -export -deps -test ./... >/dev/null
+
+test: compile-tests test-programs ## Run every test, after installing the programs that they drive
 	$(SUITE) ./...
 
 # These are the slowest tests of the packages that test-short runs.
 SLOW_TESTS = CommandsPrintWhatThePagesSay|RandomRuns|ARoundOfCostlyClients|ManyWideClaims|TestChaos|AtEvery(Step|Write)|InAJointTable|ThatCHasCalled
-test-short: ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
+test-short: compile-tests ## Run the quick tests of the core and the Go SDK, and a few seeds; it needs only Go
 	$(SUITE) -skip '$(SLOW_TESTS)' . ./internal/client/sdktest ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/core/partition ./internal/core/replica ./internal/core/view/... ./internal/storage/store ./internal/storage/raftlog
 	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
 
