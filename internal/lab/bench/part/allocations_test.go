@@ -35,7 +35,8 @@ func ownerOf(stack []string) string {
 	case allocations.Through(stack, "/examples/"):
 		return "the worker"
 	case allocations.Through(stack, "net/http.", "connectrpc.com/", "/trust.", "/nodetest.", "/transport.Splice"),
-		allocations.Through(stack, "/gossip.", "/member.", "/placement.", "/collector.", "/scrub.", "Scrub", "Status"):
+		allocations.Through(stack, "/gossip.", "/member.", "/placement.", "/collector.", "/scrub.", "Scrub", "Status"),
+		allocations.Through(stack, "/store.(*Flush).", "pebble/v2.(*DB).flush", "pebble/v2.(*DB).compact"):
 		return "the nodes' chores, which go by the clock"
 	case allocations.Through(stack, "/internal/node"):
 		return "three nodes"
