@@ -1,0 +1,63 @@
+# The check from outside learns format 6
+
+This check was made while format 6 was being written, at commits up to `d96bb834`. It is no verdict on later code.
+[The promises](../../verify/promises.md#added-with-format-6) from D121 on are new. R is the second recorder, which is not in this
+repository. [The patch](recorder-format-6.patch) has the changes to its code, and applies with `patch -p1` in its folder.
+
+## What was run
+
+Six runs of `verify` and 16 rounds of R had 0.9 million successful requests. They shared six crowded cores, so the load was far
+below the peak, and a round had fewer faults than usual.
+
+| check | modes |
+|---|---|
+| `verify` | plain, secured, the rigged build with a clock an hour slow, vouches and traps, damaged disks, and all drills but `wave` |
+| R | plain, hasty with a codec, ext4 with 30 power cuts, recoveries, TypeScript, deploys, and an upgrade from `3eb67e4f` under faults |
+
+The last run in each mode had no complaint, but for the second upgrade, which had only the first one below.
+
+## Complaints
+
+| complaint | who was wrong | what changed |
+|---|---|---|
+| D2: puts failed as `invalid`. | The SDK. It had begun to refuse `WithTTL(0)`, which the last release documents as no expiry. | The SDK takes it again. R is unchanged. |
+| D58: nobody had terminated a child. | R, which had the old rule. | A child may be terminated if it is not detached, and its parent was terminated, or did not complete and was reached by a termination itself. |
+| D123 and 14c: a compensation began before a child's end. | The first draft of both checks. All cases in R were commits, whose code runs once before the partition takes the run from its worker. That attempt has no effect. | R judges a commit by the time of its record, and a call by its first attempt. `verify` has each compensation count on one key, and compares the counts. |
+| D42: a job's attempts did not rise. | R. In all seven cases the worker was being stopped, and the job was given back. | The same attempt may come again only if its holder's ack failed as `unavailable` after that worker's SIGTERM. |
+| D100: no backup succeeded. | The first draft of a new demand in R, which killed the command after 9 s as a fault does. It was still copying, and a median put then took 120 ms. | That backup gets 90 s, as in `verify`. |
+
+## Other changes to judgments
+
+- D57 in R: a parent's failure may cancel a child that it does not wait for. A detached child may never be canceled.
+- D116 in R: a completed parent may lack the end of a child that it does not wait for. No row of a scope may be left.
+- With an upgrade, R demands D123 only of runs that were started after the raise, and restores a backup from after it.
+- 4j allows a missing run of a schedule only where its route was down for 50 s before or after. It used to allow one near any slow write.
+- 4o takes a child of the new workflow to be in doubt if its founder is. 4d covers that workflow, and 10b includes 14a and 14c.
+- D102 has no excuse for a child's new key. [The last check](verification-to-format-5.md) had allowed one, which hid a double charge.
+  Both loads now start children after a number of steps that differs in a restored cluster, and R always has a backup to restore.
+
+With nodes of `3eb67e4f`, R reports that double charge as D102, and 13 early compensations as D123. It catches all 26 lies that are
+planted in its record, of which six are new.
+
+## Rewordings of frozen promises
+
+D56, D63 and D91 had been reworded in place. Each has its frozen words again, and the new rule has an id of its own.
+
+| promise | verdict |
+|---|---|
+| D56, now D129 | A decided change. Drill 12a rightly demands a block, and refuses a failure. |
+| D63, now D135 | Stronger than before. Drill 4z rightly demands a run for every second. |
+| D91, now D136 | The wait is right, since two clocks cannot outvote each other, and the last release already had late timers there. But an exception mends no promise, so it is marked **(!)**. It is also wider than the rewording said: an outbox's write to such a key holds up all messages behind it. |
+
+## What judges the new promises
+
+| promises | judged by | not judged |
+|---|---|---|
+| D121 to D124 | 14a to 14c, R | forks, replaced parents, children of compensations, existing runs, `stop-waiting` |
+| D125 | 10b, R | starts other than of children, and recoveries |
+| D126, D128 | 15a, 15b, R | a hang with default options, a slow codec, TypeScript's time to finish |
+| D129, D130, D132 | 15d, 15e, 15c | the warning, refused writes, TypeScript |
+| D135 | 4j, 4z | over 100 missed times |
+| D136 | 2j, if a reboot of all meets a wrong clock | No run here had both. |
+| D141, D142 | R | the refusal of a raise |
+| D127, D131, D133, D134, D137 to D140, D143, D144 | neither | These rest on the project's own tests. |
