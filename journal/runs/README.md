@@ -5,4 +5,5 @@
 | [benchmarks-to-format-5](benchmarks-to-format-5.md) | Benchmark runs up to the release of format 5 |
 | [costs-to-format-5](costs-to-format-5.md) | What backups, limits, the console and floods cost, up to the release of format 5 |
 | [earlier-figures](earlier-figures.md) | The figures before the work on the peak |
+| [verification-of-format-6](verification-of-format-6.md) | The check from outside learns format 6 |
 | [verification-to-format-5](verification-to-format-5.md) | Verification runs up to the release of format 5 |
