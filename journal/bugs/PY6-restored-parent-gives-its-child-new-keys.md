@@ -22,8 +22,19 @@ A run that began before format 6 keeps the old rule, since a lost history may ha
 of the two histories, all later ones gave other keys, where format 5 had given the same. The run now keeps a mark for each start,
 and a request takes along the ids that its label has started in its site's slot, which serves a visit too. That list is empty for most steps.
 
-**What is left.** Above 1,024 such ids the list would be too heavy, and the starts are counted together again. A job without a run id gets another id after a loss, and so other keys, as before. A run that begins
-on one side of the raise in the lost history, and on the other side afterwards, changes its rule.
+**What is left.** Above 1,024 such ids the list would be too heavy, and the starts are counted together again. A job without a run id gets another id after a loss, and so other keys, as before.
+
+**The rule goes with the origin.** At first a run chose its rule when it began. A job in a backup of format 5 then began under one rule
+in the lost time and under the other after the restore, and its child charged twice with no pause. All 56 pairs of a way to begin and a way to start showed it.
+
+| option | why not, or why |
+|---|---|
+| A flag beside each origin | Five kinds of row and message would carry it, and one that is forgotten changes keys in silence. |
+| The old rule for each run that has a `Repetition` | It changes the keys after every loss within format 6. |
+| **A prefix of 8 bytes on the origin, which is not hashed** | It goes wherever an origin goes, and rows of format 5 lack it. A step has its run's. |
+
+A request and a schedule's time have no row, so they go by the time of the raise. If the raise is itself lost, nothing can tell when it was. An old
+schedule therefore keeps the old rule for a week more. For ever would be consistent, but would leave this bug in each schedule that is never changed.
 
 **Tests.** `origin_test.go` in the view has eight ways to start a run, and compares the old rule with the views of format 5.
 `restore_test.go` in the conformance suite restores a backup under each SDK.

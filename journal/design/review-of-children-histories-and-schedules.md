@@ -7,6 +7,7 @@ Each change was read for a bad order of events, which was then forced in the vie
 | order of events | what happened | fix |
 |---|---|---|
 | A loop of commits starts a run for each item that is due. After a loss, the first is no longer due. | All later runs got new keys, which format 5 had kept. | [Starts are counted for each id](../bugs/PY6-restored-parent-gives-its-child-new-keys.md). |
+| A run begins before the raise in a lost history, and again after it. | The runs that it started got new keys. | [The rule goes with the origin](../bugs/PY6-restored-parent-gives-its-child-new-keys.md). |
 | A canceled child collects its children's errors, and completes. | It left its scope at once, so the refund overtook a grandchild. | It stays if it was canceled. |
 | A failed child's retention ends, or a recovered parent starts it again, while its canceled child goes on. | The same. | Its row is kept while it is a member, and a repeated start moves the membership. |
 | An operator cancels a tree, and terminates it when a grandchild hangs. | The terminate stopped at the child that had ended. | That passes it on. |
@@ -22,7 +23,6 @@ A program that drops a stream's age by setting only its size goes on losing old 
 
 ## What is left
 
-- A run that began before the raise in a lost history, and begins again after it, gives the runs that it starts new keys.
 - The fork of a child is nobody's child, so its parent may compensate while the fork goes on.
 - Parallel waits for signals still fail once those add up to over 9 MiB. A signal that is kept apart could not be set aside at a termination.
 

@@ -192,6 +192,7 @@ func loadLeased(tx *state.Tx, lease string) (*job, *api.Error) {
 
 // secret is the same on every replica, and as hard to guess as the random session id that every origin comes from.
 func secret(origin []byte, token uint64) uint64 {
+	origin, _ = state.CutNamed(origin)
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), token), origin...))
 	return binary.BigEndian.Uint64(sum[:])
 }

@@ -66,7 +66,7 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	if reply, ok := knownAnswer(tx, cmd, session); ok {
 		return reply
 	}
-	tx.Origin = binary.BigEndian.AppendUint64(append(tx.Scratch(len(id.Session)+8), id.Session...), id.Number)
+	tx.Origin = originOf(tx, id)
 	tx.Repetition = tx.RepetitionAt(earliestSending(tx, id))
 	reply := oncePerKey(tx, cmd, run)
 	if reply == nil {
@@ -84,6 +84,14 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	c.changed = true
 	return reply
+}
+
+func originOf(tx *state.Tx, id *api.RequestId) []byte {
+	origin := tx.Scratch(len(state.NamedPrefix) + len(id.Session) + 8)
+	if tx.NamesOriginsAt(earliestSending(tx, id), 0) {
+		origin = append(origin, state.NamedPrefix...)
+	}
+	return binary.BigEndian.AppendUint64(append(origin, id.Session...), id.Number)
 }
 
 // earliestSending is when a request may first have been sent. If its client's clock is plainly ahead, only the retry window bounds that.

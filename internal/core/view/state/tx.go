@@ -79,6 +79,7 @@ func (tx *Tx) Begin(at Time, term uint64) {
 	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
 	tx.applying = true
 	tx.meter.beginEntry()
+	tx.noteRaise(at)
 	if format.VouchedBetween(tx.head.Term, term) {
 		tx.leap(0, at.Now+at.Lag) // A vouch may have given up entries since the last one here.
 	} else if tx.head.Term != 0 && term > tx.head.Term {

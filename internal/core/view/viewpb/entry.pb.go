@@ -534,8 +534,10 @@ type Head struct {
 	RoutelessKeysMs *int64 `protobuf:"varint,190,opt,name=routeless_keys_ms,json=routelessKeysMs,proto3,oneof" json:"routeless_keys_ms,omitempty"`
 	// The counter before an outage that no monotonic clock has seen, until the clocks agree on how long that was. Otherwise 0.
 	UnmeasuredAfter uint64 `protobuf:"varint,170,opt,name=unmeasured_after,json=unmeasuredAfter,proto3" json:"unmeasured_after,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// When the partition was raised to format 6, or 1 if it has had no older one.
+	NamedOriginsAfterMs int64 `protobuf:"varint,205,opt,name=named_origins_after_ms,json=namedOriginsAfterMs,proto3" json:"named_origins_after_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -816,6 +818,13 @@ func (x *Head) GetRoutelessKeysMs() int64 {
 func (x *Head) GetUnmeasuredAfter() uint64 {
 	if x != nil {
 		return x.UnmeasuredAfter
+	}
+	return 0
+}
+
+func (x *Head) GetNamedOriginsAfterMs() int64 {
+	if x != nil {
+		return x.NamedOriginsAfterMs
 	}
 	return 0
 }
@@ -1502,8 +1511,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xe5\n" +
-	"\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x9b\v\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1551,7 +1559,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\fconfirmed_ms\x18\x96\x01 \x01(\x03R\vconfirmedMs\x12)\n" +
 	"\x05tails\x18\x97\x01 \x03(\v2\x12.keelson.view.TailR\x05tails\x120\n" +
 	"\x11routeless_keys_ms\x18\xbe\x01 \x01(\x03H\x01R\x0froutelessKeysMs\x88\x01\x01\x12*\n" +
-	"\x10unmeasured_after\x18\xaa\x01 \x01(\x04R\x0funmeasuredAfterB\x17\n" +
+	"\x10unmeasured_after\x18\xaa\x01 \x01(\x04R\x0funmeasuredAfter\x124\n" +
+	"\x16named_origins_after_ms\x18\xcd\x01 \x01(\x03R\x13namedOriginsAfterMsB\x17\n" +
 	"\x15_retention_held_at_msB\x14\n" +
 	"\x12_routeless_keys_ms\"I\n" +
 	"\x04Tail\x12\x14\n" +

@@ -411,6 +411,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NamedOriginsAfterMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedOriginsAfterMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.RoutelessKeysMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RoutelessKeysMs))
 		i--
@@ -1525,6 +1532,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.RoutelessKeysMs != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RoutelessKeysMs))
+	}
+	if m.NamedOriginsAfterMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamedOriginsAfterMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3688,6 +3698,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RoutelessKeysMs = &v
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedOriginsAfterMs", wireType)
+			}
+			m.NamedOriginsAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedOriginsAfterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6864,6 +6893,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RoutelessKeysMs = &v
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedOriginsAfterMs", wireType)
+			}
+			m.NamedOriginsAfterMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamedOriginsAfterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

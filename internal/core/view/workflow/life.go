@@ -11,9 +11,10 @@ import (
 func (r *run) start(s *api.Start, origin []byte) {
 	r.Workflow = s.Workflow
 	r.FairnessKey = s.FairnessKey
-	r.Incarnation, r.InputDigest = hash(origin, r.id), s.InputDigest
+	r.Incarnation, r.InputDigest = incarnationOf(origin, r.id), s.InputDigest
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
-	r.Wanted, r.Trace, r.NamedOrigins = true, r.tx.Trace, true
+	r.Wanted, r.Trace = true, r.tx.Trace
+	_, r.NamedOrigins = state.CutNamed(origin)
 	r.endDoubt()
 	r.tx.Tally.Started++
 	r.extendTape(r.Input, s.Input)

@@ -96,13 +96,14 @@ func (r *run) sentOrigin(label uint64, place *api.Place, marks []uint64) (origin
 	return r.origin(label, place, fromOutbox, 0), startedBefore
 }
 
-// origin names a step that is not recorded yet. It begins with the run's incarnation.
+// origin names a step that is not recorded yet. But for its prefix, it begins with the run's incarnation.
 func (r *run) origin(label uint64, place *api.Place, site uint32, countedTogether int) []byte {
 	const mostAdded = 8 + 4 + binary.MaxVarintLen32
-	origin := append(r.tx.Scratch(len(r.Incarnation)+mostAdded+len(place.Branch)), r.Incarnation...)
-	if !r.NamedOrigins { // The run began in format 5 or before, and a lost history may have used these.
-		return append(binary.BigEndian.AppendUint32(origin, place.Number), place.Branch...)
+	origin := r.tx.Scratch(len(state.NamedPrefix) + len(r.Incarnation) + mostAdded + len(place.Branch))
+	if !r.NamedOrigins { // The run's own origin goes back to format 5 or before, and a lost history may have used these.
+		return append(binary.BigEndian.AppendUint32(append(origin, r.Incarnation...), place.Number), place.Branch...)
 	}
+	origin = append(append(origin, state.NamedPrefix...), r.Incarnation...)
 	origin = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(origin, label), site)
 	return binary.AppendUvarint(origin, uint64(countedTogether))
 }

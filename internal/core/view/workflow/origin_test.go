@@ -165,3 +165,74 @@ func TestAnIDThatIsStartedAgainAmongThousandsGetsNewKeys(t *testing.T) {
 	places := times(2+2000/api.MaxOperations, func(i int) string { return fmt.Sprint(i) })
 	want(t, "distinct incarnations", len(slices.Compact(slices.Sorted(slices.Values(c.startedAt(among, id, places...))))), len(places))
 }
+
+// waysToBegin each leave in a backup what is to start a run, and give what happens after the backup until that has begun.
+var waysToBegin = map[string]func(c *cluster, id string) (later func()){
+	"a job": func(c *cluster, id string) func() { c.do(&api.Push{Queue: jobs, RunId: id}); return func() {} },
+	"a job without a run id": func(c *cluster, _ string) func() {
+		c.do(&api.Push{Queue: jobs, Route: routes[home]})
+		return func() {}
+	},
+	"a start on its way": func(c *cluster, id string) func() {
+		c.worker(third, longLease).begin("sender").step("0", child(id))
+		return c.settle
+	},
+	"a later step": func(c *cluster, id string) func() {
+		h := c.worker(third, longLease).begin("sender")
+		return func() { h.step("0", commit("book", &api.Push{Queue: jobs, RunId: id})); c.settle() }
+	},
+	"an unread signal": func(c *cluster, id string) func() {
+		c.do(startOf(id))
+		c.do(withStart(id, "a"))
+		return func() { c.takeAt(id).finish("") }
+	},
+	"a schedule": func(c *cluster, id string) func() {
+		c.do(&api.Schedule{Name: id, Cron: "* * * * *", Workflow: flow})
+		return func() { c.pass(minute) }
+	},
+	"a request that is sent again": func(c *cluster, id string) func() {
+		c.do(add(in(home, "n")))
+		cmd := &api.Command{Effects: effects(startOf(id))}
+		c.prepare(cmd)
+		return func() { c.ok(c.try(cmd)) }
+	},
+}
+
+func TestARunThatBeginsAgainAfterTheRaiseGivesTheKeysThatItGaveBefore(t *testing.T) {
+	for how, prepare := range waysToBegin {
+		for name, start := range waysToStart {
+			t.Run(how+", "+name, func(t *testing.T) {
+				t.Parallel()
+				var lost []string
+				var begin func()
+				old, raised := newCluster(t), newCluster(t)
+				old.beforeTheRaise(func() {
+					prepare(old, in(home, "b1"))()
+					lost = old.startedAt(start, in(site, "payment"), "0")
+				})
+				raised.beforeTheRaise(func() { begin = prepare(raised, in(home, "b1")) })
+				raised.pass(second)
+				begin()
+				want(t, "incarnations", fmt.Sprint(raised.startedAt(start, in(site, "payment"), "0")), fmt.Sprint(lost))
+			})
+		}
+	}
+}
+
+func TestNewWorkOfARaisedClusterGivesKeysByName(t *testing.T) {
+	for name, begin := range map[string]func(*cluster){
+		"a request":                      func(c *cluster) { c.pass(1); c.do(startOf(in(home, "b1"))) },
+		"an old schedule, a month later": func(c *cluster) { c.pass(30 * 24 * 60 * minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			history := func(places ...string) []string {
+				c := newCluster(t)
+				c.beforeTheRaise(func() { c.do(&api.Schedule{Name: in(home, "monthly"), Cron: "0 0 1 * *", Workflow: flow}) })
+				c.pass(second)
+				begin(c)
+				return c.startedAt(waysToStart["a child"], in(site, "payment"), places...)
+			}
+			want(t, "incarnations", fmt.Sprint(history("other 0", "1")), fmt.Sprint(history("0")))
+		})
+	}
+}

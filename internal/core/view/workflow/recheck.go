@@ -261,7 +261,7 @@ func (r *run) refusalAt(place *api.Place) int {
 
 // successAt gives the event of a step that has succeeded, or nil. The origin tells the step from those of other runs with this id.
 func (r *run) successAt(place *api.Place, origin []byte) *api.Event {
-	if !bytes.HasPrefix(origin, r.Incarnation) {
+	if bare, _ := state.CutNamed(origin); !bytes.HasPrefix(bare, r.Incarnation) {
 		return nil
 	}
 	if event := r.eventAt(place); event != nil && event.Failure == nil {

@@ -27,7 +27,7 @@ func (r *run) uid() string {
 }
 
 // uidFor is the uid of a run that this origin starts, unless that has started one with the same id before.
-func uidFor(origin []byte, id string) string { return hex.EncodeToString(hash(origin, id)) }
+func uidFor(origin []byte, id string) string { return hex.EncodeToString(incarnationOf(origin, id)) }
 
 // An origin is followed by one of these where it would otherwise name two starts. No branch's name has such a byte.
 const (

@@ -107,7 +107,7 @@ func scheduleDue(tx *state.Tx, name string, at int64) {
 		tx.Delete(key)
 	}
 	start := &api.Start{RunId: scheduledID(name, at), Workflow: s.Workflow, Input: s.Input}
-	sendStart(tx, start, nil, &pb.Notice{Repetition: tx.RepetitionAt(at)})
+	sendStart(tx, start, scheduleOrigin(tx, row, at), &pb.Notice{Repetition: tx.RepetitionAt(at)})
 }
 
 // reportSkipped leaves one undelivered message for all of a schedule's times from one on, up to now.

@@ -20,7 +20,7 @@ func (r *run) latest() *run {
 	}
 	s := borrowRun(r.tx, r.id)
 	s.predecessor = r
-	s.Workflow, s.FairnessKey, s.Incarnation = next.Start.Workflow, next.Start.FairnessKey, hash(next.Origin, r.id)
+	s.Workflow, s.FairnessKey, s.Incarnation = next.Start.Workflow, next.Start.FairnessKey, incarnationOf(next.Origin, r.id)
 	s.Input.Tail, s.InputDigest = next.Start.Input, next.Start.InputDigest
 	s.PreviousUid = r.uid()
 	s.Signals, s.SignalsWithStart = r.Signals, r.SignalsWithStart
