@@ -189,3 +189,48 @@ func TestJobsThatNobodyPopsDoNotUseUpALimit(t *testing.T) {
 		t.Errorf("a consumer has waited 40 s for its job, under a limit of 3 leases of which none is out: %+v", info)
 	}
 }
+
+// A limit of one is often a lock. To wait for a child that needs no room under it is no reason to let go.
+func TestAParentKeepsItsRoomWhileItWaitsForOtherChildren(t *testing.T) {
+	t.Parallel()
+	for name, fails := range map[string]bool{"in a step": false, "before a compensation": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, nodetest.Options{})
+			bill, charge := keelson.NewWorkflow[bool, int]("bill"), keelson.NewWorkflow[int, int]("charge")
+			f.ok(bill.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+			charging, charged := make(chan struct{}), make(chan struct{})
+			worker := keelson.NewWorker(f.client, keelson.WorkerOptions{StopTimeout: -1})
+			charge.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+				return 0, run.Call("charge", func(context.Context, string) error { close(charging); <-charged; return nil })
+			})
+			bill.Handle(worker, func(run *keelson.Run, isFirst bool) (int, error) {
+				if !isFirst {
+					return 2, nil
+				}
+				_, err := bill.StartChild(run, "next", "second", false, keelson.StartOptions{Detached: true})
+				payment, other := charge.StartChild(run, "pay", "payment", 0)
+				if err = errors.Join(err, other, run.Call("look", func(context.Context, string) error { <-charging; return nil })); err != nil {
+					return 0, err
+				}
+				if !fails {
+					return payment.Wait(run)
+				}
+				run.Compensate(func(run *keelson.Run) error { return run.Call("undo", func(context.Context, string) error { return nil }) })
+				return 0, errors.New("no stock")
+			})
+			f.background(worker.Run)
+			f.ok(errorOf(bill.Start(f.ctx, f.client, "first", true)))
+			received(f, charging)
+			f.cluster.Await("the parent to leave its worker", func() bool {
+				info, err := f.client.DescribeRun(f.ctx, "first")
+				return err == nil && info.Status == keelson.RunWaiting
+			})
+			time.Sleep(200 * time.Millisecond) // Room that was given up would go to the second run in a later entry.
+			if second, err := f.client.DescribeRun(f.ctx, "second"); err != nil || second.HeldBy == nil {
+				t.Errorf("the second run is %s beside the first: %v", second.Status, err)
+			}
+			close(charged)
+			f.gives(2)(bill.Await(f.ctx, f.client, "second"))
+		})
+	}
+}

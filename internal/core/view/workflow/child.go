@@ -308,8 +308,8 @@ func (r *run) putChild(id, uid string, child *pb.Child) {
 }
 
 // follow sends a start or a follow, and makes the row that its answer will find.
-func (r *run) follow(notice *pb.Notice, uid string, origin []byte) {
-	child := &pb.Child{Uid: notice.Uid}
+func (r *run) follow(notice *pb.Notice, uid string, origin []byte, needsNoRoom bool) {
+	child := &pb.Child{Uid: notice.Uid, NeedsNoRoom: needsNoRoom}
 	r.putChild(notice.RunId, uid, child)
 	notice.Follower = r.asFollower(uid, child.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))
@@ -326,11 +326,11 @@ func (r *run) unfollowMessage(id string, child *pb.Child) *pb.Message {
 
 func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
 	notice, uid := r.childStart(start), uidFor(origin, start.RunId)
-	r.noteSharedLimit(start)
+	sharesLimit := r.noteSharedLimit(start)
 	if !start.Detached {
-		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating})
+		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating}, sharesLimit)
 	}
-	r.follow(notice, uid, origin)
+	r.follow(notice, uid, origin, len(r.Permits) > 0 && !sharesLimit)
 }
 
 // takeOverChildren is for a fork, and the children whose starts it has copied. It takes the ends that its source has, and follows
@@ -342,7 +342,7 @@ func (r *run) takeOverChildren(source *run, copied []*api.Event) {
 		}
 		start := event.Effects[len(event.Effects)-1]
 		if child := source.child(start.Name, start.Uid); child.GetEnd() == nil {
-			r.follow(followNotice(start.Name, child), start.Uid, nil)
+			r.follow(followNotice(start.Name, child), start.Uid, nil, child.GetNeedsNoRoom())
 		} else {
 			r.tx.Delete(source.childKey(start.Name, start.Uid))
 			r.putChild(start.Name, start.Uid, child)
@@ -382,7 +382,7 @@ func (r *run) childsEnd(id, uid string) *pb.Arrival {
 	}
 	child := r.child(id, uid)
 	if child == nil {
-		r.follow(followNotice(id, nil), uid, nil)
+		r.follow(followNotice(id, nil), uid, nil, false)
 	}
 	if child.GetEnd() == nil {
 		return nil

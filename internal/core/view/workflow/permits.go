@@ -19,11 +19,12 @@ import (
 // It keeps its job's place among those with the same order key for as long.
 //
 // The exception is a parent that has started a child under one of its own limits. Such parents could fill the limit, and wait for
-// ever. So one stands aside while it waits for children: it gives up its permits, and asks again when it can go on.
+// ever. So one stands aside while it waits for such a child: it gives up its permits, and asks again when it can go on.
+// It keeps them through a wait for any other child, since a limit of one may be what keeps two runs apart.
 
 // settlePermits asks for those that the run needs, and returns those that it has no use for.
 func (r *run) settlePermits() {
-	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForChildren())
+	r.StandsAside = r.Lease == 0 && (r.StandsAside || r.SharesLimit && r.waitsForRival())
 	switch {
 	case r.ended():
 		r.Permits = limit.Return(r.tx, r.Permits)
@@ -37,12 +38,22 @@ func (r *run) settlePermits() {
 	}
 }
 
-func (r *run) waitsForChildren() bool {
-	return r.AwaitsChildren || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.ChildRunId != "" })
+// waitsForRival tells whether the run waits for one that may need its room. Of a child from before a continue-as-new, it cannot know.
+func (r *run) waitsForRival() bool {
+	if r.AwaitsChildren {
+		s := r.scope()
+		return s != nil && s.SharesLimit
+	}
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
+		return o.Step.ChildRunId != "" && !r.child(o.Step.ChildRunId, o.Step.ChildUid).GetNeedsNoRoom()
+	})
 }
 
-func (r *run) noteSharedLimit(child *api.Start) {
-	r.SharesLimit = r.SharesLimit || limit.TakesRoomOf(r.tx, r.Permits, child.Workflow, child.FairnessKey)
+// noteSharedLimit tells whether a child that is being started needs room under one of the run's limits.
+func (r *run) noteSharedLimit(child *api.Start) bool {
+	shares := limit.TakesRoomOf(r.tx, r.Permits, child.Workflow, child.FairnessKey)
+	r.SharesLimit = r.SharesLimit || shares
+	return shares
 }
 
 // vacate lets the next job with an order key go ahead, if there is a place. That lies in the run's own slot.

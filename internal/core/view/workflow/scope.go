@@ -73,7 +73,7 @@ func (s *scope) save() {
 }
 
 // addMember is for a child whose start is about to be sent.
-func (r *run) addMember(member *pb.Member) *pb.Membership {
+func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	number := r.tx.Next()
 	r.Scope = cmp.Or(r.Scope, number)
 	s := loadScope(r.tx, r.slot, r.Scope)
@@ -81,6 +81,7 @@ func (r *run) addMember(member *pb.Member) *pb.Membership {
 	s.Members++
 	if !member.Compensating {
 		s.Awaited++
+		s.SharesLimit = s.SharesLimit || sharesLimit
 		r.StoppedWaiting = false // The operator has not known of this one.
 	}
 	s.save()

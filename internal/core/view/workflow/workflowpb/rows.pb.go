@@ -1851,7 +1851,9 @@ type Child struct {
 	// An encoded Arrival, once it has come. A fork can take over a tape without reading a large result.
 	End *Tape `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The uid of the run that the start has used, if that is not the one that the row is named by.
-	Uid           string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Uid string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	// The run had permits when it started this child, and the child needs the room of none.
+	NeedsNoRoom   bool `protobuf:"varint,4,opt,name=needs_no_room,json=needsNoRoom,proto3" json:"needs_no_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,6 +1909,13 @@ func (x *Child) GetUid() string {
 	return ""
 }
 
+func (x *Child) GetNeedsNoRoom() bool {
+	if x != nil {
+		return x.NeedsNoRoom
+	}
+	return false
+}
+
 // Scope stands for the unfinished children that a run's cancel, failure or termination reaches. It goes with the last of them.
 type Scope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1918,7 +1927,9 @@ type Scope struct {
 	// The message of the latest order to stop them.
 	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	// That of a run which has failed or was stopped. It ends when no member is awaited any more.
-	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	// It has had an awaited member that needs room under one of the run's own limits.
+	SharesLimit   bool `protobuf:"varint,6,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +1997,13 @@ func (x *Scope) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *Scope) GetSharesLimit() bool {
+	if x != nil {
+		return x.SharesLimit
+	}
+	return false
 }
 
 // Member is a child in a Scope.
@@ -2789,11 +2807,12 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x03key\x182 \x01(\tR\x03key\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
-	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"`\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\x84\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
-	"\x03uid\x18\x03 \x01(\tR\x03uid\"\xad\x01\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\x12\"\n" +
+	"\rneeds_no_room\x18\x04 \x01(\bR\vneedsNoRoom\"\xd0\x01\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
@@ -2801,7 +2820,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12A\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
-	"membership\"\x85\x01\n" +
+	"membership\x12!\n" +
+	"\fshares_limit\x18\x06 \x01(\bR\vsharesLimit\"\x85\x01\n" +
 	"\x06Member\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\"\n" +
