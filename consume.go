@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 const (
@@ -123,7 +124,7 @@ func (k *consumer[T]) reserve(ctx context.Context) (places int, err error) {
 
 // work handles one job, and acks or releases it. ctx ends when the consumer is told to stop, and handling when its handlers must.
 func (k *consumer[T]) work(ctx, handling context.Context, raw *api.Job, asked time.Time) {
-	giveBack := func() { k.client.driver.GiveBack(k.client.namespace, raw) }
+	giveBack := func() { k.giveBack(ctx, raw) }
 	if ctx.Err() != nil {
 		giveBack()
 		return
@@ -157,6 +158,16 @@ func (k *consumer[T]) work(ctx, handling context.Context, raw *api.Job, asked ti
 		return
 	}
 	k.report(ctx, job, failure)
+}
+
+// giveBack takes as much time as an ack may, since the process may exit next, and a lease that runs out costs an attempt.
+func (k *consumer[T]) giveBack(ctx context.Context, job *api.Job) {
+	leaseEnd := time.Now().Add(k.opts.Lease)
+	finishInGrace(ctx, leaseEnd, func(ctx context.Context) {
+		if err := k.client.driver.GiveBackAndWait(ctx, k.client.namespace, job.Lease); err != nil && driver.Refusal(err).GetCode() != api.Code_CODE_LEASE_LOST {
+			k.opts.Logger.Warn("keelson: a job could not be given back, and may lose an attempt", "queue", k.queue.name, "job", job.Id, "error", err)
+		}
+	})
 }
 
 // report acks or releases a job, by what its handler has returned.

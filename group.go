@@ -201,16 +201,10 @@ func (m *member[T]) abortHandlers(cause error) {
 // leave saves the positions and gives up the streams. A caller whose ctx has ended waits for that only briefly, but it
 // goes on until the lease ends. Otherwise a slow moment would keep the streams from the other members for a whole lease.
 func (m *member[T]) leave(ctx context.Context) {
-	leaseEnd := *m.leaseEnd.Load()
-	waiting, done := withGrace(ctx, leaseEnd)
-	go func() {
-		defer done()
-		leaving, cancel := context.WithDeadline(context.WithoutCancel(ctx), leaseEnd)
-		defer cancel()
+	finishInGrace(ctx, *m.leaseEnd.Load(), func(leaving context.Context) {
 		// If this fails, the lease ends the membership, and the last records are handled again.
 		_, _ = m.sync(leaving, &api.SyncGroup{Leave: true})
-	}()
-	<-waiting.Done()
+	})
 }
 
 func (m *member[T]) renew(ctx context.Context, request *api.SyncGroup) ([]*api.Position, error) {

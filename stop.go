@@ -47,6 +47,18 @@ func withGrace(ctx context.Context, deadline time.Time) (context.Context, contex
 	}
 }
 
+// finishInGrace waits for a report as long as withGrace allows, and then leaves it to go on in the background, until the deadline.
+func finishInGrace(ctx context.Context, deadline time.Time, report func(context.Context)) {
+	waiting, done := withGrace(ctx, deadline)
+	go func() {
+		defer done()
+		reporting, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+		defer cancel()
+		report(reporting)
+	}()
+	<-waiting.Done()
+}
+
 // isEndOf tells whether ctx has ended, and err only says so.
 func isEndOf(ctx context.Context, err error) bool {
 	return ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx)))

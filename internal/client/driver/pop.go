@@ -271,13 +271,17 @@ func (d *Driver) GiveBack(namespace string, jobs ...*api.Job) {
 	d.cleanUp(func(ctx context.Context) {
 		var releasing sync.WaitGroup
 		for _, job := range jobs {
-			release := &api.Effect{Kind: &api.Effect_Release{Release: &api.Release{Lease: job.Lease, Unseen: true}}}
-			releasing.Go(func() {
-				_, _ = d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{release}}) // If this fails, the lease runs out.
-			})
+			releasing.Go(func() { _ = d.GiveBackAndWait(ctx, namespace, job.Lease) }) // If this fails, the lease runs out.
 		}
 		releasing.Wait()
 	})
+}
+
+// GiveBackAndWait is GiveBack for one job, and a caller who has time for the answer.
+func (d *Driver) GiveBackAndWait(ctx context.Context, namespace, lease string) error {
+	release := &api.Effect{Kind: &api.Effect_Release{Release: &api.Release{Lease: lease, Unseen: true}}}
+	_, err := d.Do(ctx, &api.Command{Namespace: namespace, Effects: []*api.Effect{release}})
+	return err
 }
 
 // cleanUp does work for a caller who has given up. It waits a little for that, and leaves the rest to the background.

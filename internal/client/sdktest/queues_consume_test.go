@@ -28,13 +28,18 @@ func (s *sluice) Write(p []byte) (int, error) {
 func (f fixture) slowClient() (*keelson.Client, *sluice) { return f.slowClientWith(nil) }
 
 func (f fixture) slowClientWith(codec keelson.PayloadCodec) (*keelson.Client, *sluice) {
+	client, _, answers := f.proxiedClient(codec)
+	return client, answers
+}
+
+func (f fixture) proxiedClient(codec keelson.PayloadCodec) (_ *keelson.Client, requests, answers *sluice) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	f.ok(err)
 	defer listener.Close()
 	node, err := net.Dial("tcp", f.cluster.Addrs[0])
 	f.ok(err)
 	f.Cleanup(func() { node.Close() })
-	answers := new(sluice)
+	requests, answers = &sluice{to: node}, new(sluice)
 	go func() {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -42,13 +47,32 @@ func (f fixture) slowClientWith(codec keelson.PayloadCodec) (*keelson.Client, *s
 		}
 		defer conn.Close()
 		answers.to = conn
-		go func() { _, _ = io.Copy(node, conn) }()
+		go func() { _, _ = io.Copy(requests, conn) }()
 		_, _ = io.Copy(answers, node)
 	}()
 	client, err := keelson.Connect(f.ctx, keelson.Options{Addr: listener.Addr().String(), Codec: codec})
 	f.ok(err)
 	f.Cleanup(func() { client.Close() })
-	return client, answers
+	return client, requests, answers
+}
+
+func TestAStoppedConsumerWaitsToGiveItsJobBackOverASlowLink(t *testing.T) {
+	f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory})
+	f.ok(errorOf(chores.Push(f.ctx, f.client, 1, keelson.PushOptions{MaxAttempts: 1})))
+	client, requests, _ := f.proxiedClient(nil)
+	ctx, stop := context.WithCancel(f.ctx)
+	defer stop()
+	opts := keelson.ConsumeOptions{Concurrency: 1, Lease: time.Hour, StopTimeout: -1}
+	f.ok(chores.Consume(ctx, client, opts, func(ctx context.Context, _ keelson.Job[int]) error {
+		requests.Lock()
+		time.AfterFunc(200*time.Millisecond, requests.Unlock)
+		stop()
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+	// A program exits here, and what it has not delivered is lost.
+	info, err := chores.Describe(f.ctx, f.client)
+	f.gives(true)(info.Ready == 1, err)
 }
 
 func TestConsumeStartsNoJobWhoseLeaseRanOutOnItsWay(t *testing.T) {
