@@ -1,6 +1,9 @@
 package api
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Describe gives the effect's field name, such as "put", and the name that it is about.
 func (e *Effect) Describe() (kind, name string) {
@@ -129,10 +132,22 @@ func (c *Command) Site() (string, *Error) {
 		if c.Step != nil {
 			what, wayOut = fmt.Sprintf("the step %q", c.Step.Name), "send a write through the step's outbox, or take two steps"
 		}
+		if braced := cmp.Or(ifBraced(site), ifBraced(other)); braced != "" {
+			return "", Errorf(Code_CODE_CROSS_ROUTE, "%s touches the routes %q and %q: a push or a pop names its route without braces, "+
+				"so %q is not the route %q: leave them out", what, site, other, braced, Route(braced))
+		}
 		return "", Errorf(Code_CODE_CROSS_ROUTE, "%s touches the routes %q and %q: "+
 			"give the names one route by sharing a part in braces, as in stock/{lamps} and ledger/{lamps}, or %s", what, site, other, wayOut)
 	}
 	return site, nil
+}
+
+// ifBraced gives "" unless the route has a part in braces. Only that of a job can, since it is taken as it is given.
+func ifBraced(route string) string {
+	if Route(route) == route {
+		return ""
+	}
+	return route
 }
 
 // Address gives a route to each push and pop that needs one, and sets the command's slot.

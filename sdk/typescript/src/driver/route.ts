@@ -138,7 +138,10 @@ export function addressCommand(command: Command): void {
   let site = routes[0] ?? home;
   const other = routes.find((route) => route !== site);
   if (other && !isSingleRoute(namespace)) {
-    const advice = `split it in two, or give the names one route by sharing a part in braces, as in {${site}}/a and {${site}}/b`;
+    const braced = [site, other].find((route) => routeOf(route) !== route); // A job's route is taken as it is given.
+    const advice = braced
+      ? `a push or a pop names its route without braces, so "${braced}" is not the route "${routeOf(braced)}": leave them out`
+      : `split it in two, or give the names one route by sharing a part in braces, as in {${site}}/a and {${site}}/b`;
     throw refuse(Code.CROSS_ROUTE, `one transaction or step touches the routes "${site}" and "${other}": ${advice}`);
   }
   for (const { kind } of command.effects) {
