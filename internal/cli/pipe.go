@@ -42,6 +42,9 @@ func (r *pipeReader) await(ctx context.Context) error {
 	if err := awaitDrained(patience, r.pipe); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 		return err
 	}
+	if !isReadByAncestor(r.pipe) {
+		return awaitDrained(ctx, r.pipe) // The next command of a pipeline is only slow to start, and may yet die.
+	}
 	r.pipe = nil
 	return nil
 }

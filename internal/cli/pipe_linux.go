@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -37,4 +40,30 @@ func awaitDrained(ctx context.Context, pipe *os.File) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// isReadByAncestor tells whether a process that could be waiting for this one's exit is known to hold the pipe's reading end.
+func isReadByAncestor(pipe *os.File) bool {
+	own, err := pipe.Stat()
+	for pid := os.Getppid(); err == nil && pid > 0; pid, err = parentOf(pid) {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
+		for _, path := range links {
+			if file, err := os.Stat(path); err != nil || !os.SameFile(file, own) {
+				continue
+			}
+			if link, err := os.Lstat(path); err == nil && link.Mode()&unix.S_IRUSR != 0 { // A link's mode is that of its descriptor.
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func parentOf(pid int) (int, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return stat.PPID, err
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -60,5 +61,20 @@ func TestAProgramMayReadItsRecordsAfterTheExit(t *testing.T) {
 	}
 	if next := piped(t, addr, "", "stream", "consume", "billing", "--limit", "1"); !strings.HasSuffix(next, "\tfourth\n") {
 		t.Errorf("the group goes on with %.60q", next)
+	}
+}
+
+func TestAReaderThatIsSlowToStartAndThenDiesSkipsNoRecord(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	piped(t, addr, "", "stream", "append", "events", "first", "second", "third")
+	// The reader looks whether a line has come, without reading it. The command's parent holds the writing end.
+	script := fmt.Sprintf(`{ keelson stream consume billing events --limit 2 --addr %s; true; } | { until read -t 0; do sleep 0.1; done; sleep %v; }`,
+		addr, firstReadPatience.Seconds()+1)
+	if out, err := exec.CommandContext(t.Context(), "bash", "-c", script).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	if next := piped(t, addr, "", "stream", "consume", "billing", "--limit", "1"); !strings.HasSuffix(next, "\tfirst\n") {
+		t.Errorf("the group goes on with %q", next)
 	}
 }

@@ -9,3 +9,5 @@ import (
 
 // awaitDrained returns at once, since only Linux tells the writer of a pipe how much is unread.
 func awaitDrained(context.Context, *os.File) error { return nil }
+
+func isReadByAncestor(*os.File) bool { return false }

@@ -125,7 +125,8 @@ func (g *globals) streamConsume() *cobra.Command {
 Each line has a stream, an offset, a time and the data. The streams are added to the group if it
 lacks them. The group remembers what was printed, so the next member goes on after it.
 On Linux, a line that goes into a pipe counts only once the other end has read it.
-With --limit, a reader that has not begun within ` + firstReadPatience.String() + ` is taken to wait for the exit, and all lines count.`
+With --limit, a program that starts this command may also read after the exit: if it has not
+begun within ` + firstReadPatience.String() + `, all lines count.`
 	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
 	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
 	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
