@@ -2308,8 +2308,10 @@ type Vouch struct {
 	Partition *uint32 `protobuf:"varint,1,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	// Required, as in Recover.
 	OperatorTimeMs int64 `protobuf:"varint,2,opt,name=operator_time_ms,json=operatorTimeMs,proto3" json:"operator_time_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Keeps unconfirmed steps whose runs' partitions cannot answer. It is refused unless no copy of some partition is left.
+	Salvage       bool `protobuf:"varint,3,opt,name=salvage,proto3" json:"salvage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vouch) Reset() {
@@ -2354,6 +2356,13 @@ func (x *Vouch) GetOperatorTimeMs() int64 {
 		return x.OperatorTimeMs
 	}
 	return 0
+}
+
+func (x *Vouch) GetSalvage() bool {
+	if x != nil {
+		return x.Salvage
+	}
+	return false
 }
 
 // VouchAll lets every group of a Standstill go on.
@@ -2860,10 +2869,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"A\n" +
 	"\bHandOver\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x17\n" +
-	"\ato_node\x18\x02 \x01(\rR\x06toNode\"b\n" +
+	"\ato_node\x18\x02 \x01(\rR\x06toNode\"|\n" +
 	"\x05Vouch\x12!\n" +
 	"\tpartition\x18\x01 \x01(\rH\x00R\tpartition\x88\x01\x01\x12(\n" +
-	"\x10operator_time_ms\x18\x02 \x01(\x03R\x0eoperatorTimeMsB\f\n" +
+	"\x10operator_time_ms\x18\x02 \x01(\x03R\x0eoperatorTimeMs\x12\x18\n" +
+	"\asalvage\x18\x03 \x01(\bR\asalvageB\f\n" +
 	"\n" +
 	"_partition\"N\n" +
 	"\bVouchAll\x12\x18\n" +

@@ -312,7 +312,9 @@ type Holding struct {
 	// The last number that its state has given out.
 	Counter uint64 `protobuf:"varint,31,opt,name=counter,proto3" json:"counter,omitempty"`
 	// It is left out while the replica has a leader, or if its log cannot be read.
-	Tail          *LogTail `protobuf:"bytes,32,opt,name=tail,proto3" json:"tail,omitempty"`
+	Tail *LogTail `protobuf:"bytes,32,opt,name=tail,proto3" json:"tail,omitempty"`
+	// The term of the last entry that it knows to be committed. A build of format 5 leaves it out.
+	CommitTerm    uint64 `protobuf:"varint,33,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Holding) GetTail() *LogTail {
 	return nil
 }
 
+func (x *Holding) GetCommitTerm() uint64 {
+	if x != nil {
+		return x.CommitTerm
+	}
+	return 0
+}
+
 // LogTail describes the end of a replica's log.
 type LogTail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -582,7 +591,7 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\bSurvivor\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12-\n" +
 	"\aholding\x18\x02 \x01(\v2\x13.keelson.v1.HoldingR\aholding\x12\x18\n" +
-	"\adamaged\x18\x03 \x01(\bR\adamaged\"\xd2\x03\n" +
+	"\adamaged\x18\x03 \x01(\bR\adamaged\"\xf3\x03\n" +
 	"\aHolding\x12\x1e\n" +
 	"\n" +
 	"recoveries\x18\x01 \x01(\rR\n" +
@@ -602,7 +611,9 @@ const file_api_recovery_proto_rawDesc = "" +
 	"\bclock_ms\x18\x17 \x01(\x03R\aclockMs\x12)\n" +
 	"\x06fences\x18\x1e \x03(\v2\x11.keelson.v1.FenceR\x06fences\x12\x18\n" +
 	"\acounter\x18\x1f \x01(\x04R\acounter\x12'\n" +
-	"\x04tail\x18  \x01(\v2\x13.keelson.v1.LogTailR\x04tail\"A\n" +
+	"\x04tail\x18  \x01(\v2\x13.keelson.v1.LogTailR\x04tail\x12\x1f\n" +
+	"\vcommit_term\x18! \x01(\x04R\n" +
+	"commitTerm\"A\n" +
 	"\aLogTail\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +

@@ -628,8 +628,10 @@ type Bequest struct {
 	FromNothing bool `protobuf:"varint,3,opt,name=from_nothing,json=fromNothing,proto3" json:"from_nothing,omitempty"`
 	// As in keelson.v1.Recover.
 	DropUnconfirmed bool `protobuf:"varint,4,opt,name=drop_unconfirmed,json=dropUnconfirmed,proto3" json:"drop_unconfirmed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The heir drops no entry that one of these knows to be committed.
+	Survivors     []*api.Survivor `protobuf:"bytes,5,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bequest) Reset() {
@@ -690,11 +692,18 @@ func (x *Bequest) GetDropUnconfirmed() bool {
 	return false
 }
 
+func (x *Bequest) GetSurvivors() []*api.Survivor {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
 var File_internal_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\"\x83\x01\n" +
+	"\x1finternal/node/nodepb/node.proto\x12\fkeelson.node\x1a\x11api/cluster.proto\x1a\x12api/recovery.proto\"\x83\x01\n" +
 	"\bIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12*\n" +
 	"\x06layout\x18\x02 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x16\n" +
@@ -744,12 +753,13 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\fRecollection\x12\x1c\n" +
 	"\tovertaken\x18\x01 \x01(\bR\tovertaken\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x16\n" +
-	"\x06silent\x18\x03 \x03(\rR\x06silent\"\xa1\x01\n" +
+	"\x06silent\x18\x03 \x03(\rR\x06silent\"\xd5\x01\n" +
 	"\aBequest\x12*\n" +
 	"\x06layout\x18\x01 \x01(\v2\x12.keelson.v1.LayoutR\x06layout\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12!\n" +
 	"\ffrom_nothing\x18\x03 \x01(\bR\vfromNothing\x12)\n" +
-	"\x10drop_unconfirmed\x18\x04 \x01(\bR\x0fdropUnconfirmed2|\n" +
+	"\x10drop_unconfirmed\x18\x04 \x01(\bR\x0fdropUnconfirmed\x122\n" +
+	"\tsurvivors\x18\x05 \x03(\v2\x14.keelson.v1.SurvivorR\tsurvivors2|\n" +
 	"\bFounding\x12<\n" +
 	"\aReserve\x12\x16.keelson.node.Identity\x1a\x19.keelson.node.Reservation\x122\n" +
 	"\x05Found\x12\x16.keelson.node.Identity\x1a\x11.keelson.v1.Empty2C\n" +
@@ -791,36 +801,38 @@ var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Recollection)(nil), // 8: keelson.node.Recollection
 	(*Bequest)(nil),      // 9: keelson.node.Bequest
 	(*api.Layout)(nil),   // 10: keelson.v1.Layout
-	(*api.Empty)(nil),    // 11: keelson.v1.Empty
+	(*api.Survivor)(nil), // 11: keelson.v1.Survivor
+	(*api.Empty)(nil),    // 12: keelson.v1.Empty
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	10, // 0: keelson.node.Identity.layout:type_name -> keelson.v1.Layout
 	3,  // 1: keelson.node.Comparison.version:type_name -> keelson.node.Version
 	10, // 2: keelson.node.Comparison.layout:type_name -> keelson.v1.Layout
 	10, // 3: keelson.node.Bequest.layout:type_name -> keelson.v1.Layout
-	0,  // 4: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
-	0,  // 5: keelson.node.Founding.Found:input_type -> keelson.node.Identity
-	2,  // 6: keelson.node.Admission.Admit:input_type -> keelson.node.Application
-	3,  // 7: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
-	3,  // 8: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
-	11, // 9: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
-	5,  // 10: keelson.node.Fitness.Measure:input_type -> keelson.node.Group
-	9,  // 11: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
-	7,  // 12: keelson.node.Succession.Recall:input_type -> keelson.node.Standpoint
-	1,  // 13: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
-	11, // 14: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
-	10, // 15: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
-	4,  // 16: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
-	11, // 17: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
-	11, // 18: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
-	6,  // 19: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
-	11, // 20: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
-	8,  // 21: keelson.node.Succession.Recall:output_type -> keelson.node.Recollection
-	13, // [13:22] is the sub-list for method output_type
-	4,  // [4:13] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 4: keelson.node.Bequest.survivors:type_name -> keelson.v1.Survivor
+	0,  // 5: keelson.node.Founding.Reserve:input_type -> keelson.node.Identity
+	0,  // 6: keelson.node.Founding.Found:input_type -> keelson.node.Identity
+	2,  // 7: keelson.node.Admission.Admit:input_type -> keelson.node.Application
+	3,  // 8: keelson.node.Gossip.Compare:input_type -> keelson.node.Version
+	3,  // 9: keelson.node.Gossip.Confirm:input_type -> keelson.node.Version
+	12, // 10: keelson.node.Gossip.Relink:input_type -> keelson.v1.Empty
+	5,  // 11: keelson.node.Fitness.Measure:input_type -> keelson.node.Group
+	9,  // 12: keelson.node.Succession.Bequeath:input_type -> keelson.node.Bequest
+	7,  // 13: keelson.node.Succession.Recall:input_type -> keelson.node.Standpoint
+	1,  // 14: keelson.node.Founding.Reserve:output_type -> keelson.node.Reservation
+	12, // 15: keelson.node.Founding.Found:output_type -> keelson.v1.Empty
+	10, // 16: keelson.node.Admission.Admit:output_type -> keelson.v1.Layout
+	4,  // 17: keelson.node.Gossip.Compare:output_type -> keelson.node.Comparison
+	12, // 18: keelson.node.Gossip.Confirm:output_type -> keelson.v1.Empty
+	12, // 19: keelson.node.Gossip.Relink:output_type -> keelson.v1.Empty
+	6,  // 20: keelson.node.Fitness.Measure:output_type -> keelson.node.Measurement
+	12, // 21: keelson.node.Succession.Bequeath:output_type -> keelson.v1.Empty
+	8,  // 22: keelson.node.Succession.Recall:output_type -> keelson.node.Recollection
+	14, // [14:23] is the sub-list for method output_type
+	5,  // [5:14] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
