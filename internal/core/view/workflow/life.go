@@ -44,6 +44,9 @@ func Yield(tx *state.Tx, y *api.Yield) *api.Error {
 	case *api.Yield_Waiting:
 		// With nothing pending, no news would ever come.
 		wanted = reason.Waiting < r.News || !slices.ContainsFunc(r.Open, pending)
+		if r.Trace != nil && reason.Waiting < r.News && len(r.Open)+len(r.Branches) == 0 {
+			r.Unseen = min(1, r.Steps) // The step that it last saw open has ended since.
+		}
 		r.Unsettled = false // Every branch has written the place that it stands at.
 		r.unblock()
 	case *api.Yield_Blocked:

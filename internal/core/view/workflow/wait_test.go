@@ -241,3 +241,14 @@ func TestNewsThatAWorkerHasNotSeenIsNotLost(t *testing.T) {
 	h.step("0.1/1", yielding(signalOr("b", minute)))
 	c.wantStatus(h.id(), ready)
 }
+
+func TestAWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace(t *testing.T) {
+	c, w, h := story(t)
+	h.step("0", call("charge", ""))
+	wait := signalOr("a", minute)
+	wait.Trace = &api.Trace{Traceparent: "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"}
+	seen := h.step("1", wait).News
+	c.signal(h.id(), "a", "")
+	h.yield(seen)
+	want(t, "events that were seen", w.take().Seen, 1)
+}
