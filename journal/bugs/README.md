@@ -267,3 +267,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [bounds-that-drop-each-other](bounds-that-drop-each-other.md) | A bound of 0 removed a limit, and setting one bound dropped the others |
 | [bugs](bugs.md) | Bugs, and how they were found |
 | [leads](leads.md) | Leads |
+| [fork-of-a-child-escapes-its-parent](fork-of-a-child-escapes-its-parent.md) | The fork of a child escaped its parent |

@@ -42,6 +42,6 @@ row more.
 - A canceled child needs a worker and its permits to end. If its parent holds the last permit of a limit that both need, the
   compensations wait for an operator. Ending a child that has not begun without running its code was rejected, since a cancel
   promises that the code decides how a run ends.
-- The fork of a child is nobody's child, as before.
+- The fork of a child [takes its place](../bugs/fork-of-a-child-escapes-its-parent.md) only if it ends that child.
 - A recovery can lose the parent's record of a start, or the end of a child that has already left its scope. Such a child is in no
   scope, unless the parent repeats the start.

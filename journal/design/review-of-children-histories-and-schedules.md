@@ -10,6 +10,7 @@ Each change was read for a bad order of events, which was then forced in the vie
 | A run begins before the raise in a lost history, and again after it. | The runs that it started got new keys. | [The rule goes with the origin](../bugs/PY6-restored-parent-gives-its-child-new-keys.md). |
 | A canceled child collects its children's errors, and completes. | It left its scope at once, so the refund overtook a grandchild. | It stays if it was canceled. |
 | A failed child's retention ends, or a recovered parent starts it again, while its canceled child goes on. | The same. | Its row is kept while it is a member, and a repeated start moves the membership. |
+| An operator forks a paused child with its effects. | The parent's wait failed, and it compensated while the fork went on. | [The fork takes the child's place](../bugs/fork-of-a-child-escapes-its-parent.md). |
 | An operator cancels a tree, and terminates it when a grandchild hangs. | The terminate stopped at the child that had ended. | That passes it on. |
 | A loop of commits and sleeps lives through a loss, or is forked while it is held. | No activation was `settled` again, so it was never advised to continue as new. | Those doubts do not count, since the next generation inherits them. |
 | Branches wait for children whose results add up to over 10 MiB. | The waits failed, and a sound run was compensated. | The results are kept apart, as those of calls are. The last release's workers fetch them. |
@@ -23,7 +24,6 @@ A program that drops a stream's age by setting only its size goes on losing old 
 
 ## What is left
 
-- The fork of a child is nobody's child, so its parent may compensate while the fork goes on.
 - Parallel waits for signals still fail once those add up to over 9 MiB. A signal that is kept apart could not be set aside at a termination.
 
 ## The changed tests
@@ -42,3 +42,17 @@ A program that drops a stream's age by setting only its size goes on losing old 
 | `TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations` | It demanded the failures that the new rule forbids. It now demands every result. |
 | `TestAFlowOfNewKeysAndRoutesThatNobodyPopsDoesNotSlowAnotherKeyForLong` | It has only moved. |
 | `TestABatchThatContinuesAsNewInTimeMakesEachCallOnce` | Weaker than the test that it replaced, since its history never fills. `TestAFullHistoryBlocksItsRunUntilACancelOrNewCode` now checks that a refused call was not made. |
+
+## A third reading
+
+The count of starts for each id was read again, for colliding hashes, the step past 1,024, visits, skipped requests, forks and a continue-as-new.
+No two starts get one origin. A job that is pushed to another route the second time gets other keys, since the site is part of the origin. And every
+recorded step reads all of its run's marks, 8 bytes for each start, even if it starts nothing.
+
+| test | verdict |
+|---|---|
+| The simulator's `auditEnd` | Stricter. A child may end as canceled only if a cancel may have reached it, and a detached one never. It may end as terminated only with its root, which is the new rule. |
+| The simulator's `cancelTree` | As strict. It marks the runs that `auditEnd` used to excuse as children. The leaves still sleep for 1,000 hours, so the cancel must reach each. |
+| The simulator's `carts.go` | As strict. A copy that is refused as `already_exists` must have no fate, and another with its key must have one, just as for a duplicate. It would also accept the old answer, which `TestRandomRuns` does not. Equal copies are still sent in `runs.go`. |
+| `TestRandomRuns` | Stricter. Each signal that is not refused must now have exactly one fate, and a refused one none. It does not check that the key was in use, nor did it for a duplicate. |
+| `TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations` | As strict, under the new rule. Where the waits come first, it demands all 20 results. Otherwise it demands the same 8, and that the ninth wait is refused. The join and the compensation must still fit. |

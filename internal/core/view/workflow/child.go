@@ -60,6 +60,8 @@ func endMessage(id string, follower *pb.Follower, result []byte, failure *api.Fa
 
 // takeNotice returns the notices that go on through a tree of runs, for its caller to send.
 func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.Message) {
+	notice.RunId = cmp.Or(notice.Follower.GetKnownId(), notice.RunId)
+	notice.Uid = cmp.Or(notice.Follower.GetKnownUid(), notice.Uid)
 	switch kind := notice.Kind.(type) {
 	case *pb.Notice_Start:
 		if r := load(tx, notice.RunId); r.startFor(notice, kind.Start, origin) {
@@ -68,15 +70,15 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 	case *pb.Notice_Follow:
 		takeFollow(tx, notice)
 	case *pb.Notice_Unfollow:
-		if r, f := findFollower(tx, notice.RunId, sameFollower(notice.Follower)); f != nil && !f.Gone && !r.ended() {
+		if r, f := findFollower(tx, notice.RunId, "", sameFollower(notice.Follower)); f != nil && !f.Gone && !r.ended() {
 			f.Gone = true
 			r.save()
 		}
 	case *pb.Notice_RollCall:
 		further = append(further, load(tx, notice.Follower.RunId).answerRollCall(notice.RunId, notice.Follower))
 	case *pb.Notice_Cancel:
-		r := load(tx, notice.RunId).latest()
-		if !r.endDecided() && r.obeys(notice) {
+		obeys := func(r *run) bool { return !r.endDecided() && r.obeys(notice) }
+		if r := findAddressee(tx, notice.RunId, notice.Follower.ChildUid, obeys); r != nil {
 			r.cancel(kind.Cancel)
 			further, r.outbox = r.outbox, nil
 			r.save()
@@ -118,32 +120,31 @@ func sameFollower(a *pb.Follower) func(*pb.Follower) bool {
 	return func(b *pb.Follower) bool { return a.RunId == b.RunId && a.Ticket == b.Ticket }
 }
 
-// findFollower looks among the followers of the run that has an id's row, and of its successor. It gives nil if none matches.
-func findFollower(tx *state.Tx, id string, matches func(*pb.Follower) bool) (*run, *pb.Follower) {
-	first := load(tx, id)
-	for _, r := range [...]*run{first, first.latest()} {
-		if i := slices.IndexFunc(r.Followers, matches); i >= 0 {
-			return r, r.Followers[i]
-		}
+// findFollower looks among the followers of the runs that findAddressee looks at. It gives nil if none matches.
+func findFollower(tx *state.Tx, id, uid string, matches func(*pb.Follower) bool) (*run, *pb.Follower) {
+	r := findAddressee(tx, id, uid, func(r *run) bool { return slices.ContainsFunc(r.Followers, matches) })
+	if r == nil {
+		return nil, nil
 	}
-	return nil, nil
+	return r, r.Followers[slices.IndexFunc(r.Followers, matches)]
 }
 
 // takeFollow answers a run that wants to hear of the end of another.
 func takeFollow(tx *state.Tx, notice *pb.Notice) {
 	// A recheck or a fork asks again, also for a child that stood in for the one with the follower's uid.
-	id, follower := notice.RunId, notice.Follower
-	r, _ := findFollower(tx, id, func(f *pb.Follower) bool {
+	id, uid, follower := notice.RunId, cmp.Or(notice.Uid, notice.Follower.ChildUid), notice.Follower
+	r, earlier := findFollower(tx, id, uid, func(f *pb.Follower) bool {
 		return sameFollower(follower)(f) || f.ChildUid != "" && f.ChildUid == follower.ChildUid
 	})
 	if r == nil {
 		var err *api.Error
-		if r, err = loadByUID(tx, id, cmp.Or(notice.Uid, follower.ChildUid)); err != nil {
+		if r, err = loadByUID(tx, id, uid); err != nil {
 			refuseFollower(tx, id, follower, err)
 			return
 		}
 	}
-	r.addFollower(follower)
+	follower.KnownId, follower.KnownUid = earlier.GetKnownId(), earlier.GetKnownUid()
+	r.leadOn(follower).addFollower(follower)
 }
 
 func (r *run) addFollower(follower *pb.Follower) {
@@ -213,7 +214,7 @@ func (r *run) callRoll() {
 	for _, f := range r.Followers {
 		if !f.Gone && f.LossMark != lossMark(r.tx) {
 			f.LossMark, f.Asked = lossMark(r.tx), true
-			asked := &pb.Follower{RunId: f.RunId, Ticket: f.Ticket, ChildUid: f.ChildUid}
+			asked := &pb.Follower{RunId: f.RunId, Ticket: f.Ticket, ChildUid: f.ChildUid, KnownId: f.KnownId}
 			r.outbox = append(r.outbox, noticeMessage(&pb.Notice{RunId: r.id, Follower: asked, Kind: &pb.Notice_RollCall{RollCall: true}}, nil))
 		}
 	}
@@ -233,7 +234,7 @@ func (r *run) answerRollCall(id string, asked *pb.Follower) *pb.Message {
 // they are sent a few at a time, as deadlines are handled. That is done from a row of its own, since the run may be
 // replaced or removed meanwhile.
 func (r *run) tellFollowers() {
-	if len(r.Followers) == 0 {
+	if len(r.Followers) == 0 || r.StandInUid != "" {
 		return
 	}
 	if len(r.Followers)*r.Ending.SizeVT() <= state.YieldWork {

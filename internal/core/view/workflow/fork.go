@@ -44,6 +44,9 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
 		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
 		r.takeOverScope(source)
+		if source.IsChild && !source.ended() {
+			r.standInFor(source)
+		}
 		r.SharesLimit = source.SharesLimit
 	}
 	if n := len(events); n > 0 && isSignal(events[n-1]) && (!takesOver || source.ended() || !source.isUnusedSignal(events[n-1])) {

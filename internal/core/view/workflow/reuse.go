@@ -266,6 +266,7 @@ func (r *run) isStartedAgain(parent *pb.Follower, start *api.Start) bool {
 func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (created bool) {
 	parent, latest := notice.Follower, r.latest()
 	if latest.isStartedAgain(parent, start) {
+		latest = latest.leadOn(parent)
 		latest.Followers[0] = parent // The parent has a new ticket, by which it takes the end and sends a cancel.
 		latest.rejoin(notice.Membership)
 		latest.addFollower(parent)
@@ -294,7 +295,7 @@ func (r *run) startFor(notice *pb.Notice, start *api.Start, origin []byte) (crea
 			refuseFollower(r.tx, r.id, parent, err)
 		}
 	case parent != nil:
-		latest.addFollower(parent)
+		latest.leadOn(parent).addFollower(parent)
 	default:
 		latest.RepeatedStarts++
 		latest.save()

@@ -303,8 +303,12 @@ func (r *run) beginRetention() {
 }
 
 // keptUntil gives 0 if a run whose chore has come may go. It may not if the retention has been raised, or while it is in a scope.
+// One that a fork stands in for goes with that fork.
 func (r *run) keptUntil() int64 {
 	const lookAgainMs = 60_000
+	if r = r.standIn(); r.started() && !r.ended() {
+		return r.tx.Aged(lookAgainMs)
+	}
 	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.Settings().RunRetentionMs)
 	if until == 0 && r.membership() != nil {
 		return r.tx.Aged(lookAgainMs)

@@ -165,16 +165,7 @@ func takeOrder(tx *state.Tx, notice *pb.Notice, order *api.Failure) (further []*
 
 // findMember gives the run that holds a notice's membership, or nil. Its uid is not the expected one if unusedOrigin has changed it.
 func findMember(tx *state.Tx, notice *pb.Notice) *run {
-	first := load(tx, notice.RunId)
-	for _, r := range [...]*run{first, first.latest()} {
-		if r.holds(notice.Membership) {
-			return r
-		}
-	}
-	if past, err := loadByUID(tx, notice.RunId, notice.Uid); err == nil && past.holds(notice.Membership) {
-		return past
-	}
-	return nil
+	return findAddressee(tx, notice.RunId, notice.Uid, func(r *run) bool { return r.holds(notice.Membership) })
 }
 
 // membership gives nil if the run is in no scope. After the run's end, its own scope keeps that.
@@ -256,7 +247,7 @@ func (s *scope) endMembership() (messages []*pb.Message) {
 	return messages
 }
 
-// takeOverScope is for a fork that takes over its source's effects. The fork is no child of its source's parent.
+// takeOverScope is for a fork that takes over its source's effects. If the source has ended, it now leaves its parent.
 func (r *run) takeOverScope(source *run) {
 	r.Scope, source.Scope = source.Scope, 0
 	if s := r.scope(); s != nil {

@@ -110,6 +110,8 @@ type Run struct {
 	KeptSinceMs int64 `protobuf:"varint,38,opt,name=kept_since_ms,json=keptSinceMs,proto3" json:"kept_since_ms,omitempty"`
 	// The fork that has taken over its effects.
 	Heir string `protobuf:"bytes,35,opt,name=heir,proto3" json:"heir,omitempty"`
+	// That fork's uid, if it has taken this run's place as a child. See stand_in.go.
+	StandInUid string `protobuf:"bytes,207,opt,name=stand_in_uid,json=standInUid,proto3" json:"stand_in_uid,omitempty"`
 	// A compensation has been open, so it may have had its effect even if the history never shows it.
 	Undoing bool `protobuf:"varint,36,opt,name=undoing,proto3" json:"undoing,omitempty"`
 	// Those of the job that it came from, and then its own. It keeps them until it ends.
@@ -554,6 +556,13 @@ func (x *Run) GetKeptSinceMs() int64 {
 func (x *Run) GetHeir() string {
 	if x != nil {
 		return x.Heir
+	}
+	return ""
+}
+
+func (x *Run) GetStandInUid() string {
+	if x != nil {
+		return x.StandInUid
 	}
 	return ""
 }
@@ -2152,7 +2161,10 @@ type Follower struct {
 	// The lossMark of the followed run's partition when it last heard from the follower, or asked it.
 	LossMark uint64 `protobuf:"varint,6,opt,name=loss_mark,json=lossMark,proto3" json:"loss_mark,omitempty"`
 	// It has been asked whether it still waits, and counts toward no limit until it answers.
-	Asked         bool `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`
+	Asked bool `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`
+	// If it follows a fork that stands in for another run: the id and the uid of that run.
+	KnownId       string `protobuf:"bytes,8,opt,name=known_id,json=knownId,proto3" json:"known_id,omitempty"`
+	KnownUid      string `protobuf:"bytes,9,opt,name=known_uid,json=knownUid,proto3" json:"known_uid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2234,6 +2246,20 @@ func (x *Follower) GetAsked() bool {
 		return x.Asked
 	}
 	return false
+}
+
+func (x *Follower) GetKnownId() string {
+	if x != nil {
+		return x.KnownId
+	}
+	return ""
+}
+
+func (x *Follower) GetKnownUid() string {
+	if x != nil {
+		return x.KnownUid
+	}
+	return ""
 }
 
 // Lease is a worker's lease on the partition. It has ended when its row is gone, or a recovery has voided it.
@@ -2619,7 +2645,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xc0\x1b\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3\x1b\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2676,7 +2702,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\vprobe_at_ms\x18' \x01(\x03R\tprobeAtMs\x12\"\n" +
 	"\rexpires_at_ms\x18  \x01(\x03R\vexpiresAtMs\x12\"\n" +
 	"\rkept_since_ms\x18& \x01(\x03R\vkeptSinceMs\x12\x12\n" +
-	"\x04heir\x18# \x01(\tR\x04heir\x12\x18\n" +
+	"\x04heir\x18# \x01(\tR\x04heir\x12!\n" +
+	"\fstand_in_uid\x18\xcf\x01 \x01(\tR\n" +
+	"standInUid\x12\x18\n" +
 	"\aundoing\x18$ \x01(\bR\aundoing\x12.\n" +
 	"\apermits\x18% \x03(\v2\x14.keelson.view.PermitR\apermits\x12:\n" +
 	"\vorder_place\x18\x83\x01 \x01(\v2\x18.keelson.view.OrderPlaceR\n" +
@@ -2831,7 +2859,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\x04R\x05scope\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xbf\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xf7\x01\n" +
 	"\bFollower\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x1b\n" +
@@ -2839,7 +2867,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\fR\vincarnation\x12\x12\n" +
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x12\x1b\n" +
 	"\tloss_mark\x18\x06 \x01(\x04R\blossMark\x12\x14\n" +
-	"\x05asked\x18\a \x01(\bR\x05asked\"\x95\x02\n" +
+	"\x05asked\x18\a \x01(\bR\x05asked\x12\x19\n" +
+	"\bknown_id\x18\b \x01(\tR\aknownId\x12\x1b\n" +
+	"\tknown_uid\x18\t \x01(\tR\bknownUid\"\x95\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
