@@ -31,3 +31,47 @@ func TestAConsumerStopsThoughItsLastReportGetsNoAnswer(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopLetsWorkFinishForATimeAndCostsNoAttempt(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
+	stopAtWork := func(service call) {
+		service.awaitEvent("called slow")
+		service.stop()
+	}
+	const twoRecords = `append {"name": "s", "values": ["a", "b"]}`
+	const nextRecord = `group {"name": "g", "values": ["s"], "count": 1}`
+	var tests all
+	defer tests.Wait()
+	for name, test := range map[string]func(c client){
+		"a call finishes": func(c client) {
+			c.begin(`start {"run": "r", "steps": [{"op": "call", "name": "slow", "takesMs": 2500, "maxAttempts": 1}]}`).value()
+			stopAtWork(c.begin(`work {"timeoutMs": 60000}`))
+			c.begin(`describe {"run": "r"}`).want(`{"status": "completed"}`)
+		},
+		"a job finishes": func(c client) {
+			c.begin(onlyAttempt).value()
+			stopAtWork(c.begin(`slowJobs {"takesMs": 2500}`))
+			c.begin(`count`).want(`{"ready": 0, "leased": 0, "dead": 0}`)
+		},
+		"a job is cut short": func(c client) {
+			c.begin(onlyAttempt).value()
+			stopAtWork(c.begin(`slowJobs {"takesMs": 20000, "timeoutMs": 50}`))
+			wantFirstAttempt(c)
+		},
+		"a record finishes": func(c client) {
+			c.begin(twoRecords).value()
+			stopAtWork(c.begin(`slowRecords {"name": "g", "values": ["s"], "takesMs": 2500}`))
+			c.begin(nextRecord).want(`["s b"]`)
+		},
+		"a record is cut short": func(c client) {
+			c.begin(twoRecords).value()
+			stopAtWork(c.begin(`slowRecords {"name": "g", "values": ["s"], "takesMs": 20000, "timeoutMs": 50}`))
+			c.begin(nextRecord).want(`["s a"]`)
+		},
+	} {
+		for sdk := range sdks {
+			tests.run(t, sdk+" "+name, func(t *testing.T) { test(client{startSubject(t, sdk), t, newPlace(nodes)}) })
+		}
+	}
+}

@@ -93,7 +93,7 @@ func TestConsumeLeasesOnlyWhatItCanStartAndHandsBackAtTheEnd(t *testing.T) {
 	}
 	started := make(chan struct{}, 30)
 	stop := f.background(func(ctx context.Context) error {
-		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Concurrency: 2, Lease: time.Hour}, func(ctx context.Context, _ keelson.Job[int]) error {
+		return chores.Consume(ctx, f.client, keelson.ConsumeOptions{Concurrency: 2, Lease: time.Hour, StopTimeout: -1}, func(ctx context.Context, _ keelson.Job[int]) error {
 			started <- struct{}{}
 			<-ctx.Done()
 			return ctx.Err()

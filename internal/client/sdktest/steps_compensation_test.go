@@ -80,7 +80,7 @@ func TestACallUnderWayInABranchKeepsItsKeyWhenANewerWorkerBeganTheParallel(t *te
 	charging := make(chan struct{}, 100)
 
 	serve := func(version uint32) (stop func()) {
-		worker := keelson.NewWorker(f.client)
+		worker := keelson.NewWorker(f.client, keelson.WorkerOptions{StopTimeout: time.Second})
 		booking.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
 			err := keelson.Parallel(run, "legs", func(run *keelson.Run) error {
 				if _, err := accepted.Wait(run, time.Hour); err != nil {
@@ -154,7 +154,7 @@ func TestANestedParallelThatHasBegunACallIsNotRefused(t *testing.T) {
 		return keelson.Parallel(run, name, append(idle, first)...)
 	}
 	serve := func(lost bool) (stop func()) {
-		worker := keelson.NewWorker(f.client)
+		worker := keelson.NewWorker(f.client, keelson.WorkerOptions{StopTimeout: time.Second})
 		shipping.Handle(worker, func(run *keelson.Run, _ string) (string, error) {
 			return "", keelson.Parallel(run, "both", func(run *keelson.Run) error {
 				if !lost {
@@ -194,7 +194,7 @@ func TestAfterARollbackASignalThatTheNewerWorkerCannotHaveSeenIsSetAside(t *test
 	load, offer := keelson.NewWorkflow[string, int]("load"), keelson.NewSignal[int]("offer")
 	posting := make(chan struct{}, 100)
 	serve := func(version uint32) (stop func()) {
-		worker := keelson.NewWorker(f.client)
+		worker := keelson.NewWorker(f.client, keelson.WorkerOptions{StopTimeout: time.Second})
 		load.Handle(worker, func(run *keelson.Run, _ string) (price int, err error) {
 			err = keelson.Parallel(run, "both", func(run *keelson.Run) error {
 				err := run.Call("post", func(ctx context.Context, _ string) error {
@@ -237,7 +237,7 @@ func TestAfterARollbackASignalForAWaitThatWasOpenIsSetAside(t *testing.T) {
 	load, offer := keelson.NewWorkflow[string, int]("load"), keelson.NewSignal[int]("offer")
 	posting := make(chan struct{}, 100)
 	serve := func(version uint32) (stop func()) {
-		worker := keelson.NewWorker(f.client)
+		worker := keelson.NewWorker(f.client, keelson.WorkerOptions{StopTimeout: time.Second})
 		load.Handle(worker, func(run *keelson.Run, _ string) (price int, err error) {
 			err = keelson.Parallel(run, "both", func(run *keelson.Run) error {
 				return run.Call("post", func(ctx context.Context, _ string) error {

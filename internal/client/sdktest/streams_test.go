@@ -186,7 +186,10 @@ func TestAMemberThatLosesItsLeaseStopsAndJoinsAgain(t *testing.T) {
 		opts := keelson.GroupOptions{Streams: []string{"a"}, Lease: time.Second}
 		return readings.Consume(ctx, f.client, "group", opts, func(ctx context.Context, _ keelson.Record[int]) error {
 			events <- "began"
-			<-ctx.Done()
+			select {
+			case <-ctx.Done():
+			case <-t.Context().Done():
+			}
 			events <- "stopped"
 			return ctx.Err()
 		})

@@ -60,7 +60,7 @@ func TestStepThatIsInterruptedPassesOnItsTurnOnABusyKey(t *testing.T) {
 			return "", err
 		})
 	}
-	stop := s.serve(keelson.WorkerOptions{}, code)
+	stop := s.serve(keelson.WorkerOptions{StopTimeout: time.Second}, code)
 	s.start("r", "")
 	<-hasTurn
 	stop()

@@ -208,7 +208,7 @@ func TestStoppedWorkerHasHandedOverItsRuns(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	entered := make(chan struct{})
-	stop := s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+	stop := s.serve(keelson.WorkerOptions{StopTimeout: time.Second}, func(run *keelson.Run, _ string) (string, error) {
 		return keelson.Call(run, "call", func(ctx context.Context, _ string) (string, error) {
 			close(entered)
 			<-ctx.Done()

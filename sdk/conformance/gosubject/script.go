@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"keelson.dev/keelson"
 )
@@ -271,12 +272,24 @@ func (w *worker) call(ctx context.Context, key string, step request) (string, er
 		<-ctx.Done()
 		w.pass("aborted "+step.Name, key)
 		return "", ctx.Err()
+	case step.TakesMs > 0:
+		return "ok", takeTime(ctx, step.TakesMs)
 	case step.Permanent:
 		return "", keelson.Permanent(fmt.Errorf("it went %w", errBoom))
 	case attempt <= step.Fails:
 		return "", errBoom
 	}
 	return "ok", nil
+}
+
+// takeTime stands for work that heeds its context.
+func takeTime(ctx context.Context, ms millis) error {
+	select {
+	case <-time.After(ms.duration()):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (w *worker) parallel(run *keelson.Run, step request) (string, error) {

@@ -187,6 +187,14 @@ export async function within<T>(ms: number, parent: AbortSignal | undefined, wor
   }
 }
 
+/** A controller that aborts so long after its parent. Its owner must abort it in the end. */
+export function outlive(parent: AbortSignal, ms: number): AbortController {
+  const later = new AbortController();
+  const forget = onAbort(parent, () => void sleep(ms, later.signal).then(() => later.abort(parent.reason)));
+  onAbort(later.signal, forget);
+  return later;
+}
+
 /** How long a consumer that was told to stop goes on trying to report what it has done. */
 const STOP_GRACE_MS = 1000;
 

@@ -1,4 +1,5 @@
 import { inspect, types } from "node:util";
+import { shared } from "./copies.js";
 import { MAX_DURATION_MS } from "./driver/limits.js";
 import { invalid, messageOf } from "./errors.js";
 import { CodecError, isSealed } from "./payload.js";
@@ -19,13 +20,13 @@ const decoder = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true });
  * stored as JSON. So it stores as JSON the rare string that would itself be mistaken for that, and one that was cut in the middle of
  * a surrogate pair, which UTF-8 cannot hold.
  */
-export const text: Codec<string> = {
+export const text: Codec<string> = shared<Codec<string>>("text", {
   encode: (value) => Buffer.from(unquoted(value) === undefined && !/\p{Cs}/u.test(value) ? value : JSON.stringify(value)),
   decode(data) {
     const written = decoder.decode(data);
     return unquoted(written) ?? written;
   },
-};
+});
 
 function unquoted(written: string): string | undefined {
   try {
@@ -283,19 +284,25 @@ export function decode<T>(codec: Codec<T>, data: Uint8Array, kind: string, name:
   }
 }
 
+/** @internal Refuses what arithmetic would take for a number without a word, such as a Date, a string, null or NaN. */
+export function numeric(what: string, value: unknown): number {
+  if (typeof value !== "number" || Number.isNaN(value)) throw invalid(`${what} is ${inspect(value)}, and must be a number`);
+  return value;
+}
+
 /** @internal A whole number, as messages carry it. */
 export function whole(what: string, number: number): bigint;
 /** @internal */
 export function whole(what: string, number: number | undefined): bigint | undefined;
 export function whole(what: string, number: number | undefined): bigint | undefined {
   if (number === undefined) return undefined;
-  if (!Number.isSafeInteger(number)) throw invalid(`${what} is ${number}, and must be a whole number within ±(2^53 - 1)`);
+  if (!Number.isSafeInteger(number)) throw invalid(`${what} is ${inspect(number)}, and must be a whole number within ±(2^53 - 1)`);
   return BigInt(number);
 }
 
 /** @internal A length of time. It is rounded up, since 0 often means "never" or "the default". */
 export function millis(what: string, ms = 0): bigint {
-  if (!(ms >= 0)) throw invalid(`${what} is ${ms}, and must be 0 or more`);
+  if (numeric(what, ms) < 0) throw invalid(`${what} is ${ms}, and must be 0 or more`);
   return BigInt(Math.ceil(Math.min(ms, MAX_DURATION_MS)));
 }
 

@@ -1,14 +1,17 @@
-import { afterGrace, Bell, childOf, leaseClock, MAX_TIMER_MS, OVER, sleep, startDue } from "./async.js";
+import { afterGrace, Bell, childOf, leaseClock, MAX_TIMER_MS, outlive, OVER, sleep, startDue } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
-import { noteProgress, prepareRelay, renewInLongTurns, until } from "./driver/relay.js";
+import { prepareRenewer, runHandler, until } from "./driver/relay.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
+import { isEndOf } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Job as JobMessage } from "./gen/api/queues_pb.js";
+import { JobLease } from "./job-lease.js";
 import { rawJobOf, type Job } from "./job.js";
 import { sparingly, type Logger } from "./logger.js";
 import { isSealed } from "./payload.js";
 import type { PopOptions, Queue } from "./queue.js";
+import { stopTimeoutOf, type StopOptions } from "./stop.js";
 
 const DEFAULT_CONCURRENCY = 16;
 /** Bounds what one pop asks for. More room than that is filled by pops side by side. */
@@ -17,14 +20,14 @@ const JOBS_PER_POP = 128;
 const CODEC_PAUSE_MS = 1000;
 
 /** Options of `Queue.consume`. The lease is how long a job stays with a consumer that has died. */
-export interface ConsumeOptions extends PopOptions {
+export interface ConsumeOptions extends PopOptions, StopOptions {
   /** How many jobs are handled at once. The default is 16. */
   concurrency?: number;
   /** Hears, at most once a second, of jobs that have failed, or could not be acked or released. The default is `console`. */
   logger?: Logger;
 }
 
-interface Consumer<T> extends Omit<PopRequest, "limit">, Pick<ConsumeOptions, "concurrency" | "logger"> {
+interface Consumer<T> extends Omit<PopRequest, "limit">, Pick<ConsumeOptions, "concurrency" | "logger" | "stopTimeoutMs"> {
   client: Client;
   source: Queue<T>;
   handle(job: Job<T>, context: { signal: AbortSignal }): unknown;
@@ -34,7 +37,8 @@ interface Consumer<T> extends Omit<PopRequest, "limit">, Pick<ConsumeOptions, "c
 export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): Promise<void> {
   const { client, queue, leaseMs, route, concurrency = DEFAULT_CONCURRENCY } = consumer;
   if (!Number.isSafeInteger(concurrency) || concurrency < 1) throw invalid(`the concurrency is ${concurrency}, and must be 1 or more`);
-  await prepareRelay(Number(leaseMs), stop);
+  const cutShort = outlive(stop, stopTimeoutOf(consumer));
+  await prepareRenewer(stop);
   const [popping, freed] = [childOf(stop), new Bell()];
   const warn = sparingly(consumer.logger ?? console);
   let free = concurrency;
@@ -55,9 +59,12 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
       free -= limit;
       try {
         const { jobs, since } = await client.popper.pop({ queue, leaseMs, route, limit }, popping.signal);
-        for (const stored of jobs) {
-          const job = rawJobOf(stored, client.sealer);
-          void (isSealed(job.payload) ? giveBack(stored) : work(consumer, job, since, stop, warn)).finally(() => vacate(1));
+        // All are kept from now on, since the codec or the handler of the first may block.
+        const leases = jobs.map(({ lease }) => new JobLease(client.driver, lease, Number(leaseMs), since));
+        for (const [index, stored] of jobs.entries()) {
+          const [job, lease] = [rawJobOf(stored, client.sealer), leases[index]!];
+          const working = isSealed(job.payload) ? giveBack(stored) : work(consumer, job, lease, stop, cutShort.signal, warn);
+          void working.finally(() => (lease.renewer.stop(), vacate(1)));
         }
         vacate(limit - jobs.length);
       } catch (error) {
@@ -68,66 +75,69 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   };
   await Promise.all(Array.from({ length: Math.ceil(concurrency / JOBS_PER_POP) }, feed));
   while (free < concurrency) await freed.next();
+  cutShort.abort(OVER);
   if (!stop.aborted) throw popping.signal.reason;
 }
 
-async function work<T>(consumer: Consumer<T>, job: Job<Uint8Array>, since: number, stop: AbortSignal, warn: Logger["warn"]): Promise<void> {
+/** `stop` aborts when the consumer is told to stop, and `cutShort` when its handlers must. */
+async function work<T>(
+  consumer: Consumer<T>,
+  job: Job<Uint8Array>,
+  lease: JobLease,
+  stop: AbortSignal,
+  cutShort: AbortSignal,
+  warn: Logger["warn"],
+): Promise<void> {
   const { client, source } = consumer;
   const leaseMs = Number(consumer.leaseMs);
   // A handler that winds down slowly after the consumer has stopped still needs its lease.
-  const [handling, holding] = [childOf(stop), new AbortController()];
+  const [handling, holding] = [childOf(cutShort), new AbortController()];
   const extended = new Bell();
-  let confirmed = since;
-  const leaseEnd = () => since + leaseMs;
-  const stopRelaying = renewInLongTurns({
-    driver: client.driver,
-    leaseMs,
-    since: () => since,
-    renewal: () => ({
-      effect: { case: "extend", value: { lease: job.lease, leaseMs: consumer.leaseMs } },
-      granted: (sent) => void (since = Math.max(since, sent)),
-    }),
-  });
+  let confirmed = lease.since;
+  const leaseEnd = () => lease.since + leaseMs;
   const hold = async () => {
     for (let sent = leaseClock(); !holding.signal.aborted; sent = leaseClock()) {
       await until(leaseEnd, holding.signal, (signal) => source.extend(client, job, leaseMs, { signal }));
-      [since, confirmed] = [Math.max(since, sent), leaseClock()];
+      lease.granted(sent);
+      confirmed = leaseClock();
+      if (!holding.signal.aborted) lease.renewer.keep();
       extended.ring();
       await sleep(sent + leaseMs / 3 - leaseClock(), holding.signal);
     }
   };
-  const firstExtension = Math.min(Math.max(since + leaseMs / 3 - leaseClock(), 0), MAX_TIMER_MS);
+  const firstExtension = Math.min(Math.max(lease.since + leaseMs / 3 - leaseClock(), 0), MAX_TIMER_MS);
   const timer = setTimeout(() => hold().catch((error: unknown) => handling.abort(error)), firstExtension);
   const letGo = () => (clearTimeout(timer), holding.abort(OVER), handling.abort(OVER));
 
   // The handlers of the jobs in front may have blocked the event loop for much of the lease, or for all of it.
   const isDoubtful = () => leaseClock() >= Math.min(confirmed + leaseMs / 3, leaseEnd());
   for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : startDue());) await wait;
-  if (handling.signal.aborted) {
+  if (handling.signal.aborted || stop.aborted) {
     letGo();
-    stopRelaying();
     return client.driver.giveBack([job]);
   }
 
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
   try {
-    await consumer.handle(source.decode(job), { signal: handling.signal });
+    await runHandler(() => consumer.handle(source.decode(job), { signal: handling.signal }));
   } catch (error) {
-    if (!stop.aborted) warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
-    report = (signal) => source.release(client, job, { error, delayMs: stop.aborted ? 0 : undefined, signal });
+    // A handler may use the consumer's signal in place of its own, and is then cut short at once.
+    if (cutShort.aborted || isEndOf(stop, error)) {
+      letGo();
+      return client.driver.giveBack([job]);
+    }
+    warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
+    report = (signal) => source.release(client, job, { error, signal });
   }
   letGo();
-  noteProgress();
   // The report leaves only when the event loop turns, so the job may need its lease for a while yet.
   const ended = leaseClock();
-  const reportEnd = () => Math.max(ended, since) + leaseMs;
+  const reportEnd = () => Math.max(ended, lease.since) + leaseMs;
   try {
     await afterGrace(stop, (grace) => until(reportEnd, grace, report));
   } catch (error) {
     // A lost lease is no news: the handler has acked the job itself, or another consumer has it now.
     if (codeOf(error) === Code.LEASE_LOST) return;
     warn(`the outcome of job ${job.id} of queue "${source.name}" was not recorded, so it may run again: ${messageOf(error)}`);
-  } finally {
-    stopRelaying();
   }
 }

@@ -1,7 +1,10 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { shared } from "./copies.js";
 
 /** @internal User code that runs more than once, and so may not use the client as it likes: a Tx's function, or a workflow's code between its steps. */
 export interface Enclosure {
+  /** For how long the code may block the event loop before its process counts as frozen. */
+  readonly mayBlockMs?: number;
   /** Throws if the code may not make such a request through the client. */
   check(request: "read" | "write"): void;
   /** Hears of a key that the code has read through the client. */
@@ -15,7 +18,7 @@ export interface Enclosure {
 }
 
 /** @internal Follows that code through its promises and callbacks. */
-export const enclosing = new AsyncLocalStorage<Enclosure | undefined>();
+export const enclosing = shared("enclosing", new AsyncLocalStorage<Enclosure | undefined>());
 
 /** @internal Calls code that a workflow leads to, but that no replay runs, such as an observer. */
 export function unreplayed<T>(code: () => T): T {

@@ -1,4 +1,5 @@
 import { inspect } from "node:util";
+import { brand } from "./copies.js";
 import { Code, ErrorSchema, type Error as Refusal } from "./gen/api/errors_pb.js";
 import { create } from "./protobuf.js";
 
@@ -7,6 +8,10 @@ export type ErrorCode = Exclude<Lowercase<keyof typeof Code>, "unspecified" | "m
 
 /** The error of a request. If an `AbortSignal` ended it, the signal's reason is its `cause`. */
 export class KeelsonError extends Error {
+  static {
+    brand(this, "KeelsonError");
+  }
+
   override readonly name = "KeelsonError";
   /** What went wrong, such as `"conflict"`. */
   readonly code: ErrorCode;
@@ -49,7 +54,11 @@ export function refuse(code: Code, message: string, options?: ErrorOptions): Kee
 }
 
 /** @internal A mistake in the calling code that the SDK has found by itself. In a workflow, it blocks the run. */
-export class Misuse extends KeelsonError {}
+export class Misuse extends KeelsonError {
+  static {
+    brand(this, "Misuse");
+  }
+}
 
 /** @internal */
 export function invalid(message: string, options?: ErrorOptions): KeelsonError {

@@ -1,4 +1,5 @@
 import { encode, json, type Stored } from "./codec.js";
+import { brand } from "./copies.js";
 import { storable } from "./driver/limits.js";
 import { isTooNew } from "./driver/too-new.js";
 import { codeName, KeelsonError, messageOf, type ErrorCode, Misuse } from "./errors.js";
@@ -42,6 +43,10 @@ interface Cause {
  * `ApplicationError` among it and its causes. Ask with `is` and `details`: the message is only for people.
  */
 export class Failure extends Error {
+  static {
+    brand(this, "Failure");
+  }
+
   override readonly name = "Failure";
   /** What sort of failure it is. */
   readonly kind: FailureKind;
@@ -89,6 +94,10 @@ export interface ApplicationErrorOptions extends ErrorOptions {
 
 /** An error that code can still recognise after a step or a run has recorded it. Any other keeps only its message. */
 export class ApplicationError extends Error {
+  static {
+    brand(this, "ApplicationError");
+  }
+
   override name = "ApplicationError";
   /** As it was given. */
   readonly code: string | undefined;
@@ -117,6 +126,10 @@ export class ApplicationError extends Error {
 
 /** Thrown by a step's code, it is recorded as the step's outcome, where any other error leads to another attempt. */
 export class PermanentError extends ApplicationError {
+  static {
+    brand(this, "PermanentError");
+  }
+
   override name = "PermanentError";
 }
 
@@ -139,6 +152,12 @@ export function isMisuse(thrown: unknown): boolean {
 /** @internal */
 export function isConflict(thrown: unknown): boolean {
   return chainOf(thrown).some((error) => error instanceof KeelsonError && error.code === "conflict");
+}
+
+/** @internal Whether the signal has aborted, and the error only says so. */
+export function isEndOf(signal: AbortSignal, thrown: unknown): boolean {
+  const saysSo = (error: unknown) => error === signal.reason || (error instanceof Error && error.name === "AbortError");
+  return signal.aborted && chainOf(thrown).some(saysSo);
 }
 
 /** @internal */

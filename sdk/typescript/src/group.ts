@@ -1,21 +1,23 @@
 import { randomUUID } from "node:crypto";
-import { Bell, childOf, ignore, leaseClock, OVER, sleep, startDue, withGrace, within } from "./async.js";
+import { Bell, childOf, ignore, leaseClock, outlive, OVER, sleep, startDue, withGrace, within } from "./async.js";
 import type { Client } from "./client.js";
 import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
-import { collect, isRelaying, noteProgress, prepareRelay, relayed, renewInLongTurns, until, type Renewal } from "./driver/relay.js";
+import type { Renewal } from "./driver/loop-state.js";
+import { collect, isRenewing, prepareRenewer, renewalsEnded, Renewer, runHandler, until } from "./driver/relay.js";
 import { codeOf, invalid, KeelsonError } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";
 import type { RequestOptions } from "./scope.js";
+import { stopTimeoutOf, type StopOptions } from "./stop.js";
 
 /** Bounds the time between a member's syncs, and so how much is handled twice after a crash. */
 const MAX_SYNC_GAP_MS = 1000;
 const LAPSED = new Error("the member's lease has run out");
 
-/** Options of `Streams.consume`. */
-export interface GroupOptions extends RequestOptions {
+/** Options of `Streams.consume`. A handler also gets `stopTimeoutMs` when its stream is to move. */
+export interface GroupOptions extends RequestOptions, StopOptions {
   /** Are added to the group if it lacks them. Each begins at its first record kept. A new group needs at least one. */
   streams?: readonly string[];
   /** How long streams stay with a member that has died. The default is 10 seconds. */
@@ -51,6 +53,8 @@ interface Reader {
   epoch: bigint;
   provenance: string;
   stop: AbortController;
+  /** Has the handler's signal, which outlives `stop`. */
+  handling: AbortController;
   stopped: boolean;
   /** `next` is a place that the group has to read from. */
   begun: boolean;
@@ -66,7 +70,7 @@ function positionOf(stream: string, { next, epoch, provenance, begun }: Reader) 
 /** @internal */
 export async function consumeInGroup<R extends { offset: number }>(membership: Membership<R>, stop: AbortSignal): Promise<void> {
   await checkGroup(membership, stop).catch((error: unknown) => stop.aborted || Promise.reject(error));
-  await prepareRelay(membership.leaseMs || DEFAULT_GROUP_LEASE_MS, stop);
+  await prepareRenewer(stop);
   while (!stop.aborted) {
     const reason = await new Member(membership, stop).live();
     if (reason !== LAPSED && !stop.aborted) throw reason;
@@ -105,6 +109,8 @@ class Member<R extends { offset: number }> {
   readonly #readers = new Map<string, Reader>();
   readonly #leaseMs: number;
   #leaseEnd: number;
+  readonly #stopTimeoutMs: number;
+  readonly #renewer: Renewer;
   /** Rings after each sync. */
   readonly #synced = new Bell();
   /** Ends the pause before the next sync. */
@@ -114,6 +120,16 @@ class Member<R extends { offset: number }> {
     this.#of = membership;
     this.#leaseMs = Number(millis("leaseMs", membership.leaseMs)) || DEFAULT_GROUP_LEASE_MS;
     this.#leaseEnd = leaseClock() + this.#leaseMs;
+    this.#stopTimeoutMs = stopTimeoutOf(membership);
+    this.#renewer = new Renewer({
+      driver: membership.client.driver,
+      leaseMs: this.#leaseMs,
+      renewal: () => this.#renewal(),
+      granted: (sent, answered) => {
+        // A sync that came too late has joined anew.
+        if (answered < this.#leaseEnd) this.#leaseEnd = Math.max(this.#leaseEnd, sent + this.#leaseMs);
+      },
+    });
     this.#stop = stop;
     this.#life = childOf(stop);
   }
@@ -121,13 +137,6 @@ class Member<R extends { offset: number }> {
   /** Resolves to why the life has ended. */
   async live(): Promise<unknown> {
     const { signal } = this.#life;
-    const holder = {
-      driver: this.#of.client.driver,
-      leaseMs: this.#leaseMs,
-      since: () => this.#leaseEnd - this.#leaseMs,
-      renewal: () => (this.#readers.size > 0 ? this.#relayedSync() : undefined),
-    };
-    const stopRelaying = renewInLongTurns(holder);
     for (let joining = this.#of.streams; !signal.aborted; joining = undefined) {
       const pause = (this.#syncSoon = childOf(signal));
       await this.#renew({ addStreams: [...(joining ?? [])] }, signal)
@@ -136,13 +145,14 @@ class Member<R extends { offset: number }> {
       await sleep(this.#gapMs, pause.signal);
       pause.abort(OVER);
     }
+    if (!this.#stop.aborted) this.#abortHandlers(signal.reason);
     await this.#windDown();
-    stopRelaying();
+    this.#renewer.stop();
     // If this fails, the lease ends the membership, and the last records are handled again.
     const left = within(this.#leaseMs, undefined, async (inTime) => {
       // The thread may need all of the lease, as when it cannot connect. The positions and the streams must not wait for that.
-      if (isRelaying(holder)) await this.#renew({ stopping: true }, inTime).catch(ignore);
-      await relayed(holder, inTime); // A sync that came after the leave would join anew.
+      if (isRenewing()) await this.#renew({ stopping: true }, inTime).catch(ignore);
+      await renewalsEnded(inTime); // A sync that came after the leave would join anew.
       return this.#sync({ leave: true }, inTime);
     }).catch(ignore);
     // A caller who has stopped waits only briefly, but the attempt goes on, so that the streams need not wait for the lease.
@@ -159,9 +169,22 @@ class Member<R extends { offset: number }> {
     const reading = new AbortController();
     void Promise.all([...this.#readers.values()].map((reader) => reader.done)).then(() => reading.abort(OVER));
     const { signal } = reading;
+    this.#updateRenewer();
     for (await sleep(this.#gapMs, signal); !signal.aborted; await sleep(this.#gapMs, signal)) {
+      collect();
       if (leaseClock() < this.#leaseEnd) await this.#renew({ stopping: true }, signal).catch(ignore); // If this fails, the next may not.
+      this.#updateRenewer();
+      if (leaseClock() >= this.#leaseEnd) this.#abortHandlers(LAPSED);
     }
+  }
+
+  #abortHandlers(reason: unknown): void {
+    for (const reader of this.#readers.values()) reader.handling.abort(reason);
+  }
+
+  #updateRenewer(): void {
+    if (this.#readers.size > 0) this.#renewer.keep();
+    else this.#renewer.stop();
   }
 
   async #renew(change: Change, signal: AbortSignal): Promise<Position[]> {
@@ -172,17 +195,11 @@ class Member<R extends { offset: number }> {
   }
 
   /** A sync that gives up no stream. What it is assigned, the member's own next sync is told again. */
-  #relayedSync(): Renewal {
+  #renewal(): Renewal {
     const holding = [...this.#readers].map(([stream, reader]) => positionOf(stream, reader));
     const stopping = this.#life.signal.aborted;
     const value = { group: this.#of.group, member: this.#name, leaseMs: BigInt(this.#leaseMs), holding, stopping };
-    return {
-      effect: { case: "syncGroup", value },
-      granted: (sent) => {
-        // A sync that came too late has joined anew.
-        if (leaseClock() < this.#leaseEnd) this.#leaseEnd = Math.max(this.#leaseEnd, sent + this.#leaseMs);
-      },
-    };
+    return { effect: { case: "syncGroup", value } };
   }
 
   /** Starts a reader for each newly assigned stream, and stops those that are no longer assigned. */
@@ -191,6 +208,7 @@ class Member<R extends { offset: number }> {
     for (const position of assigned) if (!this.#readers.has(position.stream)) this.#start(position);
     const kept = new Set(assigned.map(({ stream }) => stream));
     for (const [stream, reader] of this.#readers) if (!kept.has(stream)) reader.stop.abort();
+    this.#updateRenewer();
   }
 
   #checkLease(): void {
@@ -221,11 +239,13 @@ class Member<R extends { offset: number }> {
 
   #start({ stream, offset, epoch = 0n, provenance, begun }: Position): void {
     begun ||= offset > 0;
+    const stop = childOf(this.#life.signal);
     const reader: Reader = {
       next: Number(offset),
       epoch,
       provenance,
-      stop: childOf(this.#life.signal),
+      stop,
+      handling: outlive(stop.signal, this.#stopTimeoutMs),
       stopped: false,
       begun,
       saved: begun,
@@ -233,7 +253,7 @@ class Member<R extends { offset: number }> {
     this.#readers.set(stream, reader);
     reader.done = this.#read(stream, reader)
       .catch((error: unknown) => void (reader.stop.signal.aborted || this.#life.abort(error)))
-      .finally(() => (reader.stopped = true));
+      .finally(() => ((reader.stopped = true), reader.handling.abort(OVER)));
   }
 
   async #read(stream: string, reader: Reader): Promise<void> {
@@ -262,9 +282,8 @@ class Member<R extends { offset: number }> {
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;
-          await this.#of.handle(record, { signal });
+          await runHandler(() => this.#of.handle(record, { signal: reader.handling.signal }));
           [handling, reader.next, reader.epoch, reader.provenance] = [false, record.offset + 1, seen.epoch, seen.provenance];
-          noteProgress();
         }
       } catch (error) {
         const truncated = !handling && error instanceof KeelsonError && error.code === "truncated";

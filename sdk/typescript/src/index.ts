@@ -82,3 +82,4 @@ export {
   type WorkflowCode,
   type WorkflowOptions,
 } from "./workflow.js";
+export type { StopOptions } from "./stop.js";

@@ -1,5 +1,7 @@
 import { createHash } from "node:crypto";
+import { brand } from "./copies.js";
 import { MAX_TEXT_BYTES, storable } from "./driver/limits.js";
+import { mayBlock } from "./driver/relay.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
 import { FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";
@@ -29,6 +31,10 @@ export interface PayloadCodec {
  * In a workflow it blocks the run, so that no step fails because a key is missing.
  */
 export class CodecError extends Error {
+  static {
+    brand(this, "CodecError");
+  }
+
   override readonly name = "CodecError";
 }
 
@@ -139,7 +145,7 @@ export class Sealer {
   #use(method: keyof PayloadCodec, data: Uint8Array): Uint8Array {
     if (!this.codec) throw new CodecError("the data was stored with a payload codec, and this client has none");
     try {
-      return this.codec[method](data);
+      return mayBlock(() => this.codec![method](data));
     } catch (cause) {
       throw new CodecError(`the payload codec has failed: ${messageOf(cause)}`, { cause });
     }

@@ -1,13 +1,15 @@
 import type { Client } from "./client.js";
 import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { consumeJobs, type ConsumeOptions } from "./consume.js";
-import { Backoff } from "./async.js";
+import { Backoff, leaseClock } from "./async.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_JOB_LEASE_MS, MAX_PAGE, storable } from "./driver/limits.js";
 import { countJobs } from "./driver/pop.js";
+import { prepareRenewer } from "./driver/relay.js";
 import { eachPart, merge, spanOf, type Span } from "./driver/spans.js";
 import { giveUp, invalid, KeelsonError, messageOf } from "./errors.js";
 import type { Job as JobMessage, QueueInfo as QueueCounts, RedriveCursor } from "./gen/api/queues_pb.js";
+import { JobLease } from "./job-lease.js";
 import { rawJobOf, type Job } from "./job.js";
 import { write, type Answer, type Pending, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
 import { Tx } from "./tx.js";
@@ -105,8 +107,15 @@ export class Queue<T> {
    */
   async pop(client: Client, options: PopOptions = {}): Promise<Job<T>> {
     Tx.checkOutside();
-    const { jobs } = await client.popper.pop({ ...this.#pop(options), limit: 1 }, options.signal);
-    return this.#decodeLeased(rawJobOf(jobs[0]!, client.sealer));
+    if (client.sealer.codec) await prepareRenewer(options.signal);
+    for (;;) {
+      const { jobs } = await client.popper.pop({ ...this.#pop(options), limit: 1 }, options.signal);
+      try {
+        return await this.#open(client, jobs[0]!, options);
+      } catch (error) {
+        if (!(error instanceof KeelsonError && error.code === "lease_lost")) throw error;
+      }
+    }
   }
 
   /**
@@ -129,8 +138,25 @@ export class Queue<T> {
 
   async #popNow(client: Client, options: PopOptions): Promise<Job<T> | undefined> {
     Tx.checkOutside();
+    if (client.sealer.codec) await prepareRenewer(options.signal);
     const [job] = await client.popper.popNow({ ...this.#pop(options), limit: 1 }, options.signal);
-    return job && this.#decodeLeased(rawJobOf(job, client.sealer));
+    return job && this.#open(client, job, options);
+  }
+
+  /** Decodes a job that has just been popped, and keeps its lease for as long as the payload codec takes. */
+  async #open(client: Client, stored: JobMessage, options: PopOptions): Promise<Job<T>> {
+    const [leaseMs, began] = [Number(this.#pop(options).leaseMs), leaseClock()];
+    const lease = client.sealer.codec && new JobLease(client.driver, stored.lease, leaseMs, began);
+    const job = rawJobOf(stored, client.sealer);
+    try {
+      if (leaseClock() - began > leaseMs / 3) await this.extend(client, job, leaseMs, { signal: options.signal });
+    } catch (error) {
+      await client.driver.giveBack([stored]);
+      throw error;
+    } finally {
+      lease?.renewer.stop();
+    }
+    return this.#decodeLeased(job);
   }
 
   #decodeLeased(job: Job<Uint8Array>): Job<T> {
@@ -172,7 +198,8 @@ export class Queue<T> {
    * resolves. It leases only as many jobs as it can start at once, and extends each lease while `handle` runs. A job is acked if
    * `handle` returns, and released if it throws.
    *
-   * The signal that `handle` is given aborts with the consumer's, or when the lease is lost. `handle` may ack the job itself, in a
+   * The signal that `handle` is given aborts `stopTimeoutMs` after the consumer's, or when the lease is lost. A job that is cut short by
+   * a stop is given back, and loses no attempt. `handle` may ack the job itself, in a
    * Tx with the writes that the job stands for: they then apply exactly once.
    */
   consume(client: Client, handle: (job: Job<T>, context: { signal: AbortSignal }) => unknown, options: ConsumeOptions = {}): Promise<void> {
@@ -261,7 +288,7 @@ export class Queue<T> {
   }
 
   #pop({ leaseMs, route }: PopOptions) {
-    return { queue: this.name, leaseMs: millis("leaseMs", leaseMs || DEFAULT_JOB_LEASE_MS), route };
+    return { queue: this.name, leaseMs: millis("leaseMs", leaseMs) || BigInt(DEFAULT_JOB_LEASE_MS), route };
   }
 
   async #count(client: Client, part: Span, signal?: AbortSignal): Promise<QueueCounts> {

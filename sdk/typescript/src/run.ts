@@ -1,7 +1,7 @@
 import { createHash, randomBytes } from "node:crypto";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
-import { bytes, decode, encode, json, millis, text, whole, type Codec, type Stored } from "./codec.js";
+import { bytes, decode, encode, json, millis, numeric, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
@@ -22,12 +22,20 @@ import type { StartOptions, Workflow } from "./workflow.js";
 /** What a step records in place of the answer to one of its writes. */
 const RESULT_OF_EFFECT = /\{"resultOfEffect":(\d+)\}/g;
 
+/** It is long, since a call that is cut off may have had its effect, and then has it again. */
+const DEFAULT_CALL_TIMEOUT_MS = 300_000;
+const DEFAULT_COMMIT_TIMEOUT_MS = 30_000;
+
 /** How a commit or a call is tried. By default a throw leads to another attempt, without end. See `PermanentError`. */
 export interface StepOptions {
   /**
-   * Makes an attempt fail, and aborts its signal. The default is 30 seconds. It counts only the code's own time: while Keelson keeps a
+   * Makes an attempt fail, and aborts its signal. It counts only the code's own time: while Keelson keeps a
    * request waiting for more than 10 ms, as in an outage or for a turn on a busy key, the clock stands still. It does not for a request
    * that asks to wait, such as a pop.
+   *
+   * By default a call's first attempt gets five minutes, and a commit's 30 seconds. Each later one gets as much more as the step has
+   * taken so far, up to twice the most for the one before. So code that hangs is tried again, and slow code gets through in the end.
+   * Set this for a call that may need over five minutes, or that should be given up sooner.
    */
   timeoutMs?: number;
   /**
@@ -160,7 +168,8 @@ export class Run<In = never> {
   ): Promise<T extends Pending<infer Answer> ? Answer : Stored<T>>;
   async commit(name: string, code: (tx: Tx) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const { codec = json } = options;
-    const policy = policyOf(options);
+    const policy = this.#orBlock(() => policyOf(options, DEFAULT_COMMIT_TIMEOUT_MS));
+    if (!policy) return never();
     const contention = new Contention();
     const resultOf = (value: unknown, tx: Tx): Encoded =>
       value instanceof Pending
@@ -197,7 +206,8 @@ export class Run<In = never> {
   call<T>(name: string, code: (context: CallContext) => T | Promise<T>, options?: StepOptions): Promise<Stored<T>>;
   async call(name: string, code: (context: CallContext) => unknown, options: Partial<CodedStepOptions<any>> = {}): Promise<unknown> {
     const { codec = json } = options;
-    const policy = policyOf(options);
+    const policy = this.#orBlock(() => policyOf(options, DEFAULT_CALL_TIMEOUT_MS));
+    if (!policy) return never();
     const attempt = async (key: string, current: Attempt): Promise<Product> => {
       try {
         return { result: encodeResult(codec, await code(new Context(key, current))) };
@@ -545,17 +555,22 @@ function mayBeAnOutage(thrown: unknown): boolean {
   return (thrown instanceof TypeError && thrown.cause !== undefined) || thrown instanceof SyntaxError;
 }
 
-function policyOf({ timeoutMs = 0, maxAttempts = 0, firstDelayMs = 0, maxDelayMs = 0 }: StepOptions): Policy {
-  const given = (value: number, otherwise: number) => (value > 0 ? value : otherwise);
-  firstDelayMs = given(firstDelayMs, 100);
-  maxDelayMs = given(maxDelayMs, Math.max(firstDelayMs, 60_000));
-  return { timeoutMs: given(timeoutMs, 30_000), maxAttempts: given(maxAttempts, Infinity), firstDelayMs, maxDelayMs };
+function policyOf(options: StepOptions, defaultTimeoutMs: number): Policy {
+  const given = (name: keyof StepOptions) => Math.max(numeric(name, options[name] ?? 0), 0);
+  const [timeoutMs, firstDelayMs] = [given("timeoutMs"), given("firstDelayMs") || 100];
+  return {
+    timeoutMs: timeoutMs || defaultTimeoutMs,
+    timeoutGrows: timeoutMs === 0,
+    maxAttempts: given("maxAttempts") || Infinity,
+    firstDelayMs,
+    maxDelayMs: given("maxDelayMs") || Math.max(firstDelayMs, 60_000),
+  };
 }
 
 /** A time in the past is over at once. */
 function timerOf(deadline: Deadline): { forMs?: bigint; untilMs?: bigint } {
   if ("until" in deadline) return { untilMs: whole("the time", Math.min(Math.max(deadline.until.getTime(), 1), MAX_TIME_MS)) };
-  return { forMs: millis("the length of a wait", Math.max(deadline.timeoutMs, 0)) };
+  return { forMs: millis("the length of a wait", Math.max(numeric("the length of a wait", deadline.timeoutMs), 0)) };
 }
 
 function withinLimit(value: Uint8Array): Uint8Array {

@@ -1,4 +1,5 @@
 import type { Client } from "./client.js";
+import { brand } from "./copies.js";
 import type { EffectInit } from "./driver/driver.js";
 import { invalid, KeelsonError, refuse } from "./errors.js";
 import { Consistency, type Result } from "./gen/api/command_pb.js";
@@ -56,6 +57,10 @@ export interface Commit {
 
 /** The answer to a write in a `Tx`, which is known only after the commit. Return it from the transaction's or step's function. */
 export class Pending<T> {
+  static {
+    brand(this, "Pending");
+  }
+
   readonly #effect: number;
   readonly #commit: Commit;
 

@@ -1,6 +1,7 @@
 import { Backoff, drained, leaseClock, never, type Abort } from "./async.js";
 import type { Client } from "./client.js";
 import { text } from "./codec.js";
+import { brand } from "./copies.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "./driver/confirm.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
@@ -93,6 +94,10 @@ export interface Draft<T> {
  * A scan counts as a read of every key that it could have found, and more than 4,096 different reads count as a read of all keys.
  */
 export class Tx {
+  static {
+    brand(this, "Tx");
+  }
+
   readonly #client: Client;
   readonly #contention: Contention;
   readonly #signal?: Abort;
@@ -124,6 +129,8 @@ export class Tx {
   #readMore = false;
   /** The code that this Tx is part of, such as a step's attempt. */
   readonly #outer = enclosing.getStore();
+  /** @internal */
+  readonly mayBlockMs?: number = this.#outer?.mayBlockMs;
   /** Resolves when the operations that are under way have ended, if there are any. */
   #last?: Promise<void>;
   /** After the function has returned, its operations are finished. One that comes then is too late, and fails the Tx. */

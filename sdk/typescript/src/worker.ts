@@ -3,6 +3,7 @@ import { hostname } from "node:os";
 import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
+import { prepareRenewer } from "./driver/relay.js";
 import { unreplayed } from "./enclosing.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
@@ -20,10 +21,11 @@ import { Sealer, type PayloadCodec } from "./payload.js";
 import { create } from "./protobuf.js";
 import type { StepIdentity } from "./runs.js";
 import type { RequestOptions } from "./scope.js";
+import { stopTimeoutOf, type StopOptions } from "./stop.js";
 import type { Implementation } from "./workflow.js";
 
 /** Options of `runWorker`. The defaults suit most. */
-export interface WorkerOptions extends RequestOptions {
+export interface WorkerOptions extends RequestOptions, StopOptions {
   /** Is shown with the runs that the worker holds. The default is host/pid. */
   name?: string;
   /**
@@ -70,11 +72,11 @@ export interface StepEvent extends StepIdentity {
 
 /**
  * Executes workflows in this process, and rides out any failure of the cluster. When the signal aborts or the client is closed, it
- * gives steps in progress a second to finish, hands its runs to other workers, and resolves. It rejects if it can never work, as
+ * gives steps in progress `stopTimeoutMs` to finish, hands its runs to other workers, and resolves. It rejects if it can never work, as
  * with too low a right, or if its token ends.
  *
- * Any number of workers, in any language, can serve the same workflows. If one dies, or blocks its event loop for two seconds, the
- * others take over its runs.
+ * Any number of workers, in any language, can serve the same workflows. If one dies or freezes, the others take over its runs. A step
+ * may block the event loop for as long as its time-out. Other code that blocks it for two seconds counts as a freeze.
  */
 export async function runWorker(
   client: Client,
@@ -98,6 +100,7 @@ export async function runWorker(
     sources,
     codeId: randomBytes(8).readBigUInt64BE(),
     maxRuns,
+    stopTimeoutMs: stopTimeoutOf(options),
     calls: new CallSlots(maxCalls),
     workload: new Workload(),
     prefetcher: new Prefetcher(),
@@ -106,6 +109,7 @@ export async function runWorker(
     warn: sparingly(logger),
   };
   await client.serve(options.signal, async (signal) => {
+    await prepareRenewer(signal);
     const stop = childOf(signal);
     let failure: unknown;
     const observe = options.observe && observer((event) => unreplayed(() => options.observe!(event)), client.sealer);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keys, queue, runWorker, signal, streams, workflow, type Client } from "keelson";
 import { paced, startDue } from "../src/async.js";
+import { mayBlock } from "../src/driver/relay.js";
 import { enclosing } from "../src/enclosing.js";
 import { eventually, open, until } from "./fixture.js";
 
@@ -111,7 +112,7 @@ test("a job whose lease ran out behind another's handler is not handled under th
   const consuming = jobs.consume(
     client,
     async (job) => {
-      if (!blocked) return ((blocked = true), block(2 * leaseMs));
+      if (!blocked) return ((blocked = true), mayBlock(() => block(2 * leaseMs), 0)); // as in a freeze
       const first = await pops.mock.calls[0]!.result!;
       if (first.jobs.some(({ lease }) => lease === job.lease)) stale.push(job.id);
       checked = true;

@@ -4,6 +4,7 @@ import { AsyncResource } from "node:async_hooks";
 import { once } from "node:events";
 import { writeSync } from "node:fs";
 import { createInterface } from "node:readline";
+import { setTimeout as takeTime } from "node:timers/promises";
 import {
   ApplicationError,
   checked,
@@ -31,7 +32,7 @@ interface Request
     Record<"op" | "key" | "name" | "run" | "value" | "prefix" | "after" | "cursor" | "lease" | "once" | "ifValue", string>,
     Record<"route" | "orderKey" | "fairnessKey" | "cron" | "status" | "stop" | "uid" | "provenance", string>,
     Record<"id" | "ifVersion" | "ifEnd" | "offset" | "epoch" | "min" | "max" | "by" | "count" | "target" | "edition" | "fails", number>,
-    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs", number>,
+    Record<"maxAttempts" | "priority" | "ms" | "timeoutMs" | "takesMs", number>,
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions & { secret?: string };
   values: string[];
@@ -97,6 +98,15 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
         };
         return jobs.consume(client, handle, { leaseMs: r.ms, signal, logger });
       });
+    case "slowJobs":
+    case "slowRecords": {
+      const options = { streams: r.values, stopTimeoutMs: r.timeoutMs || undefined, signal };
+      const handle = (_: unknown, context: { signal: AbortSignal }) => (
+        say({ event: "called slow", worker: r.id }),
+        takeTime(r.takesMs, undefined, context)
+      );
+      return r.op === "slowJobs" ? jobs.consume(client, handle, options) : records.consume(client, r.name, handle, options);
+    }
     case "count":
       return jobs.describe(client);
     case "dead":
@@ -267,6 +277,7 @@ class Worker {
     return runWorker(client, [script.implement((run, steps) => this.#play(run, steps), { version: this.request.edition })], {
       signal,
       logger,
+      stopTimeoutMs: this.request.timeoutMs || 1000, // Most tests stop a worker in a call that hangs.
       observe: ({ phase, name }) => phases[phase] && this.#pass(`${phases[phase]} ${name}`, ""),
     });
   }
@@ -397,6 +408,7 @@ class Worker {
       this.#pass(`aborted ${step.name}`, idempotencyKey);
       throw signal.reason;
     }
+    if (step.takesMs) await takeTime(step.takesMs, undefined, { signal });
     if (step.permanent) throw new PermanentError("it went boom", { cause: boom() });
     if (attempt <= step.fails) throw boom().cause;
     return "ok";

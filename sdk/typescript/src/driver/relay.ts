@@ -1,204 +1,199 @@
 // Renewals while the event loop is held up.
 //
-// Handlers that are resumed by their own files, timers or requests can block back to back, within one turn of the event loop. No
-// socket is served meanwhile, and under TLS not even a second write would leave. So between two such callbacks, the renewals that
-// are due are handed to a thread, which sends them on a connection of its own. The thread does nothing unasked, so a process that
-// hangs renews nothing. It is started only when a turn has taken long, or for a lease that is too short to wait for that.
+// No socket is served during a turn of the event loop, so a thread watches that loop through shared memory. It is told in advance
+// how to renew each lease, and does so on a connection of its own while a turn is long for a good reason: callbacks keep beginning,
+// or the one that blocks is a step, a handler or a codec which is within its time. A process that is frozen stops the thread too,
+// and one that hangs in any other code gets no renewals from it.
 
 import { createHook } from "node:async_hooks";
 import { promiseHooks } from "node:v8";
 import { MessageChannel, receiveMessageOnPort, Worker, type MessagePort } from "node:worker_threads";
 import { Bell, childOf, ignore, leaseClock, MAX_TIMER_MS, OVER } from "../async.js";
-import { unreplayed } from "../enclosing.js";
+import { enclosing, unreplayed, type Enclosure } from "../enclosing.js";
 import { messageOf } from "../errors.js";
-import { LayoutSchema } from "../gen/api/cluster_pb.js";
-import { CommandSchema, ResultSchema, type Result } from "../gen/api/command_pb.js";
-import { create, fromBinary, toBinary } from "../protobuf.js";
+import { LayoutSchema, type Layout } from "../gen/api/cluster_pb.js";
+import { toBinary } from "../protobuf.js";
 import { YoungMap } from "../young.js";
-import type { Driver, EffectInit } from "./driver.js";
+import type { Driver } from "./driver.js";
+import { Loop, processClock, type Grant, type Renewal, type Update } from "./loop-state.js";
+import { RENEWER_SOURCE } from "./renewer-source.js";
 
-/** The holders are looked at no more often than this, and not at all in a shorter turn. */
-const LOOK_EVERY_MS = 20;
-/** A turn counts as long once it has taken this share of a lease. */
-const LONG_TURN_SHARE = 0.1;
-/** A turn that has taken so many leases is taken for an endless one, such as a loop of microtasks or through `process.nextTick`. */
-const MAX_TURN_LEASES = 20;
-/** The thread needs about 0.3 s of a processor to start. On a busy machine, a lease shorter than this could be over by then. */
-const SHORT_LEASE_MS = 3000;
+/** The user's code that has no time-out, which is a handler or a payload codec, is taken to hang once it has blocked for so long. */
+const MAX_BLOCK_MS = 300_000;
+const HANDLER: Enclosure = { check: ignore, mayBlockMs: MAX_BLOCK_MS };
 
-/** What the thread is asked to send for one driver. */
-export interface Errand {
-  addrs: string[];
-  token?: string;
-  caFile?: string;
-  namespace: string;
-  layout: Uint8Array;
-  renewals: { id: number; command: Uint8Array; leaseMs: number }[];
-}
-
-/** What the thread says of a renewal. It has a result only if that was granted. The first, which is of none, says that the thread runs. */
-export interface Report {
-  id: number;
-  result?: Uint8Array;
-}
-
-/** One renewal for the thread to send. */
-export interface Renewal {
-  effect: EffectInit;
-  slot?: number;
-  /** Is given a time on the lease clock before which no copy was sent. A failure is left for the holder's own renewals to find. */
-  granted(sent: number, result: Result["kind"]): void;
+export interface ThreadData {
+  port: MessagePort;
+  loop: Float64Array;
+  /** Counts the rounds of renewals that the thread has under way. */
+  sending: Int32Array;
+  /** When the event loop's `performance.now` was 0, on the process's clock. */
+  originMs: number;
 }
 
 export interface Holder {
   driver: Driver;
   leaseMs: number;
-  /** When the last renewal that was granted was sent. */
-  since(): number;
-  /** Gives nothing if the lease needs none. */
-  renewal(): Renewal | undefined;
+  renewal(): Renewal;
+  /** Is given times on the lease clock: no copy was sent before the first, and the answer had come by the second. */
+  granted(sent: number, answered: number): void;
 }
 
-/** Has when the thread was last asked for each. */
-const holders = new YoungMap<Holder, { askedMs: number }>();
-const underWay = new Map<number, { holder: Holder; granted(result: Uint8Array): void }>();
+const loop = new Float64Array(new SharedArrayBuffer(Float64Array.BYTES_PER_ELEMENT * Loop.LENGTH));
+const sending = new Int32Array(new SharedArrayBuffer(Int32Array.BYTES_PER_ELEMENT));
+const kept = new YoungMap<number, { holder: Holder; recovered: Layout["recovered"] }>();
+/** What the thread knows of each driver. */
+const told = new WeakMap<Driver, { id: number; layout: Layout }>();
+/** The leases whose changes the thread has yet to hear of. An end can wait until the turn is over, and anything else is urgent. */
+let [changed, isUrgent] = [[] as number[], false];
 let lastId = 0;
-/** It is null if there can be no thread, as in a bundle that lacks its file. Leases are then renewed by the event loop alone. */
+/** It is null if the process can have no thread. Leases are then renewed by the event loop alone. */
 let thread: MessagePort | null | undefined;
 let isStarting = false;
-/** Is set once a thread has failed. A module that $NODE_OPTIONS preloads may be needed to find the SDK's, or may throw in a thread. */
-let omitsPreloads = false;
-/** Rings at each report of the thread, and when that ends. */
+/** Rings at each message of the thread, and when that ends. */
 const heard = new Bell();
 let stopWatching: () => void = ignore;
-let turnBeganMs: number | undefined;
-let lookedMs = 0;
-let willLook = false;
 
-/** Is awaited before leases of this length are taken. */
-export async function prepareRelay(leaseMs: number, signal: AbortSignal): Promise<void> {
-  if (leaseMs < SHORT_LEASE_MS && startThread() && isStarting) await heard.next(signal);
+/** Is awaited before leases are taken, since the thread can be slow to start on a busy machine. */
+export async function prepareRenewer(signal?: AbortSignal): Promise<void> {
+  if (thread === undefined) startThread();
+  if (isStarting) await heard.next(signal);
 }
 
-/** Has a lease renewed during long turns, until what this gives is called. */
-export function renewInLongTurns(holder: Holder): () => void {
-  if (holders.size === 0) stopWatching = watch();
-  holders.set(holder, { askedMs: -Infinity });
-  return () => void (holders.delete(holder) && holders.size === 0 && stopWatching());
+/** Has the thread renew one lease during long turns. */
+export class Renewer {
+  readonly #id = ++lastId;
+
+  constructor(private readonly holder: Holder) {}
+
+  /** Begins, or brings the thread up to date with the holder's renewal and its cluster's layout. */
+  keep(): void {
+    if (kept.size === 0) stopWatching = watch();
+    kept.set(this.#id, { holder: this.holder, recovered: this.holder.driver.connection.layout.recovered });
+    changed.push(this.#id);
+    isUrgent = true;
+    beginTurn();
+  }
+
+  stop(): void {
+    if (!kept.delete(this.#id)) return;
+    changed.push(this.#id);
+    beginTurn();
+    if (kept.size === 0) stopWatching();
+  }
+}
+
+/** Whether the thread may still send a renewal for a lease whose renewer has stopped. */
+export function isRenewing(): boolean {
+  publish();
+  return !!thread && Atomics.load(sending, 0) > 0;
+}
+
+/** Resolves once it will not, or the signal aborts. */
+export async function renewalsEnded(signal: AbortSignal): Promise<void> {
+  while (!signal.aborted && isRenewing()) await heard.next(signal);
+}
+
+/** Calls code that may block for so long without the loss of a lease. Past its first await, its enclosure decides. */
+export function mayBlock<T>(code: () => T, ms: number = MAX_BLOCK_MS): T {
+  const outerMs = loop[Loop.MAY_BLOCK_MS]!;
+  noteProgress(ms);
+  try {
+    return code();
+  } finally {
+    noteProgress(outerMs);
+  }
+}
+
+/** Calls the handler of a job or a record, which may block at any point. */
+export function runHandler(handle: () => unknown): unknown {
+  return mayBlock(() => enclosing.run(HANDLER, handle));
 }
 
 /** The hook for callbacks overlooks promises that are older than it, and the one for promises overlooks timers and I/O. */
 function watch(): () => void {
-  const [callbacks, stopPromises] = [createHook({ before: beforeCallback }).enable(), promiseHooks.onBefore(beforeCallback)];
+  const before = () => noteProgress(enclosing.getStore()?.mayBlockMs);
+  const [callbacks, stopPromises] = [createHook({ before }).enable(), promiseHooks.onBefore(before)];
+  loop[Loop.MAY_BLOCK_MS] = 0;
   return () => (callbacks.disable(), stopPromises());
 }
 
-/** Whether the thread still has something to send for this holder. */
-export function isRelaying(holder: Holder): boolean {
-  return [...underWay.values()].some((renewal) => renewal.holder === holder);
+/** Is called where one piece of code ends, and another begins that may block for so long. */
+export function noteProgress(mayBlockMs: number = 0): void {
+  if (kept.size === 0) return;
+  loop[Loop.PROGRESS]!++;
+  loop[Loop.MAY_BLOCK_MS] = mayBlockMs;
+  beginTurn();
+  if (isUrgent) publish();
 }
 
-/** Resolves once the thread has nothing more to send for this holder, or the signal aborts. */
-export async function relayed(holder: Holder, signal: AbortSignal): Promise<void> {
-  while (!signal.aborted && isRelaying(holder)) await heard.next(signal);
+function beginTurn(): void {
+  if (loop[Loop.TURN_BEGAN_MS] !== 0) return;
+  const [leaseNow, now] = [leaseClock(), performance.now()];
+  [loop[Loop.CLOCK_LEAD_MS], loop[Loop.TURN_BEGAN_MS]] = [leaseNow - now, now];
+  setImmediate(() => ((loop[Loop.TURN_BEGAN_MS] = 0), publish()));
 }
 
-/** It looks before each callback and each continuation of a promise. The tick is for the last of them. */
-function beforeCallback(): void {
-  noteProgress();
-  if (willLook) return;
-  willLook = true;
-  process.nextTick(() => ((willLook = false), noteProgress()));
-  if (turnBeganMs !== undefined) return;
-  turnBeganMs = performance.now();
-  setImmediate(() => (turnBeganMs = undefined));
-}
-
-/** Is called when a piece of the user's code has ended. */
-export function noteProgress(): void {
-  if (turnBeganMs === undefined) return;
-  const now = performance.now();
-  if (now - Math.max(turnBeganMs, lookedMs) < LOOK_EVERY_MS) return;
-  relayDue(now - turnBeganMs);
-  lookedMs = performance.now();
-}
-
-function relayDue(turnMs: number): void {
-  collect();
-  const [now, errands] = [leaseClock(), new Map<Driver, Errand["renewals"]>()];
-  for (const [holder, last] of holders) {
-    const { driver, leaseMs } = holder;
-    if (turnMs < LONG_TURN_SHARE * leaseMs || turnMs > MAX_TURN_LEASES * leaseMs || driver.connection.life.aborted) continue;
-    if (now >= holder.since() + leaseMs || !startThread() || now < Math.max(holder.since(), last.askedMs) + leaseMs / 3) continue;
-    const renewal = holder.renewal();
-    if (!renewal) continue;
-    last.askedMs = now;
-    const { recovered } = driver.connection.layout;
-    const granted = (result: Uint8Array) => {
-      // After a recovery, the grant may be that of nodes which were given up.
-      if (driver.connection.layout.recovered === recovered) renewal.granted(now, fromBinary(ResultSchema, result).kind);
-    };
-    underWay.set(++lastId, { holder, granted });
-    const command = toBinary(CommandSchema, create(CommandSchema, { slot: renewal.slot, effects: [{ kind: renewal.effect }] }));
-    if (!errands.has(driver)) errands.set(driver, []);
-    errands.get(driver)!.push({ id: lastId, command: new Uint8Array(command), leaseMs });
+function publish(): void {
+  if (changed.length === 0) return;
+  const update: Update = { destinations: new Map(), orders: new Map() };
+  for (const id of changed) {
+    const holder = kept.get(id)?.holder;
+    update.orders.set(id, holder && { ...holder.renewal(), leaseMs: holder.leaseMs, destination: destinationOf(holder.driver, update) });
   }
-  for (const [{ connection, namespace }, renewals] of errands) {
-    const layout = new Uint8Array(toBinary(LayoutSchema, connection.layout));
-    thread!.postMessage({ ...connection.directions, namespace, layout, renewals } satisfies Errand);
-  }
+  [changed, isUrgent] = [[], false];
+  thread?.postMessage(update);
 }
 
-function startThread(): boolean {
-  if (thread !== undefined) return thread !== null;
-  thread = null;
+/** Gives the id by which the thread knows a driver, and adds to the update what it does not know yet. */
+function destinationOf(driver: Driver, update: Update): number {
+  const [{ connection, namespace }, known] = [driver, told.get(driver)];
+  if (known?.layout === connection.layout) return known.id;
+  const id = known?.id ?? ++lastId;
+  told.set(driver, { id, layout: connection.layout });
+  update.destinations.set(id, { ...connection.directions, namespace, layout: new Uint8Array(toBinary(LayoutSchema, connection.layout)) });
+  return id;
+}
+
+function startThread(): void {
   try {
     unreplayed(() => {
       const { port1, port2 } = new MessageChannel();
-      const env = omitsPreloads ? { ...process.env, NODE_OPTIONS: "" } : undefined;
-      const options = { workerData: port2, transferList: [port2], execArgv: [], env };
+      const workerData: ThreadData = { port: port2, loop, sending, originMs: -performance.now() + processClock() };
+      const env = { ...process.env, NODE_OPTIONS: "" }; // A module that it preloads may throw in a thread.
       let failure: unknown = "it has ended";
-      new Worker(new URL("./relay-thread.js", import.meta.url), options)
+      const worker = new Worker(RENEWER_SOURCE, { eval: true, workerData, transferList: [port2], execArgv: [], env })
         .on("error", (error) => (failure = error))
-        .on("exit", () => threadEnded(failure))
-        .unref();
+        .on("exit", () => doWithoutThread(failure));
+      port1.once("message", () => worker.unref());
       (thread = port1).on("message", hear).unref();
       isStarting = true;
     });
   } catch (error) {
-    warnOfNoThread(error); // The process may be forbidden to have threads.
+    doWithoutThread(error); // The process may be forbidden to have threads.
   }
-  return thread !== null;
 }
 
-function threadEnded(failure: unknown): void {
-  underWay.clear();
-  if (!omitsPreloads && process.env.NODE_OPTIONS) {
-    [omitsPreloads, thread] = [true, undefined];
-    if (startThread()) return; // Its first report rings.
-  } else {
-    thread = null;
-    warnOfNoThread(failure);
-  }
-  heard.ring();
-}
-
-function warnOfNoThread(failure: unknown): void {
+function doWithoutThread(failure: unknown): void {
+  thread = null;
+  hear(undefined);
   process.emitWarning(
-    `keelson: the thread that renews leases while the event loop is blocked cannot run, so short blocks can add up to a lost lease: ${messageOf(failure)}`,
+    `keelson: the thread that renews leases while the event loop is blocked cannot run, so code that blocks can lose its lease: ${messageOf(failure)}`,
   );
 }
 
-function hear({ id, result }: Report): void {
+function hear(grant: Grant | undefined): void {
   isStarting = false;
   heard.ring();
-  if (result) underWay.get(id)?.granted(result);
-  underWay.delete(id);
+  const lease = grant && kept.get(grant.id);
+  // After a recovery, the grant may be that of nodes which were given up.
+  if (!lease || lease.holder.driver.connection.layout.recovered !== lease.recovered) return;
+  lease.holder.granted(grant.sentMs + grant.leadMs, grant.answeredMs - performance.now() + leaseClock());
 }
 
-/** Takes in the outcomes that have come, without a turn of the event loop. */
+/** Takes in the grants that have come, without a turn of the event loop. */
 export function collect(): void {
-  for (let next; underWay.size > 0 && thread && (next = receiveMessageOnPort(thread));) hear(next.message as Report);
+  for (let next; thread && (next = receiveMessageOnPort(thread));) hear(next.message as Grant | undefined);
 }
 
 /** Is `within` up to a time on the lease clock, which the thread's renewals may move. */

@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
-import { noteProgress } from "../driver/relay.js";
+import { mayBlock } from "../driver/relay.js";
 import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
 import { isMisuse, isPermanent, recordOf } from "../failure.js";
@@ -17,6 +17,8 @@ const MIN_STALL_PATIENCE_MS = 5000;
 /** How a step's code is tried. */
 export interface Policy {
   timeoutMs: number;
+  /** Makes `timeoutMs` that of the first attempt only. */
+  timeoutGrows: boolean;
   maxAttempts: number;
   firstDelayMs: number;
   maxDelayMs: number;
@@ -49,6 +51,15 @@ export function delayAfter(failures: number, { firstDelayMs, maxDelayMs }: Polic
   return jitter(Math.min(firstDelayMs * 2 ** (failures - 1), maxDelayMs, MAX_DURATION_MS));
 }
 
+/**
+ * The time-out of an attempt at a step that has been due since then. It doubles while attempts use up their time, and hardly grows while
+ * they fail at once. Both inputs are in the log, so the growth carries over to the next worker.
+ */
+export function timeoutAfter(failures: number, dueSinceMs: bigint, { timeoutMs, timeoutGrows }: Policy): number {
+  if (!timeoutGrows || failures === 0) return timeoutMs;
+  return Math.min(timeoutMs * 2 ** failures, timeoutMs + Math.max(Date.now() - Number(dueSinceMs), 0));
+}
+
 /** The upper half is random, so that runs that failed together do not return together. */
 export function jitter(ms: number): bigint {
   return BigInt(Math.ceil(ms * (1 - Math.random() / 2)));
@@ -65,6 +76,8 @@ export function idempotencyKey(namespace: string, runId: string, keyPath: string
 /** One execution of a step's code. */
 export class Attempt extends Halt {
   #controller?: AbortController;
+  /** Is the time-out until the attempt has ended. */
+  mayBlockMs = 0;
   /** What a commit's code has read so far. That is needed even if the code never returns. */
   reads?: Condition[];
   /** Stops waiting for the code if it has blocked its own run, as by a step inside it. The run would otherwise be held until the time-out. */
@@ -115,11 +128,17 @@ export class Attempt extends Halt {
       const { workload } = run.lease!.config;
       let abandoned = false;
       let settled = false;
-      const end = (product: Product) => (clearTimeout(timer), workload.remove(attempt), run.endAttempt(attempt), resolve(product));
+      attempt.mayBlockMs = timeoutMs;
+      const end = (product: Product) => {
+        clearTimeout(timer);
+        attempt.mayBlockMs = 0;
+        workload.remove(attempt);
+        run.endAttempt(attempt);
+        resolve(product);
+      };
       const settle = (product: Product) => {
         if (settled) return;
         settled = true;
-        noteProgress();
         if (abandoned) workload.countAbandoned(name, -1);
         else end(product);
       };
@@ -143,7 +162,7 @@ export class Attempt extends Halt {
       let timer = setTimeout(check, Math.min(timeoutMs, MAX_TIMER_MS));
       run.beginAttempt(attempt);
       workload.add(attempt, run);
-      enclosing.run(attempt, code, attempt).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
+      mayBlock(() => enclosing.run(attempt, code, attempt), timeoutMs).then(settle, (thrown: unknown) => settle(failedWith(thrown)));
     });
   }
 }

@@ -41,7 +41,7 @@ export const NEWS_LIFE_MS = 100;
 export const CUT_OFF_GRACE_MS = 5000;
 /** After so long, code between two steps is taken to hang. */
 export const STUCK_MS = 30_000;
-/** How long a stopping worker waits for steps in progress, and then for the cluster to take its lease back. */
+/** How long a worker waits for code that has been told to stop, and for the cluster to take its lease back. */
 export const STOP_GRACE_MS = 1000;
 /** After so many conflicts in a row a step is put off, so that the losers on a busy key leave the worker's memory. */
 export const MAX_CONFLICTS = 32;
@@ -63,6 +63,8 @@ export interface Config {
   /** Stands for this worker's code, so that a run which it cannot continue is not offered to it again and again. */
   codeId: bigint;
   maxRuns: number;
+  /** How long steps in progress may go on once the worker is stopping. */
+  stopTimeoutMs: number;
   calls: CallSlots;
   workload: Workload;
   prefetcher: Prefetcher;

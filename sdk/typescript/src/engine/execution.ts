@@ -208,8 +208,8 @@ export class Execution {
     this.#review();
   }
 
-  /** Notes that a branch has gone on into the workflow's code, or has come from there to a step or to its end. */
-  moved(change: 1 | -1): void {
+  /** Notes that a branch has gone on into the workflow's code, or has come from there to a step or to its end. 0 excuses its wait so far. */
+  moved(change: 1 | 0 | -1): void {
     this.#betweenSteps += change;
     this.#stillSinceMs = undefined;
   }

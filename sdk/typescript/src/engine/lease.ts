@@ -1,7 +1,7 @@
 import { Bell, childOf, ignore, leaseClock, onAbort, sleep, within } from "../async.js";
 import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
-import { collect, renewInLongTurns, type Renewal } from "../driver/relay.js";
+import { collect, Renewer } from "../driver/relay.js";
 import { isTooNew } from "../driver/too-new.js";
 import { isRetryable, KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
@@ -12,8 +12,10 @@ import { YoungMap } from "../young.js";
 import {
   CLAIM_LAG_MS,
   CLAIM_LIMIT,
+  CUT_OFF_GRACE_MS,
   DOZE_AFTER,
   EXTRA_CLAIM_LIMIT,
+  HOLD_CHECK_MS,
   LEASE_MS,
   LEASE_SLACK_MS,
   MAX_EXTRA_CLAIMS,
@@ -79,6 +81,8 @@ export class Lease {
   #sureUntil = 0;
   /** When the last renewal of a long turn that was granted was sent. No step starts on the strength of that. */
   #relayedMs = -Infinity;
+  /** Is set from a claim that brings runs until a renewal finds none. */
+  #renewer?: Renewer;
   /**
    * How many more runs it may take in. Each lease has its own, so that a partition that is down cannot use up the others'. A run
    * lends its credit back during an outside call, and takes it again without asking.
@@ -130,16 +134,12 @@ export class Lease {
 
   /** Claims and executes runs, and resolves when the lease has been given up. */
   async work(): Promise<void> {
-    const { signal } = this.#life;
     const end = (reason: unknown) => this.#end(reason);
-    const forget = onAbort(this.config.stopping, () => void within(STOP_GRACE_MS, signal, (limit) => this.#emptied(limit)).then(end));
+    const forget = onAbort(this.config.stopping, () => void this.#drain().then(end));
     onAbort(this.claiming, () => void this.#keepHalfAlive(this.#slot, this.#slotEnd));
     for (let i = 0; i < PARKED_CLAIMS; i++) void this.#addClaimLoop(false);
     void this.#stayAwakeForSlowAnswers();
-    const renewal = () => (this.#runs.size > 0 && !signal.aborted ? this.#relayedRenewal() : undefined);
-    const stopRelaying = renewInLongTurns({ driver: this.config.driver, leaseMs: LEASE_MS, since: () => this.#renewedMs, renewal });
     await this.#keepRenewing().catch(end);
-    stopRelaying();
     forget();
     // If this fails, the runs are freed when the lease expires.
     await within(STOP_GRACE_MS, undefined, (limit) => this.#tellAll({ giveUp: true }, limit)).catch(ignore);
@@ -163,8 +163,17 @@ export class Lease {
 
   #end(reason: unknown): void {
     this.#life.abort(reason);
+    this.#updateRenewer();
     for (const run of this.#runs.keys()) run.stop();
     this.changed.ring();
+  }
+
+  /** Waits until the runs have finished their steps and left, unless time is up, or the worker has been cut off for long. */
+  #drain(): Promise<void> {
+    return within(this.config.stopTimeoutMs, this.#life.signal, async (inTime) => {
+      do await within(HOLD_CHECK_MS, inTime, (limit) => this.#emptied(limit));
+      while (this.#runs.size > 0 && !inTime.aborted && this.overdueMs <= CUT_OFF_GRACE_MS);
+    });
   }
 
   async #emptied(signal: AbortSignal): Promise<void> {
@@ -186,7 +195,13 @@ export class Lease {
       else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - leaseClock(), signal);
       this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
       await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
-      for (const run of this.#runs.keys()) run.blockIfStuck();
+      this.#updateRenewer();
+      const wasBlocked = leaseClock() < this.#relayedMs + LEASE_MS;
+      for (const run of this.#runs.keys()) {
+        if (wasBlocked)
+          run.moved(0); // It may have been waiting for its turn all along.
+        else run.blockIfStuck();
+      }
     }
   }
 
@@ -224,15 +239,20 @@ export class Lease {
     return result;
   }
 
-  /** It reaches only the first half of a lease that has been split, and then does not count. */
-  #relayedRenewal(): Renewal {
-    return {
-      effect: { case: "renew", value: { lease: this.#id, leaseMs: BigInt(LEASE_MS) } },
-      slot: this.#slot,
-      granted: (sent, { value }) => {
-        if ((value as RenewResult).slotEnd >= this.#slotEnd) this.#relayedMs = Math.max(this.#relayedMs, sent);
-      },
-    };
+  #updateRenewer(): void {
+    if (this.#runs.size === 0 || this.#life.signal.aborted) {
+      this.#renewer?.stop();
+      this.#renewer = undefined;
+      return;
+    }
+    const effect = { case: "renew", value: { lease: this.#id, leaseMs: BigInt(LEASE_MS) } } as const;
+    this.#renewer ??= new Renewer({
+      driver: this.config.driver,
+      leaseMs: LEASE_MS,
+      renewal: () => ({ effect, slot: this.#slot, slotEnd: this.#slotEnd }),
+      granted: (sent) => void (this.#relayedMs = Math.max(this.#relayedMs, sent)),
+    });
+    this.#renewer.keep();
   }
 
   /** Sends a Renew to each partition that has some of the lease's slots. */
@@ -297,6 +317,7 @@ export class Lease {
     if (activation.probation) run.probation = new Probation(run, activation.probation);
     run.firstReads = new FirstReads(this.config.prefetcher, activation, keys);
     this.#runs.set(run, true);
+    if (!this.#renewer) this.#updateRenewer();
     this.#idle = 0;
     this.#gotRuns.ring();
     void run.play(this.config.handlers.get(activation.workflow)!);

@@ -13,7 +13,7 @@ import { Code, ErrorSchema, type Error as Refusal } from "../gen/api/errors_pb.j
 import { Failure_Kind, StepKind, type Failure, type OpenStep } from "../gen/api/runs_pb.js";
 import { Probation_AttemptSchema, StepOutcomeSchema, type Event, type StepOutcome } from "../gen/api/workers_pb.js";
 import { create } from "../protobuf.js";
-import { Attempt, delayAfter, idempotencyKey, type Policy, type Product } from "./attempt.js";
+import { Attempt, delayAfter, idempotencyKey, timeoutAfter, type Policy, type Product } from "./attempt.js";
 import type { Branch } from "./branch.js";
 import {
   CUT_OFF_GRACE_MS,
@@ -254,7 +254,7 @@ export class Step {
       this.observe("starting");
       return this.#try(policy, code, true, true, piece); // The observer is the user's code, and may have taken long.
     }
-    return Attempt.make(this.#run, this.name, policy.timeoutMs, code);
+    return Attempt.make(this.#run, this.name, timeoutAfter(this.failures, this.branch.lastMs, policy), code);
   }
 
   /** Gives the command that records an attempt: as the step's outcome, or as one more failure. */

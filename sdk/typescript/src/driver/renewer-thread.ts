@@ -1,0 +1,105 @@
+// The thread that relay.ts starts. It seldom has anything to send, so it connects anew each time.
+
+import { readFile } from "node:fs/promises";
+import { receiveMessageOnPort, workerData } from "node:worker_threads";
+import { ignore, MAX_TIMER_MS, within } from "../async.js";
+import { LayoutSchema } from "../gen/api/cluster_pb.js";
+import { fromBinary } from "../protobuf.js";
+import { Connection } from "./connection.js";
+import { Driver } from "./driver.js";
+import { Loop, processClock, type Destination, type Grant, type Order, type Update } from "./loop-state.js";
+import type { ThreadData } from "./relay.js";
+
+/** A turn counts as long once it has taken this share of a lease. */
+const LONG_TURN_SHARE = 0.1;
+/** A turn that has taken so many leases more than its code may block is taken for an endless one, such as a loop of microtasks. */
+const MAX_TURN_LEASES = 20;
+
+interface Lease {
+  id: number;
+  order: Order;
+  /** When this thread last sent a renewal, and when it sent the last that was granted. */
+  sentMs: number;
+  grantedMs: number;
+}
+
+const { port, loop, sending, originMs } = workerData as ThreadData;
+const destinations = new Map<number, Destination>();
+const leases = new Map<number, Lease>();
+const clock = (): number => processClock() - originMs;
+let [seenProgress, progressedMs] = [0, 0];
+let nextLook: { atMs: number; timer: NodeJS.Timeout } | undefined;
+
+function apply(update: Update): void {
+  for (const [id, destination] of update.destinations) destinations.set(id, destination);
+  for (const [id, order] of update.orders) {
+    if (order) leases.set(id, { id, sentMs: -Infinity, grantedMs: -Infinity, ...leases.get(id), order });
+    else leases.delete(id);
+    if (order) lookInTimeFor(order);
+  }
+}
+
+function lookInTimeFor({ leaseMs }: Order): void {
+  const ms = Math.min((LONG_TURN_SHARE * leaseMs) / 2, MAX_TIMER_MS);
+  if (nextLook && nextLook.atMs <= clock() + ms) return;
+  clearTimeout(nextLook?.timer);
+  nextLook = { atMs: clock() + ms, timer: setTimeout(look, ms) };
+}
+
+function look(): void {
+  nextLook = undefined;
+  const [now, progress] = [clock(), loop[Loop.PROGRESS]!];
+  if (progress !== seenProgress) [seenProgress, progressedMs] = [progress, now];
+  for (const { order } of leases.values()) lookInTimeFor(order);
+  if (dueAt(now).length > 0) void renewDue(now);
+}
+
+/** Gives the leases that the event loop is kept from renewing, unless it hangs. */
+function dueAt(now: number): Lease[] {
+  const [beganMs, mayBlockMs] = [loop[Loop.TURN_BEGAN_MS]!, loop[Loop.MAY_BLOCK_MS]!];
+  if (beganMs === 0 || now - progressedMs > mayBlockMs) return [];
+  return [...leases.values()].filter(({ order: { leaseMs }, sentMs, grantedMs }) => {
+    const isLong = now - beganMs >= LONG_TURN_SHARE * leaseMs;
+    const isEndless = now - beganMs > MAX_TURN_LEASES * leaseMs + mayBlockMs;
+    const isOver = now >= Math.max(beganMs, grantedMs) + leaseMs;
+    return isLong && !isEndless && !isOver && now >= sentMs + leaseMs / 3;
+  });
+}
+
+/** It counts itself in `sending` before it reads the last updates. So whoever withdraws a lease and then finds 0 there is safe. */
+async function renewDue(now: number): Promise<void> {
+  Atomics.add(sending, 0, 1);
+  for (let next; (next = receiveMessageOnPort(port));) apply(next.message as Update);
+  const due = dueAt(now);
+  for (const lease of due) lease.sentMs = now;
+  const dueFor = (id: number) => due.filter(({ order }) => order.destination === id);
+  await Promise.all([...new Set(due.map(({ order }) => order.destination))].map((id) => renewAt(destinations.get(id)!, dueFor(id), now)));
+  Atomics.sub(sending, 0, 1);
+  port.postMessage(undefined);
+}
+
+async function renewAt({ addrs, token, caFile, namespace, layout }: Destination, due: Lease[], sentMs: number): Promise<void> {
+  const reach = { addrs, credentials: { token, ca: caFile ? () => readFile(caFile) : undefined }, zone: "", oneConnection: true };
+  const longestMs = due.reduce((most, { order }) => Math.max(most, order.leaseMs), 0);
+  const [ours, leadMs] = [fromBinary(LayoutSchema, layout), loop[Loop.CLOCK_LEAD_MS]!];
+  const connection = await within(longestMs, undefined, (limit) => Connection.open(reach, limit, ours)).catch(ignore);
+  if (!connection) return;
+  const driver = new Driver(connection, namespace);
+  const renew = async (lease: Lease) => {
+    await within(sentMs + lease.order.leaseMs - clock(), undefined, (limit) => send(driver, lease.order, limit));
+    lease.grantedMs = Math.max(lease.grantedMs, sentMs);
+    port.postMessage({ id: lease.id, sentMs, answeredMs: clock(), leadMs } satisfies Grant);
+  };
+  await Promise.allSettled(due.map(renew)); // A failure is left for the holder's own renewals to find.
+  connection.close();
+}
+
+async function send(driver: Driver, { effect, slot, slotEnd = 0 }: Order, signal: AbortSignal): Promise<void> {
+  for (;;) {
+    const result = await driver.applyOne(effect, { slot }, signal);
+    if (result.case !== "renew" || (slot = result.value.slotEnd) >= slotEnd) return;
+  }
+}
+
+port.postMessage(undefined);
+port.on("message", apply);

@@ -1,0 +1,26 @@
+import type { Driver } from "./driver/driver.js";
+import type { Renewal } from "./driver/loop-state.js";
+import { Renewer, type Holder } from "./driver/relay.js";
+
+/** @internal A job's lease, which the thread keeps while a codec or a handler blocks the event loop. */
+export class JobLease implements Holder {
+  readonly renewer: Renewer = new Renewer(this);
+
+  constructor(
+    readonly driver: Driver,
+    private readonly lease: string,
+    readonly leaseMs: number,
+    /** When the pop, or the last extension that was granted, was sent. */
+    public since: number,
+  ) {
+    this.renewer.keep();
+  }
+
+  renewal(): Renewal {
+    return { effect: { case: "extend", value: { lease: this.lease, leaseMs: BigInt(this.leaseMs) } } };
+  }
+
+  granted(sent: number): void {
+    this.since = Math.max(this.since, sent);
+  }
+}
