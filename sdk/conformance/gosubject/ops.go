@@ -61,6 +61,8 @@ func perform(ctx context.Context, c *keelson.Client, r request) (any, error) {
 				return nil
 			})
 		})
+	case "slowJobs", "slowRecords":
+		return nil, consumeSlowly(ctx, c, r)
 	case "count":
 		info, err := jobs.Describe(ctx, c)
 		return object{

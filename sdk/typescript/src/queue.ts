@@ -1,5 +1,5 @@
 import type { Client } from "./client.js";
-import { decode, encode, json, millis, type Codec, type Stored, type UnlessText } from "./codec.js";
+import { decode, encode, json, millis, numeric, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { consumeJobs, type ConsumeOptions } from "./consume.js";
 import { Backoff, leaseClock } from "./async.js";
 import { partOf } from "./driver/driver.js";
@@ -94,9 +94,17 @@ export class Queue<T> {
 
   /** Adds a job, and answers with its id. */
   push<S extends Scope>(scope: S, payload: T, options: PushOptions = {}): Promise<Answer<S, string>> {
-    const { route, priority, orderKey, fairnessKey, maxAttempts, runId } = options;
+    const { route, priority = 0, orderKey, fairnessKey, maxAttempts = 0, runId } = options;
     const job = () => ({ queue: this.name, payload: encode(this.codec, payload), delayMs: millis("delayMs", options.delayMs) });
-    const push = () => Object.assign(job(), { route, priority, orderKey, fairnessKey, maxAttempts, runId });
+    const push = () =>
+      Object.assign(job(), {
+        route,
+        priority: numeric("priority", priority),
+        orderKey,
+        fairnessKey,
+        maxAttempts: numeric("maxAttempts", maxAttempts),
+        runId,
+      });
     return write<S, string>(scope, () => ({ case: "push", value: push() }), options);
   }
 

@@ -3,7 +3,7 @@ import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
 import { collect, Renewer } from "../driver/relay.js";
 import { isTooNew } from "../driver/too-new.js";
-import { isRetryable, KeelsonError } from "../errors.js";
+import { codeOf, isRetryable, KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind } from "../gen/api/runs_pb.js";
@@ -162,7 +162,8 @@ export class Lease {
   }
 
   #end(reason: unknown): void {
-    this.#life.abort(reason);
+    // A lease without runs is left to run out during a block, so that new runs go to other workers. That is no news.
+    this.#life.abort(this.#runs.size === 0 && codeOf(reason) === Code.LEASE_LOST ? "empty" : reason);
     this.#updateRenewer();
     for (const run of this.#runs.keys()) run.stop();
     this.changed.ring();

@@ -37,7 +37,7 @@ export async function servePartitions(config: Config, fail: (error: unknown) => 
   const serve = async (slot: number) => {
     while (!stopping.aborted) {
       const reason = await holdLease(slot).catch((error: unknown) => error);
-      if (stopping.aborted || reason === "split") continue;
+      if (stopping.aborted || reason === "split" || reason === "empty") continue;
       const { life } = driver.connection;
       if (life.aborted || isFatal(reason)) return fail(life.aborted ? giveUp(life.reason, false) : reason);
       logger.warn(
