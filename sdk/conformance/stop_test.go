@@ -46,7 +46,7 @@ func TestAStopLetsWorkFinishForATimeAndCostsNoAttempt(t *testing.T) {
 	for name, test := range map[string]func(c client){
 		"a call finishes": func(c client) {
 			c.begin(`start {"run": "r", "steps": [{"op": "call", "name": "slow", "takesMs": 2500, "maxAttempts": 1}]}`).value()
-			stopAtWork(c.begin(`work {"timeoutMs": 60000}`))
+			stopAtWork(c.begin(`work {"ms": 60000}`))
 			c.begin(`describe {"run": "r"}`).want(`{"status": "completed"}`)
 		},
 		"a job finishes": func(c client) {
@@ -56,7 +56,7 @@ func TestAStopLetsWorkFinishForATimeAndCostsNoAttempt(t *testing.T) {
 		},
 		"a job is cut short": func(c client) {
 			c.begin(onlyAttempt).value()
-			stopAtWork(c.begin(`slowJobs {"takesMs": 20000, "timeoutMs": 50}`))
+			stopAtWork(c.begin(`slowJobs {"takesMs": 20000, "ms": 50}`))
 			wantFirstAttempt(c)
 		},
 		"a record finishes": func(c client) {
@@ -66,7 +66,7 @@ func TestAStopLetsWorkFinishForATimeAndCostsNoAttempt(t *testing.T) {
 		},
 		"a record is cut short": func(c client) {
 			c.begin(twoRecords).value()
-			stopAtWork(c.begin(`slowRecords {"name": "g", "values": ["s"], "takesMs": 20000, "timeoutMs": 50}`))
+			stopAtWork(c.begin(`slowRecords {"name": "g", "values": ["s"], "takesMs": 20000, "ms": 50}`))
 			c.begin(nextRecord).want(`["s a"]`)
 		},
 	} {

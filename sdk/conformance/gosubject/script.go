@@ -35,7 +35,7 @@ func work(ctx context.Context, c *keelson.Client, r request) error {
 	phases := map[keelson.StepPhase]string{
 		keelson.StepStarting: "starting", keelson.StepWaiting: "waiting", keelson.StepAcknowledged: "recorded", keelson.StepFound: "recorded",
 	}
-	stopTimeout := cmp.Or(r.TimeoutMs, 1000).duration() // Most tests stop a worker in a call that hangs.
+	stopTimeout := cmp.Or(r.Ms, 1000).duration() // Most tests stop a worker in a call that hangs.
 	engine := keelson.NewWorker(c, keelson.WorkerOptions{StopTimeout: stopTimeout, Logger: slog.New(slog.DiscardHandler), Observe: func(e keelson.StepEvent) {
 		if phase := phases[e.Phase]; phase != "" {
 			w.pass(phase+" "+e.Name, "")

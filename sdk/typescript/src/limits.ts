@@ -1,5 +1,6 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
+import { numeric } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { KEEPS_BOUNDS_SINCE, MAX_WAIT_MS, SLOTS } from "./driver/limits.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
@@ -78,6 +79,7 @@ export class Limits {
    * the limit. It resolves once the change holds everywhere.
    */
   async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, options?: RequestOptions): Promise<void> {
+    for (const [name, value] of Object.entries({ concurrency, rate, burst })) numeric(name, value ?? 0);
     for (const [name, bound] of Object.entries({ concurrency, rate })) {
       if (bound !== undefined && !(bound > 0))
         throw invalid(`the ${name} is ${bound}, and must be above 0: a limit cannot halt work, and limits.remove removes a bound`);

@@ -34,7 +34,11 @@ test("a call under way in a branch keeps its key when a newer worker began the p
     );
   const serve = (version: number) => {
     const deploy = new AbortController();
-    const serving = runWorker(client, [booking(version)], { logger: { warn() {}, error() {} }, signal: deploy.signal });
+    const serving = runWorker(client, [booking(version)], {
+      logger: { warn() {}, error() {} },
+      signal: deploy.signal,
+      stopTimeoutMs: 1000,
+    });
     return () => (deploy.abort(), serving);
   };
   const waitsFor = (name: string) => (run: RunInfo) => run.failure ?? (run.status === "waiting" && run.openSteps[0]?.signal === name);
@@ -83,7 +87,7 @@ test("a nested parallel step that has begun a call is not refused", async (t) =>
   const logger = { warn() {}, error() {} };
 
   const deploy = new AbortController();
-  const serving = runWorker(client, [shipping(true)], { logger, signal: deploy.signal });
+  const serving = runWorker(client, [shipping(true)], { logger, signal: deploy.signal, stopTimeoutMs: 1000 });
   await shipping(true).start(client, "s", undefined);
   await eventually(() => charging);
   deploy.abort();
@@ -117,7 +121,7 @@ test("after a rollback, a signal that the newer worker cannot have seen is set a
       { version },
     );
   const [logger, rollback] = [{ warn() {}, error() {} }, new AbortController()];
-  const serving = runWorker(client, [load(1)], { logger, signal: rollback.signal });
+  const serving = runWorker(client, [load(1)], { logger, signal: rollback.signal, stopTimeoutMs: 1000 });
   await load(1).start(client, "l", undefined);
   await eventually(() => posting);
   rollback.abort();
@@ -153,7 +157,7 @@ test("after a rollback, a signal for a wait that was open is set aside", async (
       { version },
     );
   const [logger, rollback] = [{ warn() {}, error() {} }, new AbortController()];
-  const serving = runWorker(client, [load(1)], { logger, signal: rollback.signal });
+  const serving = runWorker(client, [load(1)], { logger, signal: rollback.signal, stopTimeoutMs: 1000 });
   await load(1).start(client, "l", undefined);
   await eventually(() => posting);
   await until(client, "l", (run) => run.openSteps.some((step) => step.signal === "offer"));

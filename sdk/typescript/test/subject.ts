@@ -100,7 +100,7 @@ async function perform(client: Client, r: Request, signal: AbortSignal): Promise
       });
     case "slowJobs":
     case "slowRecords": {
-      const options = { streams: r.values, stopTimeoutMs: r.timeoutMs || undefined, signal };
+      const options = { streams: r.values, stopTimeoutMs: r.ms || undefined, signal };
       const handle = (_: unknown, context: { signal: AbortSignal }) => (
         say({ event: "called slow", worker: r.id }),
         takeTime(r.takesMs, undefined, context)
@@ -277,7 +277,7 @@ class Worker {
     return runWorker(client, [script.implement((run, steps) => this.#play(run, steps), { version: this.request.edition })], {
       signal,
       logger,
-      stopTimeoutMs: this.request.timeoutMs || 1000, // Most tests stop a worker in a call that hangs.
+      stopTimeoutMs: this.request.ms || 1000, // Most tests stop a worker in a call that hangs.
       observe: ({ phase, name }) => phases[phase] && this.#pass(`${phases[phase]} ${name}`, ""),
     });
   }
