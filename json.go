@@ -149,7 +149,7 @@ func lostPart(t reflect.Type, root string, data, again []byte, dropping fieldSet
 // even if it is left out for being zero, or is written in another case. Nothing is known of a type that encodes itself.
 func withoutKnown(t reflect.Type, value any) any {
 	t, plain := plainType(t)
-	if !plain {
+	if !plain && t != reflect.TypeFor[time.Time]() {
 		return value
 	}
 	switch value := value.(type) {
@@ -157,15 +157,16 @@ func withoutKnown(t reflect.Type, value any) any {
 		if t.Kind() != reflect.Struct && t.Kind() != reflect.Map {
 			return nil
 		}
+		rest := map[string]any{}
 		for name, field := range value {
-			if inner, _ := memberOf(t, name); inner != nil {
-				if value[name] = withoutKnown(inner, field); value[name] == nil {
-					delete(value, name)
-				}
+			if inner, _ := memberOf(t, name); inner == nil {
+				rest[name] = field
+			} else if field = withoutKnown(inner, field); field != nil {
+				rest[writtenName(t, name)] = field
 			}
 		}
-		if len(value) > 0 {
-			return value
+		if len(rest) > 0 {
+			return rest
 		}
 	case []any:
 		if t.Kind() != reflect.Slice && t.Kind() != reflect.Array {

@@ -105,13 +105,31 @@ func memberOf(t reflect.Type, name string) (_ reflect.Type, quoted bool) {
 	if t.Kind() == reflect.Map {
 		return t.Elem(), false
 	}
+	member := memberNamed(t, name)
+	if member == nil {
+		return nil, false
+	}
+	return member.Type, slices.Contains(strings.Split(member.Tag.Get("json"), ",")[1:], "string")
+}
+
+// writtenName is the name under which a struct or a map writes what it has read under a name, which may be in another case.
+func writtenName(t reflect.Type, name string) string {
+	if t.Kind() == reflect.Struct {
+		if member := memberNamed(t, name); member != nil {
+			return member.jsonName
+		}
+	}
+	return name
+}
+
+func memberNamed(t reflect.Type, name string) *jsonMember {
 	members := membersOf(t)
 	i := slices.IndexFunc(members, func(m jsonMember) bool { return m.isKept() && m.jsonName == name })
 	if i < 0 {
 		i = slices.IndexFunc(members, func(m jsonMember) bool { return m.isKept() && strings.EqualFold(m.jsonName, name) })
 	}
 	if i < 0 {
-		return nil, false
+		return nil
 	}
-	return members[i].Type, slices.Contains(strings.Split(members[i].Tag.Get("json"), ",")[1:], "string")
+	return &members[i]
 }

@@ -2,6 +2,7 @@ package keelson
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 
 // Decoding skips a field that the type does not have, so code that reads a key and writes it back would erase what newer
 // code has stored there. This file carries such fields over into the new value. It refuses the write where a field has no
-// certain place: in a list, whose elements may have moved, and in a type that encodes itself.
+// certain place: in a list whose elements the code has changed or moved, and in a type that encodes itself.
 
 // valueRoot begins the path of each field of a key's value.
 const valueRoot = "value"
@@ -26,8 +27,8 @@ const valueRoot = "value"
 // with "." before an inner field and "[]" for the elements of a list: "frozen", "address.zip" or "legs[].toll".
 // A "*" stands for any one name, as in a map.
 //
-// Any other field that T lacks survives a swap, and a put of a key that the transaction has read. If the field is in a list,
-// or in a type that encodes itself, the write fails with [ErrInvalid] instead, which in a step blocks the run.
+// Any other field that T lacks survives a swap, and a put of a key that the transaction has read. If the field is in a type that
+// encodes itself, or in a list that was changed other than by appending, the write fails with [ErrInvalid] instead, which in a step blocks the run.
 func (k Keys[T]) Dropping(fields ...string) Keys[T] {
 	k.dropping = k.dropping.with(fields)
 	return k
@@ -88,12 +89,12 @@ func (k Keys[T]) keepUnknown(s sealer, old *api.KeyValue, written []byte) ([]byt
 	if err != nil || sameShape(stored, again) {
 		return written, err
 	}
-	t := reflect.TypeFor[T]()
-	if part := lostPart(t, valueRoot, stored, k.dropping.carry(t, valueRoot, stored, again), k.dropping); part != "" {
+	t, c := reflect.TypeFor[T](), carrier{dropping: k.dropping}
+	if written = c.carry(t, valueRoot, stored, again, written); c.lost != "" {
 		return nil, invalidf("writing the key %q as a %v would erase %s: deploy code that has that field, "+
-			"or if it is no longer wanted, name it in Keys.Dropping", old.Key, t, part)
+			"or if it is no longer wanted, name it in Keys.Dropping", old.Key, t, c.lost)
 	}
-	return k.dropping.carry(t, valueRoot, stored, written), nil
+	return written, nil
 }
 
 func isVerbatim[T any]() bool {
@@ -140,83 +141,151 @@ func nextOfShape(data []byte) (token, rest []byte) {
 	return nil, nil
 }
 
-// carry adds to written the members of stored that t lacks and that are not to be dropped. It follows structs and maps.
-// What the code has removed takes its unknown fields along.
-func (dropping fieldSet) carry(t reflect.Type, path string, stored, written []byte) []byte {
-	t, plain := plainType(t)
-	if !plain || t.Kind() != reflect.Struct && t.Kind() != reflect.Map {
+// A carrier takes the fields that a type lacks from a stored value into the one that replaces it.
+type carrier struct {
+	dropping fieldSet
+	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
+	carried, lost string
+}
+
+// carry adds to written what stored has and t lacks. read is what t alone has kept of stored, so it differs from written by the
+// code's changes. Both are nil for a part that was left out. What the code has removed takes its unknown fields along.
+func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byte) []byte {
+	isRemoved := t.Kind() != reflect.Struct && isNull(written) && !isNull(read)
+	if isRemoved || bytes.Equal(stored, read) || c.dropping.has(path) {
 		return written
 	}
-	before, _ := splitObject(stored)
-	after, ok := splitObject(written)
-	if !ok {
-		return written
+	switch t, plain := plainType(t); {
+	case !plain:
+		c.refuseUnknown(t, path, stored, read)
+	case t.Kind() == reflect.Struct, t.Kind() == reflect.Map:
+		return c.carryMembers(t, path, stored, read, written)
+	case t.Kind() == reflect.Slice, t.Kind() == reflect.Array:
+		return c.carryElements(t.Elem(), path+"[]", stored, read, written)
 	}
-	index := make(map[string]int, len(after))
-	for i, member := range after {
-		index[member.name] = i
+	return written
+}
+
+// refuseUnknown is for a type that encodes itself. A struct may leave out a zero, but not one that it does not even declare.
+func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte) {
+	if read == nil {
+		read = []byte("null")
 	}
-	for _, member := range before {
+	trial := carrier{dropping: c.dropping}
+	if t.Kind() == reflect.Struct {
+		trial.carryMembers(t, path, stored, read, read)
+	}
+	c.lost = cmp.Or(c.lost, lostPart(t, path, stored, read, c.dropping), trial.carried)
+}
+
+func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, written []byte) []byte {
+	before, after := splitJSON(read, '{'), splitJSON(written, '{')
+	inBefore, inAfter := indexByName(before), indexByName(after)
+	for _, member := range splitJSON(stored, '{') {
 		inner, _ := memberOf(t, member.name)
-		at := path + "." + member.name
-		i, found := index[member.name]
-		switch {
+		name, at := writtenName(t, member.name), pathOf(path, member.name)
+		var kept []byte
+		if i, found := inBefore[name]; found {
+			kept = before[i].value
+		}
+		switch i, found := inAfter[name]; {
 		case inner == nil:
-			if !found && !dropping.has(at) {
-				after = append(after, member)
+			if !found && !c.dropping.has(at) {
+				if after = append(after, member); !isNull(member.value) {
+					c.carried = cmp.Or(c.carried, at)
+				}
 			}
 		case found:
-			after[i].value = dropping.carry(inner, at, member.value, after[i].value)
-		case t.Kind() == reflect.Struct && inner.Kind() == reflect.Struct: // It was not removed, but only left out for being zero.
-			if rest := dropping.carry(inner, at, member.value, []byte(nothing)); string(rest) != nothing {
-				after = append(after, rawMember{member.name, rest})
+			after[i].value = c.carry(inner, at, member.value, kept, after[i].value)
+		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
+			if member.value = c.carry(inner, at, member.value, kept, nil); member.value != nil {
+				after = append(after, member)
 			}
+		case kept == nil: // The map spells this key in another way.
+			c.refuseUnknown(inner, at, member.value, nil)
 		}
 	}
-	return joinObject(after)
+	if len(after) == 0 {
+		return written
+	}
+	return joinJSON('{', after, '}')
 }
 
-type rawMember struct {
-	name  string
-	value []byte
+// carryElements can tell which element is which only if the code has at most appended to the list.
+func (c *carrier) carryElements(element reflect.Type, path string, stored, read, written []byte) []byte {
+	old, before, after := splitJSON(stored, '['), splitJSON(read, '['), splitJSON(written, '[')
+	if len(after) == 0 {
+		return written
+	}
+	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
+	trial := carrier{dropping: c.dropping}
+	for i := range min(len(old), len(before)) {
+		before[i].value = trial.carry(element, path, old[i].value, before[i].value, before[i].value)
+	}
+	if !isAppended {
+		c.lost = cmp.Or(c.lost, trial.lost, trial.carried)
+		return written
+	}
+	c.carried, c.lost = cmp.Or(c.carried, trial.carried), cmp.Or(c.lost, trial.lost)
+	return joinJSON('[', append(before, after[len(before):]...), ']')
 }
 
-// splitObject gives an object's members in their order, with their values as they are spelled.
-func splitObject(data []byte) (members []rawMember, ok bool) {
+func isNull(data []byte) bool { return data == nil || string(data) == "null" }
+
+// A rawPart is an object's member or a list's element, as it is spelled.
+type rawPart struct {
+	name         string
+	label, value []byte // A member's label is its quoted name and a colon.
+}
+
+// splitJSON gives the parts of an object or a list in their order, or none if data is not of the given kind.
+func splitJSON(data []byte, kind jsontext.Kind) (parts []rawPart) {
 	decoder := jsontext.NewDecoder(bytes.NewReader(data), jsonOptions)
-	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
-		return nil, false
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != kind {
+		return nil
 	}
-	for decoder.PeekKind() != '}' {
-		token, err := decoder.ReadToken()
-		if err != nil {
-			return nil, false
-		}
-		name := token.String()
+	for {
+		var part rawPart
 		value, err := decoder.ReadValue()
-		if err != nil {
-			return nil, false
+		if err == nil && kind == '{' {
+			name, _ := jsontext.AppendUnquote(nil, value) // The decoder has accepted it.
+			part.name, part.label = string(name), append(bytes.Clone(value), ':')
+			value, err = decoder.ReadValue()
 		}
-		members = append(members, rawMember{name, slices.Clone(value)})
+		if err != nil { // It has met the closing bracket.
+			return parts
+		}
+		part.value = bytes.Clone(value)
+		parts = append(parts, part)
 	}
-	return members, true
 }
 
-func joinObject(members []rawMember) []byte {
-	data := []byte("{")
-	for _, member := range members {
-		data, _ = jsontext.AppendQuote(data, member.name) // The decoder has accepted it.
-		data = fmt.Appendf(data, ":%s,", member.value)
+func joinJSON(opening byte, parts []rawPart, closing byte) []byte {
+	data := []byte{opening}
+	for _, part := range parts {
+		data = fmt.Appendf(data, "%s%s,", part.label, part.value)
 	}
-	return append(bytes.TrimSuffix(data, []byte(",")), '}')
+	return append(bytes.TrimSuffix(data, []byte(",")), closing)
 }
+
+func indexByName(members []rawPart) map[string]int {
+	index := make(map[string]int, len(members))
+	for i, member := range members {
+		index[member.name] = i
+	}
+	return index
+}
+
+// pathOf escapes the dots in a name, such as those of an address that is a map's key.
+func pathOf(object, name string) string { return object + "." + strings.ReplaceAll(name, ".", `\.`) }
 
 // fieldSet matches the paths of some fields. The zero value has none. It can be compared, so that a Keys can.
 type fieldSet struct{ paths *regexp.Regexp }
 
 func (dropping fieldSet) with(fields []string) fieldSet {
+	wildcards := strings.NewReplacer(`\\`, `\\`, `\*`, `(?:\\\.|[^.])*`, `\.`, `\\?\.`) // A dot in a name is escaped.
 	for _, field := range fields {
-		pattern := "^" + valueRoot + `\.?` + strings.ReplaceAll(regexp.QuoteMeta(strings.ToValidUTF8(field, "\uFFFD")), `\*`, `[^.]*`) + "$"
+		pattern := "^" + valueRoot + `\.?` + wildcards.Replace(regexp.QuoteMeta(strings.ToValidUTF8(field, "\uFFFD"))) + "$"
 		if dropping.paths != nil {
 			pattern += "|" + dropping.paths.String()
 		}
@@ -234,10 +303,10 @@ func (dropping fieldSet) removeFrom(path string, value any) {
 	switch value := value.(type) {
 	case map[string]any:
 		for name, field := range value {
-			if dropping.has(path + "." + name) {
+			if dropping.has(pathOf(path, name)) {
 				delete(value, name)
 			} else {
-				dropping.removeFrom(path+"."+name, field)
+				dropping.removeFrom(pathOf(path, name), field)
 			}
 		}
 	case []any:

@@ -2,8 +2,10 @@ package sdktest_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"log/slog"
 	"testing"
+	"time"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/internal/node/nodetest"
@@ -15,6 +17,9 @@ type olderAccount struct {
 	Note   string                         `json:",omitempty"`
 	Cards  map[string]struct{ Limit int } `json:",omitempty"`
 	Legs   []struct{ To string }          `json:",omitempty"`
+	Trips  []struct{ To string }          `json:",omitempty"`
+	Home   *struct{ City string }         `json:",omitempty"`
+	Since  time.Time                      `json:",omitzero"`
 }
 
 var olderAccounts, accountTexts = keelson.NewKeys[olderAccount]("accounts/"), keelson.NewKeys[string]("accounts/")
@@ -22,6 +27,12 @@ var olderAccounts, accountTexts = keelson.NewKeys[olderAccount]("accounts/"), ke
 func (a olderAccount) rewarded() olderAccount {
 	a.Points, a.Note, a.Debt.Cents = a.Points+1, "", 0
 	delete(a.Cards, "expired")
+	if len(a.Legs) > 0 {
+		a.Legs[0].To = "y"
+	}
+	if len(a.Trips) > 0 {
+		a.Trips = append(a.Trips, struct{ To string }{"y"})
+	}
 	return a
 }
 
@@ -44,7 +55,13 @@ func TestOlderCodeErasesNoFieldOfAKey(t *testing.T) {
 		{`{"Points":1,"Cards":{"x":{"Pin":2}}}`, `{"Points":2,"Cards":{"x":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
 		{`{"Points":1,"Debt":{"Cents":5,"Since":3}}`, `{"Points":2,"Debt":{"Since":3}}`, nil},
 		{`{"Points":1,"Legs":[{"To":"x","Toll":5}]}`, "", nil},
-		{`{"Points":1,"A":1,"B":2,"Legs":[{"To":"x","Toll":5}]}`, `{"Points":2,"Legs":[{"To":"x"}],"B":2}`, []string{"A", "Legs[].Toll"}},
+		{`{"Points":1,"A":1,"B":2,"Legs":[{"To":"x","Toll":5}]}`, `{"Points":2,"Legs":[{"To":"y"}],"B":2}`, []string{"A", "Legs[].Toll"}},
+		{`{"Points":1,"Legs":[{"To":"x","Allowed":false}]}`, "", nil},
+		{`{"Points":1,"Trips":[{"To":"x","Allowed":false}]}`, `{"Points":2,"Trips":[{"To":"x","Allowed":false},{"To":"y"}]}`, nil},
+		{`{"points":1,"since":"2020-01-01T00:00:00Z"}`, `{"Points":2,"Since":"2020-01-01T00:00:00Z"}`, nil},
+		{`{"Points":1,"Since":"0001-01-01T00:00:00Z"}`, `{"Points":2}`, nil},
+		{`{"points":1,"home":{"city":"x","zip":7}}`, `{"Points":2,"Home":{"City":"x","zip":7}}`, nil},
+		{`{"Points":1,"Cards":{"a.b":{"Pin":2}}}`, `{"Points":2,"Cards":{"a.b":{"Limit":0}}}`, []string{"Cards.*.Pin"}},
 	} {
 		accounts := olderAccounts.Dropping(c.dropping...)
 		var read keelson.Entry[olderAccount]
@@ -85,4 +102,35 @@ func TestAStepThatWouldEraseAFieldBlocksItsRun(t *testing.T) {
 	stop()
 	serve(olderAccounts.Dropping("Legs[].Toll"))
 	f.gives(1)(reward.Await(f.ctx, f.client, "r"))
+}
+
+// defaultedAccount is older than code that takes an account for active unless it says otherwise.
+type defaultedAccount struct {
+	Points int
+	Note   string `json:",omitempty"`
+}
+
+func (a *defaultedAccount) UnmarshalJSON(data []byte) error {
+	type plain defaultedAccount
+	a.Points = 100
+	return json.Unmarshal(data, (*plain)(a))
+}
+
+func TestATypeThatDecodesItselfErasesNoFieldThatIsZero(t *testing.T) {
+	f, accounts := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewKeys[defaultedAccount]("accounts/")
+	version, err := accountTexts.Swap(f.ctx, f.client, "a", 0, `{"Points":1,"Note":"","Active":false}`)
+	f.ok(err)
+	f.fails(errorOf(accounts.Swap(f.ctx, f.client, "a", version, defaultedAccount{})), keelson.ErrInvalid)
+	f.ok(errorOf(accounts.Dropping("Active").Swap(f.ctx, f.client, "a", version, defaultedAccount{})))
+}
+
+func TestASwapWithAnIdempotencyKeyErasesNoFieldAndCanBeRepeated(t *testing.T) {
+	f, once := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.WriteOptions{IdempotencyKey: "reward-1"}
+	old, err := accountTexts.Swap(f.ctx, f.client, "a", 0, `{"points":1,"Frozen":true}`)
+	f.ok(err)
+	rewarded := olderAccount{Points: 2, Cards: map[string]struct{ Limit int }{"R&D": {}}}
+	f.fails(errorOf(olderAccounts.Swap(f.ctx, f.client, "a", old, rewarded, once)), keelson.ErrInvalid)
+	version, err := olderAccounts.Dropping("Frozen").Swap(f.ctx, f.client, "a", old, rewarded, once)
+	f.ok(err)
+	f.gives(version)(olderAccounts.Dropping("Frozen").Swap(f.ctx, f.client, "a", old, rewarded, once))
 }
