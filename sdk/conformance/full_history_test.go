@@ -1,11 +1,14 @@
 package conformance
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/lab/cluster"
 	"keelson.dev/keelson/internal/lab/cluster/clustertest"
+	"keelson.dev/keelson/internal/lab/cluster/process"
 )
 
 // withActivations gives a client whose activations are changed on their way, so that no history has to be filled.
@@ -54,5 +57,42 @@ func TestAWorkerFollowsWhatAnActivationSaysOfAFullHistory(t *testing.T) {
 			t.Errorf("a failure that is kept apart is replayed as %v, and was %v", got, whole)
 		}
 		worker.stop()
+	})
+}
+
+// Home knows a full history by the words of a refusal, so no worker may change those, even with a codec.
+func TestAFullHistoryBlocksItsRunUnderTheWorkersOfEachRelease(t *testing.T) {
+	t.Parallel()
+	fill := strings.Repeat(`{"op": "wait"}, `, 9)
+	lastSteps := map[string]string{
+		"call":   `{"op": "call", "name": "charge"}`,
+		"sleep":  `{"op": "sleep", "name": "nap", "ms": 1}`,
+		"remote": `{"op": "commit", "name": "book", "steps": [{"op": "swap", "key": "{d}/booked"}]}`,
+	}
+	eachSDK(t, func(t *testing.T, sdk string) {
+		for _, s := range []*subject{startSubject(t, sdk), startReleasedSubject(t, process.LastRelease, sdk)} {
+			user := userOf(t, s, clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2}))
+			user.options = with(user.options, "secret", strings.Repeat("k", 32))
+			worker := user.begin("work")
+			for name, last := range lastSteps {
+				run := "{a}/" + name
+				refund := fmt.Sprintf(`{"op": "compensate", "steps": [{"op": "add", "name": "refund", "key": "{d}/%s", "by": 1}]}`, name)
+				user.begin(`start {"run": %q, "steps": [%s, %s%s]}`, run, refund, fill, last).value()
+				for i := range 9 {
+					playText(t, fmt.Sprintf(`describe {"run": %q} ~> {"open": ["%d wait nudge"]}`, run, i), user, user)
+					user.begin(`signal {"run": %q, "value": %q}`, run, strings.Repeat("x", 1_000_000)).value()
+				}
+				awaitBlocked(user, run, "too_large")
+				user.begin(`add {"key": "{d}/%s", "by": 10}`, name).want("10")
+				user.begin(`cancel {"run": %q}`, run).value()
+				user.begin(`result {"run": %q}`, run).want(`error {"is": "canceled"}`)
+				user.begin(`add {"key": "{d}/%s", "by": 10}`, name).want("21")
+			}
+			worker.stop()
+			user.begin(`add {"key": "{d}/booked", "by": 10}`).want("10")
+			if keys := worker.keysOf("charge"); len(keys) > 0 {
+				t.Errorf("the call that had no room was made under %q", keys)
+			}
+		}
 	})
 }

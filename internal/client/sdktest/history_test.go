@@ -2,7 +2,9 @@ package sdktest_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -104,4 +106,59 @@ func TestTheAdviceToContinueAsNewIsReplayedBeforeCompensations(t *testing.T) {
 	f.background(worker.Run)
 	f.fails(errorOf(batch.Execute(f.ctx, f.client, "r", 0)), keelson.ErrCanceled)
 	f.gives(int32(2))(undos.Load(), nil)
+}
+
+func TestParallelWaitsForSignalsThatOverrunTheHistoryBlockTheirRun(t *testing.T) {
+	t.Parallel()
+	const waits = 11 // Nine signals fit in the history, and two in the mailbox.
+	for name, isHeld := range map[string]bool{"asleep": false, "beside a call": true} {
+		t.Run(name, func(t *testing.T) {
+			f, survey := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[int, int]("survey")
+			var calls, refunds atomic.Int32
+			scan := keelson.NewSignal[[]byte]("scan")
+			wait := func(run *keelson.Run) error { return errorOf(scan.Wait(run, keelson.Forever)) }
+			branches := append(slices.Repeat([]func(*keelson.Run) error{wait}, waits), func(run *keelson.Run) error {
+				return run.Call("remind", func(ctx context.Context, _ string) error {
+					if calls.Add(1) == 1 && isHeld {
+						<-ctx.Done()
+					}
+					return nil
+				})
+			})
+			worker := keelson.NewWorker(f.client, keelson.WorkerOptions{Logger: slog.New(slog.DiscardHandler)})
+			survey.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+				run.Compensate(func(run *keelson.Run) error {
+					return run.Call("refund", func(context.Context, string) error { refunds.Add(1); return nil })
+				})
+				return 0, keelson.Parallel(run, "all", branches...)
+			})
+			f.background(worker.Run)
+			f.ok(errorOf(survey.Start(f.ctx, f.client, "r", 0)))
+			f.cluster.Await("all to wait", func() bool {
+				info, _ := f.client.DescribeRun(f.ctx, "r")
+				return len(info.OpenSteps) == waits && calls.Load() > 0
+			})
+			for range waits {
+				f.ok(errorOf(scan.Send(f.ctx, f.client, "r", make([]byte, 1_000_000))))
+			}
+			f.fails(f.endedOrBlocked("r").Err, keelson.ErrTooLarge)
+			f.gives(int32(0))(refunds.Load(), nil)
+			f.ok(f.client.CancelRun(f.ctx, "r", ""))
+			f.fails(errorOf(survey.Await(f.ctx, f.client, "r")), keelson.ErrCanceled)
+			f.gives(int32(1))(refunds.Load(), nil)
+		})
+	}
+}
+
+func TestARefusalThatQuotesANameIsNotTakenForAFullHistory(t *testing.T) {
+	f, booking := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[string, bool]("booking")
+	worker := keelson.NewWorker(f.client)
+	booking.Handle(worker, func(run *keelson.Run, show string) (soldOut bool, _ error) {
+		err := run.Commit("reserve", func(tx *keelson.Tx) error { return errorOf(keelson.NewCounters("seats/").AddWithinTx(tx, show, -1, 0, 9)) })
+		return errors.Is(err, keelson.ErrOutOfBounds), nil
+	})
+	f.background(worker.Run)
+	f.ok(errorOf(booking.Start(f.ctx, f.client, "r", "closed since the history is full")))
+	f.ok(f.endedOrBlocked("r").Err)
+	f.gives(true)(booking.Await(f.ctx, f.client, "r"))
 }

@@ -13,10 +13,15 @@ import (
 // nothing, and blocks the run: the place stays free for code that continues as new, or for a cancel.
 
 // saysFull tells whether a failure is such a refusal. Its code is that of every limit, so the protocol fixes these words.
-// A failure with causes is an error that the step's own code has returned.
+// A failure with causes is an error that the step's own code has returned. Any refusal may quote a name that has the same words.
 func saysFull(f *api.Failure) bool {
-	return f.GetKind() == api.Failure_KIND_REFUSED && len(f.Causes) == 0 &&
-		(strings.Contains(f.Message, "would take its history over") || strings.Contains(f.Message, "since the history is full"))
+	var refusal api.Error
+	if f.GetKind() != api.Failure_KIND_REFUSED || len(f.Causes) > 0 || refusal.UnmarshalVT(f.Details) != nil {
+		return false
+	}
+	words := f.Message[strings.LastIndexByte(f.Message, '"')+1:]
+	return refusal.Code == api.Code_CODE_TOO_LARGE &&
+		(strings.Contains(words, "would take its history over") || strings.Contains(words, "since the history is full"))
 }
 
 // blockIfFull takes the run from its worker if the step says that it had no room. In a canceled run the step fails with the cancel.
@@ -49,6 +54,16 @@ func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 	outcome := r.outcome(nil)
 	outcome.Yielded = true
 	return outcome
+}
+
+// withdraw undoes the opening of a wait whose signal has no room. The next holder is refused that wait, which blocks the run.
+func (r *run) withdraw(wait *pb.Open) {
+	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return o == wait })
+	if r.Lease != 0 {
+		r.unsettle() // Other branches may be in the middle of calls.
+		r.release(true)
+	}
+	r.addNews()
 }
 
 // isSettled tells whether every call that an earlier holder has begun is surely recorded or open. The calls of a lost

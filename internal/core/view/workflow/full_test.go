@@ -13,23 +13,6 @@ const fitting = api.MaxHistoryBytes / api.MaxValueBytes
 
 var largest = strings.Repeat("x", api.MaxValueBytes)
 
-// wantRefusedWaits checks that the first waits of a history have their results, and that the others were refused as too large.
-func wantRefusedWaits(t *testing.T, events []*api.Event, waits int) {
-	t.Helper()
-	var seen int
-	for _, e := range events {
-		if e.Kind != api.StepKind_STEP_KIND_WAIT {
-			continue
-		}
-		if seen++; seen <= fitting {
-			want(t, "bytes in the result", len(e.Result), len(largest))
-			continue
-		}
-		want(t, "kind of failure", e.Failure.GetKind(), api.Failure_KIND_REFUSED)
-		want(t, "code", string(e.Failure.Details), string(api.Encode(&api.Error{Code: api.Code_CODE_TOO_LARGE})))
-	}
-	want(t, "waits", seen, waits)
-}
 
 func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 	for _, order := range []string{"the waits come first", "the children end first"} {
@@ -85,9 +68,14 @@ func TestASignalThatDoesNotFitInTheHistoryIsKeptForTheNextGeneration(t *testing.
 	}
 	c.signal(h.id(), "s", "y"+largest[1:])
 	h = w.take()
-	wantRefusedWaits(t, h.History, waits)
-	h.step("0", join())
-	c.refused(h.try("1", signalOr("s", minute)), api.Code_CODE_TOO_LARGE)
+	want(t, "waits that have ended", len(h.History), fitting)
+	for i := range waits {
+		if i < fitting {
+			want(t, "bytes in the result", len(h.History[i].Result), len(largest))
+		} else {
+			c.refused(h.try(fmt.Sprintf("0.%d/0", i), signalOr("s", minute)), api.Code_CODE_TOO_LARGE)
+		}
+	}
 
 	h.continueAsNew("")
 	want(t, "the signal", w.take().step("0", signalOr("s", minute)).Event.Result[0], 'y')

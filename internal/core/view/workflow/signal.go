@@ -111,8 +111,13 @@ func (r *run) recordSignal(o *pb.Open, unread *pb.Arrival) (event *api.Event, re
 	return r.recordArrival(o, unread, r.findSum(o.Step.Signal, unread.Key))
 }
 
-// recordArrival ends a wait with a signal. A wait for which the history has no room fails, and leaves the signal unread.
+// recordArrival ends a wait with a signal. If the history has no room, the signal stays unread, and the wait is withdrawn,
+// or in a compensation fails.
 func (r *run) recordArrival(o *pb.Open, signal *pb.Arrival, sum []byte) (event *api.Event, read bool) {
+	if !o.Compensating && !r.fits(o, signal) {
+		r.withdraw(o)
+		return nil, false
+	}
 	event = r.winningEvent(o, signal)
 	if read = event.Failure == nil; read {
 		r.rememberKey(r.SignalKeys, sum)

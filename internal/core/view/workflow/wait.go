@@ -149,6 +149,9 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 		return true
 	}
 	step := &api.Step{Place: o.Step.Place, Name: o.Step.Name, Kind: o.Step.Kind, Compensating: o.Compensating}
+	if !step.Compensating && eventBytes(step) <= r.room(step) { // The reserve has room for one outcome of a wait that could begin now.
+		return true
+	}
 	needed := eventBytes(step) + size
 	if step.Place.Branch != "" && !step.Compensating {
 		needed += overflowMargin // Other branches may be in the middle of calls.
@@ -213,7 +216,7 @@ func (r *run) fireTimers() {
 			r.addNews()
 			continue
 		}
-		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now || o.UndecidedUntilMs != 0 {
+		if o.Step.WakeAtMs == 0 || o.Step.WakeAtMs > r.tx.Now || o.UndecidedUntilMs != 0 || !slices.Contains(r.Open, o) {
 			continue
 		}
 		if proven := r.tx.Proven(o.Doubt); proven > r.tx.Now {
