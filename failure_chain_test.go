@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"keelson.dev/keelson/internal/client/codec"
 )
 
 type (
@@ -83,5 +85,40 @@ func TestARecordedErrorKeepsTheEpochOfItsOffset(t *testing.T) {
 	got, _ := errors.AsType[*Error](decodeFailure(encodeFailure(&Error{Code: "truncated", Offset: 3, Epoch: 1799020800000000})))
 	if got.Offset != 3 || got.Epoch != 1799020800000000 {
 		t.Errorf("it came back with offset %d and epoch %d", got.Offset, got.Epoch)
+	}
+}
+
+type misspelled struct{ Word string }
+
+func (misspelled) Error() string { return "a word is misspelled" }
+
+func (misspelled) FailureCode() string { return "misspelled" }
+
+func TestTheFieldsOfAnErrorAreNotChangedEither(t *testing.T) {
+	defer func() { _ = recover() }() // In a workflow, the panic blocks the run.
+	t.Errorf("they were recorded as %s", new(recorder).causeOf(misspelled{"caf\xe9"}).Details)
+}
+
+type looseError struct {
+	Err   error
+	Value any
+	Count int
+}
+
+func (looseError) Error() string { return "it is loose" }
+
+func (looseError) FailureCode() string { return "loose" }
+
+func TestAnErrorsDetailsGetTheChecksOfAnyValue(t *testing.T) {
+	for _, value := range []any{map[float64]int{1: 1}, []any{map[any]int{1: 1, "1": 2}}, int64(1<<60 + 1)} {
+		if data, err := codec.EncodeDetails(looseError{Err: ErrTimeout, Value: value}, new(recorder).writeError, readError); err == nil {
+			t.Errorf("%#v was recorded as %s, and would come back as something else", value, data)
+		}
+	}
+	if _, err := codec.EncodeDetails(looseError{Err: ErrTimeout, Value: int64(1 << 60), Count: 1<<60 + 1}, new(recorder).writeError, readError); err != nil {
+		t.Error(err)
+	}
+	if got, ok := errors.AsType[looseError](&Failure{Code: "loose", Details: []byte(`{"Count":null}`)}); ok {
+		t.Errorf("a null was read as %d", got.Count)
 	}
 }

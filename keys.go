@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/driver"
 )
 
@@ -20,7 +21,7 @@ type Keys[T any] struct {
 	ttl    time.Duration
 	plain  bool // is set for Counters
 	// dropping has the fields that writes may remove.
-	dropping fieldSet
+	dropping codec.FieldSet
 }
 
 // NewKeys declares keys whose full names are prefix followed by the name that each method is given.

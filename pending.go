@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 )
 
 // Pending is the answer to a write in a transaction, such as the sum of an add, which exists only
@@ -53,7 +54,7 @@ func (p Pending[T]) Get() (value T, err error) {
 	}
 	value, err = answerOf[T](r.answers.sealer, r.answers.results[r.effect])
 	if r.answers.recorded {
-		value = withFixedZones(value)
+		value = codec.WithFixedZones(value)
 	}
 	return value, err
 }

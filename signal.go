@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/worker"
 )
 
@@ -86,7 +87,7 @@ func (sig Signal[T]) WaitUntil(run *Run, deadline time.Time) (T, error) {
 
 func (sig Signal[T]) wait(run *Run, wait *api.Wait) (payload T, err error) {
 	event := run.branch.WaitForSignal(wait, func(data []byte) *api.Failure {
-		decoded, err := decodeForRun[T](run.open(data))
+		decoded, err := codec.DecodeForRun[T](run.open(data))
 		if err != nil {
 			return run.sealFailure(err)
 		}

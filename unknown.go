@@ -2,26 +2,12 @@ package keelson
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
-	"fmt"
 	"reflect"
-	"regexp"
-	"slices"
-	"strings"
-
-	"github.com/go-json-experiment/json/jsontext"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 )
-
-// Decoding skips a field that the type does not have, so code that reads a key and writes it back would erase what newer
-// code has stored there. This file carries such fields over into the new value. It refuses the write where a field has no
-// certain place: in a list whose elements the code has changed or moved, and in a type that encodes itself.
-
-// valueRoot begins the path of each field of a key's value.
-const valueRoot = "value"
 
 // Dropping returns a handle whose writes remove the given fields, which T no longer has. Name each as in the JSON,
 // with "." before an inner field and "[]" for the elements of a list: "frozen", "address.zip" or "legs[].toll".
@@ -30,7 +16,7 @@ const valueRoot = "value"
 // Any other field that T lacks survives a swap, and a put of a key that the transaction has read. If the field is in a type that
 // encodes itself, or in a list that was changed other than by appending, the write fails with [ErrInvalid] instead, which in a step blocks the run.
 func (k Keys[T]) Dropping(fields ...string) Keys[T] {
-	k.dropping = k.dropping.with(fields)
+	k.dropping = k.dropping.With(fields)
 	return k
 }
 
@@ -38,7 +24,7 @@ func (k Keys[T]) Dropping(fields ...string) Keys[T] {
 func (k Keys[T]) keepingInTx(to Writer, w write) write {
 	tx, ok := to.(*Tx)
 	put := w.effect.GetPut()
-	if !ok || w.err != nil || !hasParts(put.Value) || !tx.running.Load() || tx.keys.get(put.Key) == nil && put.GetIfVersion() == 0 {
+	if !ok || w.err != nil || !codec.HasFields[T](put.Value) || !tx.running.Load() || tx.keys.get(put.Key) == nil && put.GetIfVersion() == 0 {
 		return w
 	}
 	old, err := tx.readKey(put.Key, put.GetIfVersion() != 0)
@@ -52,7 +38,7 @@ func (k Keys[T]) keepingInTx(to Writer, w write) write {
 func (k Keys[T]) keepingInSwap(ctx context.Context, c *Client, w write, options []WriteOptions) write {
 	put := w.effect.GetPut()
 	opts, err := optionsOf(options)
-	if w.err != nil || err != nil || put.GetIfVersion() == 0 || !hasParts(put.Value) || isVerbatim[T]() {
+	if w.err != nil || err != nil || put.GetIfVersion() == 0 || !codec.HasFields[T](put.Value) {
 		return w
 	}
 	old, err := c.readKey(ctx, put.Key, hint)
@@ -74,244 +60,14 @@ func (k Keys[T]) keepingInSwap(ctx context.Context, c *Client, w write, options 
 
 // keepUnknown gives what to store in place of old: written, with the fields of old that a T lacks.
 func (k Keys[T]) keepUnknown(s sealer, old *api.KeyValue, written []byte) ([]byte, error) {
-	if isVerbatim[T]() {
-		return written, nil
-	}
 	stored, err := s.open(old.Value)
-	if err != nil || !hasParts(stored) || sameShape(stored, written) || !json.Valid(stored) {
-		return written, err
-	}
-	decoded, err := decodePlain[T](stored)
 	if err != nil {
-		return written, nil //nolint:nilerr // It was not read as a T, so the write replaces it with a value of another kind.
+		return nil, err
 	}
-	again, err := encode(decoded)
-	if err != nil || sameShape(stored, again) {
-		return written, err
-	}
-	t, c := reflect.TypeFor[T](), carrier{dropping: k.dropping}
-	if written = c.carry(t, valueRoot, stored, again, written); c.lost != "" {
+	kept, lost, err := codec.KeepUnknown[T](stored, written, k.dropping)
+	if lost != "" {
 		return nil, invalidf("writing the key %q as a %v would erase %s: deploy code that has that field, "+
-			"or if it is no longer wanted, name it in Keys.Dropping", old.Key, t, c.lost)
+			"or if it is no longer wanted, name it in Keys.Dropping", old.Key, reflect.TypeFor[T](), lost)
 	}
-	return written, nil
-}
-
-func isVerbatim[T any]() bool {
-	t := reflect.TypeFor[T]()
-	return t == reflect.TypeFor[string]() || t == reflect.TypeFor[[]byte]()
-}
-
-// hasParts tells whether data begins as an object or a list does in JSON.
-func hasParts(data []byte) bool {
-	data = bytes.TrimSpace(data)
-	return len(data) > 0 && (data[0] == '{' || data[0] == '[')
-}
-
-// sameShape tells, without allocating, whether two JSON values have the same objects with the same names in the same order.
-func sameShape(a, b []byte) bool {
-	for {
-		var x, y []byte
-		x, a = nextOfShape(a)
-		y, b = nextOfShape(b)
-		if same := bytes.Equal(x, y); !same || x == nil {
-			return same
-		}
-	}
-}
-
-// nextOfShape finds the next brace or name.
-func nextOfShape(data []byte) (token, rest []byte) {
-	text := 0
-	for i := 0; i < len(data); i++ {
-		switch data[i] {
-		case '{', '}':
-			return data[i : i+1], data[i+1:]
-		case ':':
-			return data[text : i+1], data[i+1:]
-		case '"':
-			text = i
-			for i++; i < len(data) && data[i] != '"'; i++ {
-				if data[i] == '\\' {
-					i++
-				}
-			}
-		}
-	}
-	return nil, nil
-}
-
-// A carrier takes the fields that a type lacks from a stored value into the one that replaces it.
-type carrier struct {
-	dropping fieldSet
-	// carried and lost are the paths of the first such field that has found a place, and of the first that has none.
-	carried, lost string
-}
-
-// carry adds to written what stored has and t lacks. read is what t alone has kept of stored, so it differs from written by the
-// code's changes. Both are nil for a part that was left out. What the code has removed takes its unknown fields along.
-func (c *carrier) carry(t reflect.Type, path string, stored, read, written []byte) []byte {
-	isRemoved := t.Kind() != reflect.Struct && isNull(written) && !isNull(read)
-	if isRemoved || bytes.Equal(stored, read) || c.dropping.has(path) {
-		return written
-	}
-	switch t, plain := plainType(t); {
-	case !plain:
-		c.refuseUnknown(t, path, stored, read)
-	case t.Kind() == reflect.Struct, t.Kind() == reflect.Map:
-		return c.carryMembers(t, path, stored, read, written)
-	case t.Kind() == reflect.Slice, t.Kind() == reflect.Array:
-		return c.carryElements(t.Elem(), path+"[]", stored, read, written)
-	}
-	return written
-}
-
-// refuseUnknown is for a type that encodes itself. A struct may leave out a zero, but not one that it does not even declare.
-func (c *carrier) refuseUnknown(t reflect.Type, path string, stored, read []byte) {
-	if read == nil {
-		read = []byte("null")
-	}
-	trial := carrier{dropping: c.dropping}
-	if t.Kind() == reflect.Struct {
-		trial.carryMembers(t, path, stored, read, read)
-	}
-	c.lost = cmp.Or(c.lost, lostPart(t, path, stored, read, c.dropping), trial.carried)
-}
-
-func (c *carrier) carryMembers(t reflect.Type, path string, stored, read, written []byte) []byte {
-	before, after := splitJSON(read, '{'), splitJSON(written, '{')
-	inBefore, inAfter := indexByName(before), indexByName(after)
-	for _, member := range splitJSON(stored, '{') {
-		inner, _ := memberOf(t, member.name)
-		name, at := writtenName(t, member.name), pathOf(path, member.name)
-		var kept []byte
-		if i, found := inBefore[name]; found {
-			kept = before[i].value
-		}
-		switch i, found := inAfter[name]; {
-		case inner == nil:
-			if !found && !c.dropping.has(at) {
-				if after = append(after, member); !isNull(member.value) {
-					c.carried = cmp.Or(c.carried, at)
-				}
-			}
-		case found:
-			after[i].value = c.carry(inner, at, member.value, kept, after[i].value)
-		case t.Kind() == reflect.Struct: // It may only have been left out for being zero.
-			if member.value = c.carry(inner, at, member.value, kept, nil); member.value != nil {
-				after = append(after, member)
-			}
-		case kept == nil: // The map spells this key in another way.
-			c.refuseUnknown(inner, at, member.value, nil)
-		}
-	}
-	if len(after) == 0 {
-		return written
-	}
-	return joinJSON('{', after, '}')
-}
-
-// carryElements can tell which element is which only if the code has at most appended to the list.
-func (c *carrier) carryElements(element reflect.Type, path string, stored, read, written []byte) []byte {
-	old, before, after := splitJSON(stored, '['), splitJSON(read, '['), splitJSON(written, '[')
-	if len(after) == 0 {
-		return written
-	}
-	isAppended := slices.EqualFunc(before, after[:min(len(before), len(after))], func(a, b rawPart) bool { return bytes.Equal(a.value, b.value) })
-	trial := carrier{dropping: c.dropping}
-	for i := range min(len(old), len(before)) {
-		before[i].value = trial.carry(element, path, old[i].value, before[i].value, before[i].value)
-	}
-	if !isAppended {
-		c.lost = cmp.Or(c.lost, trial.lost, trial.carried)
-		return written
-	}
-	c.carried, c.lost = cmp.Or(c.carried, trial.carried), cmp.Or(c.lost, trial.lost)
-	return joinJSON('[', append(before, after[len(before):]...), ']')
-}
-
-func isNull(data []byte) bool { return data == nil || string(data) == "null" }
-
-// A rawPart is an object's member or a list's element, as it is spelled.
-type rawPart struct {
-	name         string
-	label, value []byte // A member's label is its quoted name and a colon.
-}
-
-// splitJSON gives the parts of an object or a list in their order, or none if data is not of the given kind.
-func splitJSON(data []byte, kind jsontext.Kind) (parts []rawPart) {
-	decoder := jsontext.NewDecoder(bytes.NewReader(data), jsonOptions)
-	if token, err := decoder.ReadToken(); err != nil || token.Kind() != kind {
-		return nil
-	}
-	for {
-		var part rawPart
-		value, err := decoder.ReadValue()
-		if err == nil && kind == '{' {
-			name, _ := jsontext.AppendUnquote(nil, value) // The decoder has accepted it.
-			part.name, part.label = string(name), append(bytes.Clone(value), ':')
-			value, err = decoder.ReadValue()
-		}
-		if err != nil { // It has met the closing bracket.
-			return parts
-		}
-		part.value = bytes.Clone(value)
-		parts = append(parts, part)
-	}
-}
-
-func joinJSON(opening byte, parts []rawPart, closing byte) []byte {
-	data := []byte{opening}
-	for _, part := range parts {
-		data = fmt.Appendf(data, "%s%s,", part.label, part.value)
-	}
-	return append(bytes.TrimSuffix(data, []byte(",")), closing)
-}
-
-func indexByName(members []rawPart) map[string]int {
-	index := make(map[string]int, len(members))
-	for i, member := range members {
-		index[member.name] = i
-	}
-	return index
-}
-
-// pathOf escapes the dots in a name, such as those of an address that is a map's key.
-func pathOf(object, name string) string { return object + "." + strings.ReplaceAll(name, ".", `\.`) }
-
-// fieldSet matches the paths of some fields. The zero value has none. It can be compared, so that a Keys can.
-type fieldSet struct{ paths *regexp.Regexp }
-
-func (dropping fieldSet) with(fields []string) fieldSet {
-	wildcards := strings.NewReplacer(`\\`, `\\`, `\*`, `(?:\\\.|[^.])*`, `\.`, `\\?\.`) // A dot in a name is escaped.
-	for _, field := range fields {
-		pattern := "^" + valueRoot + `\.?` + wildcards.Replace(regexp.QuoteMeta(strings.ToValidUTF8(field, "\uFFFD"))) + "$"
-		if dropping.paths != nil {
-			pattern += "|" + dropping.paths.String()
-		}
-		dropping.paths = regexp.MustCompile(pattern)
-	}
-	return dropping
-}
-
-func (dropping fieldSet) has(path string) bool {
-	return dropping.paths != nil && dropping.paths.MatchString(path)
-}
-
-// removeFrom takes the set's fields out of decoded JSON.
-func (dropping fieldSet) removeFrom(path string, value any) {
-	switch value := value.(type) {
-	case map[string]any:
-		for name, field := range value {
-			if dropping.has(pathOf(path, name)) {
-				delete(value, name)
-			} else {
-				dropping.removeFrom(pathOf(path, name), field)
-			}
-		}
-	case []any:
-		for _, element := range value {
-			dropping.removeFrom(path+"[]", element)
-		}
-	}
+	return storable(kept, err)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/worker"
 )
 
@@ -44,13 +45,13 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 	w.handle(wf.name, jobs.name, opts.Version, func(main *worker.Branch, input []byte) *api.Finish {
 		run := &Run{branch: main, worker: w}
 		data := run.open(input)
-		in, err := decodeForRun[In](data)
+		in, err := codec.DecodeForRun[In](data)
 		if err != nil {
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
 		// With the same version, nothing tells a field that newer code has added from one that this code has given up.
 		if version := main.InputVersion(); version != nil && *version >= opts.Version {
-			if part := droppedPart(data, in); part != "" {
+			if part := codec.DroppedPart(data, in); part != "" {
 				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s: "+
 					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}

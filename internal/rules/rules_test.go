@@ -33,7 +33,7 @@ var floors = [][]string{
 	{"internal/storage"},
 	{".", "internal/client/sdktest"},
 	{"internal/client/worker"},
-	{"internal/client/driver"},
+	{"internal/client/driver", "internal/client/codec"},
 	{"internal/wire/trust"},
 	{"internal/wire/transport"},
 	{"api", "workloads", "internal/base"},

@@ -1,4 +1,4 @@
-package keelson
+package codec
 
 import (
 	"cmp"
@@ -97,9 +97,9 @@ var (
 	// readerForm is for a type that JSON writes field by field, and that may have inherited the way in which it is read.
 	readerForm = ownForm{func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[json.Unmarshaler]()) }, marshalJSON, unmarshalJSON}
 	customForm = ownForm{
-		has:    func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[CustomEncoding]()) },
-		encode: func(value any) ([]byte, error) { return value.(CustomEncoding).EncodeKeelson() },
-		decode: func(data []byte, into any) error { return into.(CustomEncoding).DecodeKeelson(data) },
+		has:    func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[customEncoding]()) },
+		encode: func(value any) ([]byte, error) { return value.(customEncoding).EncodeKeelson() },
+		decode: func(data []byte, into any) error { return into.(customEncoding).DecodeKeelson(data) },
 	}
 )
 

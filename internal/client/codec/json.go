@@ -1,4 +1,4 @@
-package keelson
+package codec
 
 import (
 	"bytes"
@@ -121,17 +121,17 @@ func timeWithOddOffset(value textInTwoWays, isName bool) (at time.Time, odd bool
 	return at, err == nil && bytes.Equal(written, asTime)
 }
 
-// droppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.
-func droppedPart[T any](data []byte, decoded T) string {
-	again, err := encodeForRun(decoded)
+// DroppedPart names a field that has a value in some JSON, and that the value decoded from it would be stored without. It is empty if there is none.
+func DroppedPart[T any](data []byte, decoded T) string {
+	again, err := EncodeForRun(decoded)
 	if err != nil || bytes.Equal(data, again) {
 		return ""
 	}
-	return lostPart(reflect.TypeFor[T](), "input", data, again, fieldSet{})
+	return lostPart(reflect.TypeFor[T](), "input", data, again, FieldSet{})
 }
 
 // lostPart names a field that has a value in data, and is missing from again, which a t has made of it.
-func lostPart(t reflect.Type, root string, data, again []byte, dropping fieldSet) string {
+func lostPart(t reflect.Type, root string, data, again []byte, dropping FieldSet) string {
 	var before, after any
 	if json.Unmarshal(data, &before) != nil || json.Unmarshal(again, &after) != nil {
 		return ""

@@ -1,4 +1,4 @@
-package keelson
+package codec
 
 import (
 	"reflect"
@@ -11,13 +11,14 @@ import (
 // and AddDate, Format and others then go by that zone's rules. The next worker may be in another zone, so a workflow's
 // code is given every time with a fixed offset.
 
-// decodeForRun is decodePlain for a value that a workflow's code will see.
-func decodeForRun[T any](data []byte) (T, error) {
-	value, err := decodePlain[T](data)
-	return withFixedZones(value), err
+// DecodeForRun is Decode for a value that a workflow's code will see.
+func DecodeForRun[T any](data []byte) (T, error) {
+	value, err := Decode[T](data)
+	return WithFixedZones(value), err
 }
 
-func withFixedZones[T any](value T) T {
+// WithFixedZones gives each time in a value that has just been decoded a fixed offset.
+func WithFixedZones[T any](value T) T {
 	if !holdsTime(reflect.TypeFor[T]()) {
 		return value
 	}

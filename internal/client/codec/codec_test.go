@@ -1,4 +1,4 @@
-package keelson
+package codec_test
 
 import (
 	"context"
@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/codec"
 )
 
 func TestShortcutsAgreeWithJSON(t *testing.T) {
@@ -23,17 +25,17 @@ func TestShortcutsAgreeWithJSON(t *testing.T) {
 func agreesWithJSON[T comparable](t *testing.T, values ...T) {
 	for _, value := range values {
 		want, _ := json.Marshal(value)
-		if got, err := encode(value); err != nil || string(got) != string(want) {
+		if got, err := codec.Encode(value); err != nil || string(got) != string(want) {
 			t.Errorf("%v was stored as %q, not %q: %v", value, got, want, err)
 		}
 	}
-	if _, err := decodePlain[T](nil); (err == nil) != (reflect.TypeFor[T]().Size() == 0) {
+	if _, err := codec.Decode[T](nil); (err == nil) != (reflect.TypeFor[T]().Size() == 0) {
 		t.Errorf("no bytes were read as a %T with the error %v, and only struct{} may be stored so", values[0], err)
 	}
 	for _, data := range []string{" ", "{}", `{"a":1}`, "-12", " 3\n", "1.5", "9223372036854775808", `"4"`} {
 		var want T
 		wantErr := json.Unmarshal([]byte(data), &want)
-		if got, err := decodePlain[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {
+		if got, err := codec.Decode[T]([]byte(data)); got != want || (err == nil) != (wantErr == nil) {
 			t.Errorf("%q was read as the %T %[2]v (%v), and JSON gives %v (%v)", data, got, err, want, wantErr)
 		}
 	}
@@ -45,7 +47,7 @@ func TestAStructWhoseFieldsWouldAllBeLostIsRefused(t *testing.T) {
 		Title string `json:",omitempty"`
 	}
 	for value, lost := range map[any]bool{hidden{"Emma"}: true, &hidden{"Emma"}: true, sparse{}: false, struct{ sparse }{}: false, &struct{}{}: false} {
-		if _, err := encode(value); errors.Is(err, ErrInvalid) != lost {
+		if _, err := codec.Encode(value); (err != nil) != lost {
 			t.Errorf("a %T was stored with the error %v", value, err)
 		}
 	}
@@ -62,11 +64,11 @@ func (s *shouted) DecodeKeelson(data []byte) error {
 }
 
 func TestACustomEncodingIsNeverSkipped(t *testing.T) {
-	data, err := encode(&shouted{"hi"})
-	if back, backErr := decodePlain[*shouted](data); string(data) != "HI" || err != nil || backErr != nil || back.Text != "hi" {
+	data, err := codec.Encode(&shouted{"hi"})
+	if back, backErr := codec.Decode[*shouted](data); string(data) != "HI" || err != nil || backErr != nil || back.Text != "hi" {
 		t.Errorf("a pointer was stored as %q (%v), and read as %v (%v)", data, err, back, backErr)
 	}
-	if _, err := encode[*shouted](nil); !errors.Is(err, ErrInvalid) {
+	if _, err := codec.Encode[*shouted](nil); err == nil {
 		t.Errorf("nil was stored with the error %v", err)
 	}
 	type tree struct {
@@ -74,7 +76,7 @@ func TestACustomEncodingIsNeverSkipped(t *testing.T) {
 		Leaves   map[string]*shouted
 	}
 	for _, value := range []any{[]shouted{{"hi"}}, struct{ Field shouted }{}, tree{}, shouted{}} {
-		if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+		if data, err := codec.Encode(value); err == nil {
 			t.Errorf("a %T was stored as %q, with the error %v", value, data, err)
 		}
 	}
@@ -82,8 +84,8 @@ func TestACustomEncodingIsNeverSkipped(t *testing.T) {
 
 func TestEveryStringComesBackAsItWas(t *testing.T) {
 	for _, text := range []string{"", "plain", "123", `"`, `""`, `"quoted"`, `"a" and "b"`, `"\"twice\""`, "\"\xff\""} {
-		data, err := encode(text)
-		if back, backErr := decodeText(data); err != nil || backErr != nil || back != text {
+		data, err := codec.Encode(text)
+		if back, backErr := codec.Decode[string](data); err != nil || backErr != nil || back != text {
 			t.Errorf("%q was stored as %q (%v), and read as %q (%v)", text, data, err, back, backErr)
 		}
 	}
@@ -109,14 +111,14 @@ func TestAnUnexportedFieldThatHoldsSomethingIsRefused(t *testing.T) {
 		return shelf{Next: &shelf{Loans: map[string][]*loan{"ada": {nil, {"Emma", fine}}}}}
 	}
 	for _, value := range []any{loan{"Emma", 3}, &loan{fine: 3}, shelved(3), deliberate{loan: loan{fine: 3}}} {
-		if _, err := encode(value); !errors.Is(err, ErrInvalid) || !strings.Contains(err.Error(), "loan.fine") {
+		if _, err := codec.Encode(value); err == nil || !strings.Contains(err.Error(), "loan.fine") {
 			t.Errorf("%+v was stored with the error %v", value, err)
 		}
 	}
 	place := &api.Place{Number: 1}
 	place.ProtoReflect().SetUnknown([]byte{0x78, 1})
 	for _, value := range []any{nil, loan{Title: "Emma"}, shelved(0), deliberate{loan{}, time.Now(), place, new(sync.Mutex), "kept nowhere"}} {
-		if _, err := encode(value); err != nil {
+		if _, err := codec.Encode(value); err != nil {
 			t.Errorf("%+v was refused: %v", value, err)
 		}
 	}
@@ -136,7 +138,7 @@ func TestNullIsReadOnlyByATypeThatCanHoldIt(t *testing.T) {
 }
 
 func readsNull[T any](t *testing.T, want bool) {
-	if _, err := decodePlain[T]([]byte("null")); (err == nil) != want {
+	if _, err := codec.Decode[T]([]byte("null")); (err == nil) != want {
 		t.Errorf("null was read as a %v with the error %v", reflect.TypeFor[T](), err)
 	}
 }
@@ -144,14 +146,14 @@ func readsNull[T any](t *testing.T, want bool) {
 func TestAValueInAnInterfaceIsNotStoredEmpty(t *testing.T) {
 	type hidden struct{ cents int }
 	for _, lost := range []any{errors.New("declined"), context.DeadlineExceeded, hidden{1}, &hidden{1}, []any{hidden{1}}, *big.NewInt(7)} {
-		if data, err := encode(map[string]any{"e": lost}); !errors.Is(err, ErrInvalid) {
+		if data, err := codec.Encode(map[string]any{"e": lost}); err == nil {
 			t.Errorf("a %T was stored as %s, with the error %v", lost, data, err)
 		}
 	}
-	if data, err := encode(struct{ Err error }{errors.New("declined")}); !errors.Is(err, ErrInvalid) {
+	if data, err := codec.Encode(struct{ Err error }{errors.New("declined")}); err == nil {
 		t.Errorf("a field with an error was stored as %s, with the error %v", data, err)
 	}
-	if _, err := encode([]any{nil, 1, "a", struct{}{}, time.Now(), big.NewInt(7), (*hidden)(nil), struct{ Err error }{}}); err != nil {
+	if _, err := codec.Encode([]any{nil, 1, "a", struct{}{}, time.Now(), big.NewInt(7), (*hidden)(nil), struct{ Err error }{}}); err != nil {
 		t.Error(err)
 	}
 }
@@ -162,21 +164,21 @@ func TestAWholeNumberIsNotRoundedIntoAnInterface(t *testing.T) {
 		Exact json.Number
 		Extra any
 	}
-	if value, err := decodePlain[any]([]byte("9007199254740993")); err == nil {
+	if value, err := codec.Decode[any]([]byte("9007199254740993")); err == nil {
 		t.Errorf("it was read as %v", value)
 	}
-	if value, err := decodePlain[[]*order]([]byte(`[null,{"Extra":{"ids":[1,-9007199254740993]}}]`)); err == nil {
+	if value, err := codec.Decode[[]*order]([]byte(`[null,{"Extra":{"ids":[1,-9007199254740993]}}]`)); err == nil {
 		t.Errorf("it was read as %v", value[1])
 	}
 	harmless := `{"ID":9007199254740993,"Exact":9007199254740993,` +
 		`"Extra":["9007199254740993",0.12345678901234568,1e30,1152921504606846976,1152921504606847000,null]}`
-	if _, err := decodePlain[order]([]byte(harmless)); err != nil {
+	if _, err := codec.Decode[order]([]byte(harmless)); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestJSONThatIsDeclaredOnAPointerIsUsedForAValue(t *testing.T) {
-	if data, err := encode(struct{ N big.Int }{*big.NewInt(7)}); string(data) != `{"N":7}` {
+	if data, err := codec.Encode(struct{ N big.Int }{*big.NewInt(7)}); string(data) != `{"N":7}` {
 		t.Errorf("it was stored as %s, with the error %v", data, err)
 	}
 }
@@ -195,7 +197,7 @@ func TestANullFieldIsReadOnlyByATypeThatCanHoldIt(t *testing.T) {
 		Totals  map[string][2]int
 		Raw     json.RawMessage
 		Extra   any
-		Sum     Pending[int64]
+		Sum     keelson.Pending[int64]
 		Ignored int `json:"-"`
 	}
 	for data, where := range map[string]string{
@@ -208,7 +210,7 @@ func TestANullFieldIsReadOnlyByATypeThatCanHoldIt(t *testing.T) {
 		`{"Lines":[{"Note":null,"x":1e999}]}`: "",
 		`{"Lines":null,"Totals":null,"Raw":[null],"Extra":{"a":null},"Sum":null,"Ignored":null,"Unknown":null}`: "",
 	} {
-		if _, err := decodePlain[order]([]byte(data)); (err == nil) != (where == "") || err != nil && !strings.Contains(err.Error(), "at "+where+" ") {
+		if _, err := codec.Decode[order]([]byte(data)); (err == nil) != (where == "") || err != nil && !strings.Contains(err.Error(), "at "+where+" ") {
 			t.Errorf("%s was read with the error %v", data, err)
 		}
 	}
@@ -228,12 +230,12 @@ func TestJSONThatIsDeclaredOnAPointerIsNeverSkipped(t *testing.T) {
 	for _, value := range []any{
 		map[string]price{"a": {1}}, map[string]cents{"a": 1}, map[string]item{"a": {}}, []any{price{1}}, []any{cents(1)}, price{1},
 	} {
-		if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+		if data, err := codec.Encode(value); err == nil {
 			t.Errorf("a %T was stored as %s, with the error %v", value, data, err)
 		}
 	}
 	for _, value := range []any{map[string]*price{"a": {1}}, map[string][]cents{"a": {1}}, []any{&price{1}}, &item{}} {
-		if data, err := encode(value); !strings.Contains(string(data), "own") {
+		if data, err := codec.Encode(value); !strings.Contains(string(data), "own") {
 			t.Errorf("a %T was stored as %s, with the error %v", value, data, err)
 		}
 	}

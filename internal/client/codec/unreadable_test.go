@@ -1,4 +1,4 @@
-package keelson
+package codec_test
 
 import (
 	"bytes"
@@ -8,6 +8,9 @@ import (
 	"math/big"
 	"testing"
 	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/client/codec"
 )
 
 type label string
@@ -26,16 +29,16 @@ func (l *labeled) UnmarshalJSON(data []byte) error {
 
 func isRefusedAtTheWrite[T any](t *testing.T, value T) {
 	t.Helper()
-	if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+	if data, err := codec.Encode(value); err == nil {
 		t.Errorf("a %T was stored as %s, with the error %v", value, data, err)
 	}
 }
 
 func storedAndRead[T any](t *testing.T, value T) T {
 	t.Helper()
-	data, err := encode(value)
+	data, err := codec.Encode(value)
 	if err == nil {
-		value, err = decodePlain[T](data)
+		value, err = codec.Decode[T](data)
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -209,7 +212,7 @@ func TestAnErrorIsRecordedOnlyIfItsFieldsComeBack(t *testing.T) {
 		"a plain field":                   {&owingError[int]{500, cause}, true},
 		"a field that cannot be read":     {&owingError[writtenCents]{Owed: writtenCents{500}}, false},
 		"a derived total":                 {&owingError[withTotal]{Owed: withTotal{1, 2}}, true},
-		"a derived total and a cause":     {&owingError[withTotal]{withTotal{1, 2}, fmt.Errorf("wrapped: %w", ErrTimeout)}, true},
+		"a derived total and a cause":     {&owingError[withTotal]{withTotal{1, 2}, fmt.Errorf("wrapped: %w", keelson.ErrTimeout)}, true},
 		"a message from a left-out cause": {status, true},
 		"that within a field":             {&owingError[*statusError[int]]{status, cause}, true},
 		"that within a list and a map":    {&owingError[[]map[int]*statusError[int]]{Owed: []map[int]*statusError[int]{{1: status}}}, true},
@@ -228,7 +231,7 @@ func TestAnErrorIsRecordedOnlyIfItsFieldsComeBack(t *testing.T) {
 		"one that drops an unexported field":    {&partialError{hidden: 1}, false},
 		"one that drops a cause":                {&partialError{Cause: cause}, false},
 	} {
-		if data, err := new(recorder).marshalDetails(c.details); (err == nil) != c.recorded {
+		if data, err := encodeDetails(c.details); (err == nil) != c.recorded {
 			t.Errorf("%s: got %s, with the error %v", name, data, err)
 		}
 	}
@@ -260,13 +263,30 @@ func TestAnUnmarshalerThatIsInheritedThroughAPointerDoesNotPanic(t *testing.T) {
 	storedAndRead(t, struct{ customByte }{customByte{1}})
 	isRefusedAtTheWrite(t, struct{ Prices []struct{ embeddedFloat } }{[]struct{ embeddedFloat }{{embeddedFloat{half}}}})
 	isRefusedAtTheWrite(t, map[string]struct{ *time.Time }{"at": {&now}})
-	if _, err := new(recorder).marshalDetails(&owingError[embeddedFloat]{Owed: embeddedFloat{half}}); err == nil {
+	if _, err := encodeDetails(&owingError[embeddedFloat]{Owed: embeddedFloat{half}}); err == nil {
 		t.Error("an error that could not be read was recorded")
 	}
-	if _, err := decodePlain[embeddedFloat]([]byte(`"0.5"`)); err == nil {
+	if _, err := codec.Decode[embeddedFloat]([]byte(`"0.5"`)); err == nil {
 		t.Error("a value was read into nothing")
 	}
 	if got := storedAndRead(t, allocatedFloat{half}); got.Cmp(half) != 0 {
 		t.Errorf("got %v", got)
 	}
+}
+
+// encodeDetails keeps only the message of an error within the details.
+func encodeDetails(details any) ([]byte, error) {
+	write := func(field *error) ([]byte, error) {
+		if *field == nil {
+			return []byte("null"), nil
+		}
+		return codec.Encode(new((*field).Error()))
+	}
+	return codec.EncodeDetails(details, write, func(data []byte, field *error) error {
+		message, err := codec.Decode[*string](data)
+		if message != nil {
+			*field = errors.New(*message)
+		}
+		return err
+	})
 }

@@ -1,4 +1,4 @@
-package keelson
+package codec_test
 
 import (
 	"encoding/json"
@@ -14,7 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"keelson.dev/keelson/api"
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/internal/client/codec"
 )
 
 func TestTextThatIsNotUTF8IsNeverChanged(t *testing.T) {
@@ -22,17 +23,17 @@ func TestTextThatIsNotUTF8IsNeverChanged(t *testing.T) {
 	for _, value := range []any{
 		note{"caf\xe9"}, []string{"\xff"}, map[string]int{"\xff": 1}, map[string]any{"a": "\xed\xa0\x80"}, json.RawMessage("\"\xff\""),
 	} {
-		if data, err := encode(value); !errors.Is(err, ErrInvalid) {
+		if data, err := codec.Encode(value); err == nil {
 			t.Errorf("%#v was stored as %s, with the error %v", value, data, err)
 		}
 	}
 	// JavaScript writes the second for a string that was cut in the middle of a character.
 	for _, text := range []string{"\"caf\xe9\"", `"\ud83d"`} {
-		if got, err := decodePlain[note]([]byte(`{"Text":` + text + `}`)); err == nil {
+		if got, err := codec.Decode[note]([]byte(`{"Text":` + text + `}`)); err == nil {
 			t.Errorf("%q was read as %q", text, got.Text)
 		}
 	}
-	if got, err := decodePlain[string]([]byte(`"\ud83d"`)); err == nil {
+	if got, err := codec.Decode[string]([]byte(`"\ud83d"`)); err == nil {
 		t.Errorf("half of a character was read as %q", got)
 	}
 	storedAsByEncodingJSON(t, note{"\ufffd \\ufffd \U0001F69A"})
@@ -41,11 +42,11 @@ func TestTextThatIsNotUTF8IsNeverChanged(t *testing.T) {
 func TestAnArrayIsReadOnlyFromAListOfItsLength(t *testing.T) {
 	type route struct{ Stops [2]int }
 	for data, fits := range map[string]bool{`{"Stops":[1,2,3]}`: false, `{"Stops":[1]}`: false, `{"Stops":[1,2]}`: true, `{}`: true} {
-		if got, err := decodePlain[route]([]byte(data)); (err == nil) != fits {
+		if got, err := codec.Decode[route]([]byte(data)); (err == nil) != fits {
 			t.Errorf("%s was read as %v, with the error %v", data, got, err)
 		}
 	}
-	if got, err := decodePlain[[]map[string][1]byte]([]byte(`[{"a":[1,2]}]`)); err == nil {
+	if got, err := codec.Decode[[]map[string][1]byte]([]byte(`[{"a":[1,2]}]`)); err == nil {
 		t.Errorf("two bytes were read as %v", got)
 	}
 }
@@ -110,7 +111,7 @@ func TestAnEmbeddedAppendTextDoesNotTakeThePlaceOfMarshalText(t *testing.T) {
 	storedAsByEncodingJSON(t, []*host{{netip.IPv6Loopback()}, nil})
 	friday := day{time.Date(2026, 1, 2, 0, 0, 0, 0, time.UTC)}
 	want, _ := json.Marshal(map[day]day{friday: friday})
-	if got, err := encode(map[day]day{friday: friday}); string(got) != string(want) {
+	if got, err := codec.Encode(map[day]day{friday: friday}); string(got) != string(want) {
 		t.Errorf("a map was stored as %s, and not as %s, with the error %v", got, want, err)
 	}
 }
@@ -118,7 +119,7 @@ func TestAnEmbeddedAppendTextDoesNotTakeThePlaceOfMarshalText(t *testing.T) {
 func storedAsByEncodingJSON[T any](t *testing.T, value T) {
 	t.Helper()
 	want, _ := json.Marshal(value)
-	if got, err := encode(value); err != nil || string(got) != string(want) {
+	if got, err := codec.Encode(value); err != nil || string(got) != string(want) {
 		t.Errorf("a %T was stored with the error %v as\n%s, and not as\n%s", value, err, got, want)
 	}
 	readAsByEncodingJSON[T](t, want)
@@ -128,41 +129,8 @@ func readAsByEncodingJSON[T any](t *testing.T, data []byte) {
 	t.Helper()
 	var want T
 	wantErr := json.Unmarshal(data, &want)
-	if got, err := decodePlain[T](data); (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
+	if got, err := codec.Decode[T](data); (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
 		t.Errorf("%s was read as\n%+v (%v), and encoding/json gives\n%+v (%v)", data, got, err, want, wantErr)
-	}
-}
-
-type misspelled struct{ Word string }
-
-func (misspelled) Error() string       { return "a word is misspelled" }
-func (misspelled) FailureCode() string { return "misspelled" }
-
-func TestTheFieldsOfAnErrorAreNotChangedEither(t *testing.T) {
-	defer func() { _ = recover() }() // In a workflow, the panic blocks the run.
-	t.Errorf("they were recorded as %s", new(recorder).causeOf(misspelled{"caf\xe9"}).Details)
-}
-
-type looseError struct {
-	Err   error
-	Value any
-	Count int
-}
-
-func (looseError) Error() string       { return "it is loose" }
-func (looseError) FailureCode() string { return "loose" }
-
-func TestAnErrorsDetailsGetTheChecksOfAnyValue(t *testing.T) {
-	for _, value := range []any{map[float64]int{1: 1}, []any{map[any]int{1: 1, "1": 2}}, int64(1<<60 + 1)} {
-		if data, err := new(recorder).marshalDetails(looseError{Err: ErrTimeout, Value: value}); err == nil {
-			t.Errorf("%#v was recorded as %s, and would come back as something else", value, data)
-		}
-	}
-	if _, err := new(recorder).marshalDetails(looseError{Err: ErrTimeout, Value: int64(1 << 60), Count: 1<<60 + 1}); err != nil {
-		t.Error(err)
-	}
-	if got, ok := errors.AsType[looseError](&Failure{Code: "loose", Details: []byte(`{"Count":null}`)}); ok {
-		t.Errorf("a null was read as %d", got.Count)
 	}
 }
 
@@ -188,7 +156,7 @@ func TestATypeThatEncodingJSONTreatsDifferentlyIsRefused(t *testing.T) {
 	refusedBothWays[map[float32]int](t, `{"16777216":1,"16777217":2}`)
 	refusedBothWays[map[string]map[any]int](t, `{"a":{"1":1}}`)
 	refusedBothWays[map[*string]int](t, `{"a":1}`)
-	if data, err := encode(map[string]any{"a": map[any]int{1: 1, "1": 2}}); !errors.Is(err, ErrInvalid) {
+	if data, err := codec.Encode(map[string]any{"a": map[any]int{1: 1, "1": 2}}); err == nil {
 		t.Errorf("a map in an interface was stored as %s, with the error %v", data, err)
 	}
 
@@ -203,10 +171,10 @@ func TestATypeThatEncodingJSONTreatsDifferentlyIsRefused(t *testing.T) {
 
 func refusedBothWays[T any](t *testing.T, data string) {
 	t.Helper()
-	if stored, err := encode(*new(T)); !errors.Is(err, ErrInvalid) {
+	if stored, err := codec.Encode(*new(T)); err == nil {
 		t.Errorf("a %T was stored as %s, with the error %v", *new(T), stored, err)
 	}
-	if got, err := decodePlain[T]([]byte(data)); err == nil {
+	if got, err := codec.Decode[T]([]byte(data)); err == nil {
 		t.Errorf("%s was read as %+v", data, got)
 	}
 }
@@ -297,7 +265,7 @@ func TestAValueComesBackWholeOrIsRefused(t *testing.T) {
 		N int
 	}{Time: at})
 	comesBackOrIsRefused(t, struct {
-		Pending[int64]
+		keelson.Pending[int64]
 		Note string
 	}{Note: "a"})
 	comesBackOrIsRefused(t, struct {
@@ -333,11 +301,11 @@ func TestAValueComesBackWholeOrIsRefused(t *testing.T) {
 
 func comesBackOrIsRefused[T any](t *testing.T, value T) {
 	t.Helper()
-	data, err := encode(value)
-	if errors.Is(err, ErrInvalid) {
+	data, err := codec.Encode(value)
+	if err != nil {
 		return
 	}
-	if got, err := decodePlain[T](data); err != nil || !reflect.DeepEqual(got, value) {
+	if got, err := codec.Decode[T](data); err != nil || !reflect.DeepEqual(got, value) {
 		t.Errorf("a %T was stored as %s, and does not come back the same (error: %v)", value, data, err)
 	}
 }
@@ -351,7 +319,7 @@ func TestANullDoesNotPassForZeroInDisguise(t *testing.T) {
 		Note  string `json:",omitempty"`
 	}
 	for data, fits := range map[string]bool{`{"Cents":"null"}`: false, `{"Cents":"1","Tip":"null","Note":"null"}`: true} {
-		if got, err := decodePlain[quoted]([]byte(data)); (err == nil) != fits {
+		if got, err := codec.Decode[quoted]([]byte(data)); (err == nil) != fits {
 			t.Errorf("%s was read as %v, with the error %v", data, got, err)
 		}
 	}
@@ -380,7 +348,7 @@ func TestAPartThatMovesWithinASetIsNotTakenForDropped(t *testing.T) {
 		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern","Gate":2}]`: "input[].Gate",
 		`[{"City":"Oslo","Dock":4,"Notes":["ring"]},{"City":"Bern","Dock":2}]`: "input[].Dock",
 	} {
-		if got := droppedPart([]byte(stored), stops); got != want {
+		if got := codec.DroppedPart([]byte(stored), stops); got != want {
 			t.Errorf("%s: got %q, want %q", stored, got, want)
 		}
 	}
@@ -399,7 +367,7 @@ func TestAnotherElementsValueDoesNotHideADroppedPart(t *testing.T) {
 		{`[{"Kind":"road","Toll":[50]},{}]`, []int{7}},
 	} {
 		legs := []any{road{"road"}, struct{ Toll any }{c.toll}}
-		if got := droppedPart([]byte(c.stored), legs); !strings.HasPrefix(got, "input[].Toll") {
+		if got := codec.DroppedPart([]byte(c.stored), legs); !strings.HasPrefix(got, "input[].Toll") {
 			t.Errorf("%s, with a toll of %v in the second leg: got %q", c.stored, c.toll, got)
 		}
 	}
@@ -416,13 +384,13 @@ func TestAnElementThatTakesAnothersPlaceDoesNotHideADroppedPart(t *testing.T) {
 	for _, toll := range []any{0, 7} {
 		stored := `[{"Kind":"road","Currency":"EUR","Toll":50},{"Kind":"ferry","Currency":"EUR"}]`
 		legs := reordered[any]{road{"road", "EUR"}, ferry{"ferry", "EUR", toll}}
-		if got := droppedPart([]byte(stored), legs); got != "input[].Toll" {
+		if got := codec.DroppedPart([]byte(stored), legs); got != "input[].Toll" {
 			t.Errorf("with a toll of %v for the ferry: got %q", toll, got)
 		}
 	}
 	// A value that is only written in another form is not dropped, though another element has no such field.
 	stored := `[{"Kind":"ferry","Currency":"EUR","Toll":"50"},{"Kind":"road","Currency":"EUR"}]`
-	if got := droppedPart([]byte(stored), []any{ferry{"ferry", "EUR", 50}, road{"road", "EUR"}}); got != "" {
+	if got := codec.DroppedPart([]byte(stored), []any{ferry{"ferry", "EUR", 50}, road{"road", "EUR"}}); got != "" {
 		t.Errorf("got %q", got)
 	}
 }
@@ -439,7 +407,7 @@ func TestAMapWhoseDataIsInItsNamesIsNotDropped(t *testing.T) {
 		`{"ID":1,"Paid":{}}`:                "",
 		`{"ID":1,"Home":{"City":""}}`:       "", // The code knows this field, and only leaves it out.
 	} {
-		if got := droppedPart([]byte(stored), order{ID: 1}); got != want {
+		if got := codec.DroppedPart([]byte(stored), order{ID: 1}); got != want {
 			t.Errorf("%s: got %q, want %q", stored, got, want)
 		}
 	}
@@ -467,10 +435,10 @@ func (e *enveloped) DecodeKeelson(data []byte) error {
 }
 
 func TestATypeThatDecodesItselfKnowsOnlyTheMapsThatItWritesBack(t *testing.T) {
-	if got := droppedPart([]byte(`{"ID":1,"Paid":{"inv-1":{}}}`), withDefaults{1}); got != "input.Paid" {
+	if got := codec.DroppedPart([]byte(`{"ID":1,"Paid":{"inv-1":{}}}`), withDefaults{1}); got != "input.Paid" {
 		t.Errorf("with an UnmarshalJSON, got %q", got)
 	}
-	if got := droppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "input.Data.Home" {
+	if got := codec.DroppedPart([]byte(`{"Data":{"Home":{"City":""}}}`), enveloped{}); got != "input.Data.Home" {
 		t.Errorf("with an envelope, got %q", got)
 	}
 }
@@ -491,29 +459,7 @@ func (p *prefixed) DecodeKeelson(data []byte) error {
 }
 
 func TestATypeThatRefusesAnotherSpellingDropsNoMap(t *testing.T) {
-	if got := droppedPart([]byte(`{"v":1,"data":{"ID":1,"Paid":{"inv-1":{}}}}`), prefixed{1}); got != "input.data.Paid" {
+	if got := codec.DroppedPart([]byte(`{"v":1,"data":{"ID":1,"Paid":{"inv-1":{}}}}`), prefixed{1}); got != "input.data.Paid" {
 		t.Errorf("got %q", got)
 	}
-}
-
-func FuzzKeepUnknown(f *testing.F) {
-	type account struct {
-		Points int
-		Home   struct{ City string }
-	}
-	f.Add([]byte(`{"Points":1,"Home":{"City":"a\\\":{","Zip":7},"Frozen":true}`))
-	f.Fuzz(func(t *testing.T, stored []byte) {
-		decoded, err := decodePlain[account](stored)
-		written, _ := encode(decoded)
-		kept, refusal := Keys[account]{}.keepUnknown(sealer{}, &api.KeyValue{Value: stored}, written)
-		if err != nil || refusal != nil {
-			return
-		}
-		if back, err := decodePlain[account](kept); err != nil || back != decoded {
-			t.Errorf("%s has become %s: %v", stored, kept, err)
-		}
-		if part := lostPart(reflect.TypeFor[account](), valueRoot, stored, kept, fieldSet{}); part != "" {
-			t.Errorf("%s has lost %s", stored, part)
-		}
-	})
 }
