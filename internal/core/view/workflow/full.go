@@ -56,13 +56,10 @@ func (r *run) blockIfFull(step *api.Step) *api.StepOutcome {
 	return outcome
 }
 
-// withdraw undoes the opening of a wait whose signal has no room. The next holder is refused that wait, which blocks the run.
+// withdraw undoes the opening of a wait whose signal has no room. A holder that no longer finds it hands the run back,
+// and the next one is refused that wait, which blocks the run.
 func (r *run) withdraw(wait *pb.Open) {
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return o == wait })
-	if r.Lease != 0 {
-		r.unsettle() // Other branches may be in the middle of calls.
-		r.release(true)
-	}
 	r.addNews()
 }
 

@@ -203,7 +203,7 @@ func TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem(t *testing.T) {
 	}
 	for i, size := 1, len(largest); size > 0; i++ {
 		c.signal(h.id(), fmt.Sprint("s", i), largest[:size])
-		if size <= 256 || h.await(fmt.Sprintf("0.%d/0", i)).GetStep().Event.Failure != nil {
+		if size <= 256 || h.await(fmt.Sprintf("0.%d/0", i)).GetStep().GetEvent() == nil {
 			size /= 2
 		}
 	}
