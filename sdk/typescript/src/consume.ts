@@ -44,10 +44,10 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   let free = concurrency;
   const vacate = (places: number) => ((free += places), freed.ring());
 
-  const giveBack = async (job: JobMessage) => {
+  const passOver = async (job: JobMessage) => {
     warn(`job ${job.id} of queue "${queue}" was given back, since the payload codec could not open it`);
     await sleep(Math.min(CODEC_PAUSE_MS, Number(leaseMs) / 3), stop);
-    await client.driver.giveBack([job]);
+    await giveBack(client, job, stop);
   };
   const feed = async () => {
     while (!popping.signal.aborted) {
@@ -63,7 +63,7 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
         const leases = jobs.map(({ lease }) => new JobLease(client.driver, lease, Number(leaseMs), since));
         for (const [index, stored] of jobs.entries()) {
           const [job, lease] = [rawJobOf(stored, client.sealer), leases[index]!];
-          const working = isSealed(job.payload) ? giveBack(stored) : work(consumer, job, lease, stop, cutShort.signal, warn);
+          const working = isSealed(job.payload) ? passOver(stored) : work(consumer, job, lease, stop, cutShort.signal, warn);
           void working.finally(() => (lease.renewer.stop(), vacate(1)));
         }
         vacate(limit - jobs.length);
@@ -77,6 +77,11 @@ export async function consumeJobs<T>(consumer: Consumer<T>, stop: AbortSignal): 
   while (free < concurrency) await freed.next();
   cutShort.abort(OVER);
   if (!stop.aborted) throw popping.signal.reason;
+}
+
+/** It takes as much time as an ack may, since the process may exit next, and a lease that runs out costs an attempt. */
+async function giveBack(client: Client, job: { lease: string }, stop: AbortSignal): Promise<void> {
+  await afterGrace(stop, (grace) => Promise.race([client.driver.giveBackAndWait([job]), new Bell().next(grace)]));
 }
 
 /** `stop` aborts when the consumer is told to stop, and `cutShort` when its handlers must. */
@@ -114,7 +119,7 @@ async function work<T>(
   for (let wait; !handling.signal.aborted && (wait = isDoubtful() ? extended.next(handling.signal) : startDue());) await wait;
   if (handling.signal.aborted || stop.aborted) {
     letGo();
-    return client.driver.giveBack([job]);
+    return giveBack(client, job, stop);
   }
 
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
@@ -124,7 +129,7 @@ async function work<T>(
     // A handler may use the consumer's signal in place of its own, and is then cut short at once.
     if (cutShort.aborted || isEndOf(stop, error)) {
       letGo();
-      return client.driver.giveBack([job]);
+      return giveBack(client, job, stop);
     }
     warn(`attempt ${job.attempt} at job ${job.id} of queue "${source.name}" has failed: ${messageOf(error)}`);
     report = (signal) => source.release(client, job, { error, signal });

@@ -198,9 +198,14 @@ export class Driver {
 
   /** Makes leased jobs that nobody has seen ready again. Their leases do not count as attempts. */
   giveBack(jobs: { lease: string }[]): Promise<void> {
+    return briefly(this.giveBackAndWait(jobs));
+  }
+
+  /** Is `giveBack` for a caller who has time for the answer. It never rejects. */
+  giveBackAndWait(jobs: { lease: string }[]): Promise<unknown> {
     const release = (limit: AbortSignal) =>
       Promise.allSettled(jobs.map(({ lease }) => this.applyOne({ case: "release", value: { lease, unseen: true } }, {}, limit)));
-    return briefly(within(RELEASE_TIMEOUT_MS, undefined, release));
+    return within(RELEASE_TIMEOUT_MS, undefined, release);
   }
 
   /** Applies a command of one effect, and gives that effect's result. */
