@@ -24,7 +24,7 @@ SDKs now state a revision of the protocol in a header, which nodes of format 5 i
 | Format 5 answers a wrong time in its first greeting with a command sent at time 1. | Chosen. It is the documented behaviour, and costs one round trip. |
 
 Only the last was built. A client takes the time only from its first greeting, so the gateway must know whether it gave that one. It adds four random bytes to the prefix of sessions, which the client also takes only once.
-Until the first command it names no leaders, or the client could learn the time through a direct link, and then look old.
+At first it also named no leaders until the first command, or the client could learn the time through a direct link, and then look old.
 
 So an old SDK is refused at its first command, which for a worker is before any run. One that connected first to a node of format 5 is not found, nor is one that goes on after the refusal until its connection breaks.
 The next release serves only SDKs that state their revision, and can delete the probe.
@@ -39,3 +39,17 @@ The next renewal asks for the time there, and the first connection's first comma
 We showed this at the gateway, and not with a real SDK. It is still possible where a load balancer gives the lease link to another node.
 
 A command that asks for the time never applies, so the probe cannot make one apply twice. An SDK of format 5 that only reads is never judged, so it gets no direct links, and does not move to its zone.
+
+## A refusal needs proof
+
+A right time in the first command proves an old SDK only if the client cannot have learned it elsewhere.
+
+| option | verdict |
+|---|---|
+| Ask the other nodes whether they told it the time. | Nodes of format 5 cannot say. |
+| Ask again, with a `TOO_OLD` that only format 1 follows. | Format 5 follows it too if its clock is far off. |
+| Drop the probe. | Sound, but no old worker is refused. |
+| Judge only a command that comes within 200 ms of the greeting. | Chosen. Both SDKs of format 5 open a second link only at a sweep, and the first comes 250 ms after the greeting. |
+
+That closes both leftovers: leaders are named from the start, and connections share nothing. A delay can only let a client in.
+The cost is that an SDK of format 1 whose first write comes later is not refused. `TestAClientIsRefusedOnlyIfItCannotHaveLearnedTheTimeElsewhere` has the rule.

@@ -172,27 +172,39 @@ func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
 	check(t, cluster.CheckLogs(c.All()))
 }
 
-// The two releases' SDKs say the same when they connect. Reads come first here, for longer than an SDK takes to open direct links.
+// The two releases' SDKs say the same when they connect.
 func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 3, Secure: true})
 	eachSDK(t, func(t *testing.T, sdk string) {
 		const refused = `error {"code": "invalid", "unknown": false, "message": "~this SDK is too old"}`
-		place := with(with(newPlace(c), "ca", c.Credentials.CA), "token", c.Credentials.Token)
-		for release, want := range map[process.Release]string{process.Format1: refused, process.Format5: "1"} {
-			user := client{startReleasedSubject(t, release, sdk), t, place}
-			user.begin(`get {"key": "0"}`).value()
-			for i, began := 0, time.Now(); time.Since(began) < time.Second; i++ {
+		place := func() object { return with(with(newPlace(c), "ca", c.Credentials.CA), "token", c.Credentials.Token) }
+		last := startReleasedSubject(t, process.Format5, sdk)
+		for _, reading := range []time.Duration{0, time.Second} { // The second is longer than an SDK takes to open direct links.
+			user := client{last, t, place()}
+			for i, began := 0, time.Now(); time.Since(began) < reading; i++ {
 				user.begin(`get {"key": "%d"}`, i).value()
 			}
 			for i := range 10 {
-				user.begin(`add {"key": "%d", "by": 1}`, i).want(want)
+				user.begin(`add {"key": "%d", "by": 1}`, i).want("1")
 			}
 		}
-		user := client{startSubject(t, sdk), t, place}
-		user.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).value()
-		client{startReleasedSubject(t, process.Format1, sdk), t, place}.begin("work").want(refused)
-		user.begin(`history {"run": "r"}`).want(`[]`)
+		present, tooOld := startSubject(t, sdk), startReleasedSubject(t, process.Format1, sdk)
+		eventually(t, "a worker whose first command comes soon enough to be judged", func() bool {
+			user := client{present, t, place()}
+			user.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).value()
+			worker := client{tooOld, t, user.options}.begin("work")
+			worked := func() bool { return len(user.begin(`history {"run": "r"}`).value().([]any)) > 0 }
+			eventually(t, "the worker to end or to work", func() bool { return len(worker.answer) > 0 || worked() })
+			if len(worker.answer) == 0 {
+				worker.stop()
+				return false
+			}
+			worker.want(refused)
+			worker.begin(`add {"key": "0", "by": 1}`).want(refused)
+			user.begin(`history {"run": "r"}`).want(`[]`)
+			return true
+		})
 	})
 }
 

@@ -62,9 +62,6 @@ type Gateway struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	// probes has the revisionProbe of each connection that has one, by its prefix.
-	probes sync.Map
-
 	mu      sync.RWMutex
 	routes  map[Target]*route
 	clients map[*transport.Conn]Client

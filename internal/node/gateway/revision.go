@@ -3,8 +3,7 @@ package gateway
 import (
 	"bytes"
 	"crypto/rand"
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 )
@@ -20,54 +19,37 @@ var errOldSDK = api.Errorf(api.Code_CODE_INVALID,
 // and one of revision 1 does not. So the greeting gets a wrong time, and the first command decides.
 //
 // A client takes the time and the prefix of its sessions only from its first greeting. A mark in that prefix shows whether
-// this was it. If not, the client has been let in before, and passes. It may also ask for the time on its lease link, which
-// leads to the same address, before its first connection has had any command. That decides for both.
+// this was it. If not, the client has been let in before, and passes. So does one whose first command comes after aloneFor,
+// since it may have learned the time on another link, and from another node.
 type revisionProbe struct {
-	prefix []byte
-	all    *sync.Map
-	// undecided is read by those who answer. tooOld belongs to the goroutine that receives.
-	undecided atomic.Bool
+	// prefix is nil once the client has been judged.
+	prefix    []byte
+	greetedAt time.Time
 	tooOld    bool
 }
 
+// aloneFor is how long an SDK of revision 2 is sure to have no second link. It opens them at its sweeps, of which the first
+// comes 250 ms after the greeting.
+const aloneFor = 200 * time.Millisecond
+
 // begin changes the greeting.
-func (p *revisionProbe) begin(greeting *api.Answer, all *sync.Map) {
+func (p *revisionProbe) begin(greeting *api.Answer) {
 	mark := make([]byte, markBytes)
 	rand.Read(mark)
 	greeting.SessionPrefix, greeting.TimeMs = append(greeting.SessionPrefix, mark...), api.MaxTimeMs
-	p.prefix, p.all = greeting.SessionPrefix, all
-	p.undecided.Store(true)
-	all.Store(string(p.prefix), p)
-}
-
-func (p *revisionProbe) end() {
-	if p.all != nil {
-		p.all.CompareAndDelete(string(p.prefix), p)
-	}
+	p.prefix, p.greetedAt = greeting.SessionPrefix, time.Now()
 }
 
 // check refuses all of an old client's calls, from its first command on.
 func (p *revisionProbe) check(call *api.Call) *api.Error {
-	if len(call.Command) > 0 && p.undecided.Load() {
+	if len(call.Command) > 0 && p.prefix != nil {
 		var id api.RequestId
 		malformed := id.UnmarshalVTUnsafe(bytesField(call.Command, commandID)) != nil // The leader will say so.
-		p.tooOld = !malformed && bytes.HasPrefix(id.Session, p.prefix) && id.FirstSentMs != api.LongAgoMs
-		p.undecided.Store(false)
-		if first, ok := p.all.Load(string(id.Session[:min(len(p.prefix), len(id.Session))])); ok && id.FirstSentMs == api.LongAgoMs {
-			first.(*revisionProbe).undecided.Store(false)
-		}
+		p.tooOld = !malformed && bytes.HasPrefix(id.Session, p.prefix) && id.FirstSentMs != api.LongAgoMs && time.Since(p.greetedAt) < aloneFor
+		p.prefix = nil
 	}
 	if p.tooOld {
 		return errOldSDK
 	}
 	return nil
-}
-
-// hideLeaders keeps the client from opening direct links until it has been judged. It might learn the time through one.
-func (p *revisionProbe) hideLeaders(answers []*api.Answer) {
-	if p.undecided.Load() {
-		for _, answer := range answers {
-			answer.Leader = 0
-		}
-	}
 }

@@ -1,30 +1,37 @@
 package gateway
 
 import (
-	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"keelson.dev/keelson/api"
 )
 
-func TestAClientMayAskForTheTimeOnItsLeaseLink(t *testing.T) {
+func TestAClientIsRefusedOnlyIfItCannotHaveLearnedTheTimeElsewhere(t *testing.T) {
 	t.Parallel()
-	const rightMs = 1_800_000_000_000
-	for sentMs, refused := range map[int64]bool{api.LongAgoMs: false, rightMs: true} {
-		var all sync.Map
-		var first, forLeases revisionProbe
-		greeting, session := new(api.Answer), make([]byte, api.SessionBytes)
-		first.begin(greeting, &all)
-		forLeases.begin(new(api.Answer), &all)
-		copy(session, greeting.SessionPrefix)
-		sentAt := func(ms int64) *api.Call {
-			return &api.Call{Command: api.Encode(&api.Command{Id: &api.RequestId{Session: session, FirstSentMs: ms}})}
-		}
-		if err := forLeases.check(sentAt(sentMs)); err != nil {
-			t.Fatal(err)
-		}
-		if err := first.check(sentAt(rightMs)); (err != nil) != refused {
-			t.Errorf("after a renewal that was sent at %d, the first connection gives %v", sentMs, err)
-		}
+	const rightMs, firstSweep = 1_800_000_000_000, 250 * time.Millisecond
+	for name, c := range map[string]struct {
+		after   time.Duration
+		sentMs  int64
+		refused bool
+	}{
+		"it asks for the time":                    {sentMs: api.LongAgoMs},
+		"it ignores the greeting's":               {after: firstSweep / 2, sentMs: rightMs, refused: true},
+		"its lease link has reached another node": {after: firstSweep, sentMs: rightMs},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var probe revisionProbe
+			greeting, session := new(api.Answer), make([]byte, api.SessionBytes)
+			probe.begin(greeting)
+			copy(session, greeting.SessionPrefix)
+			time.Sleep(c.after)
+			for _, ms := range []int64{c.sentMs, rightMs} {
+				call := &api.Call{Command: api.Encode(&api.Command{Id: &api.RequestId{Session: session, FirstSentMs: ms}})}
+				if err := probe.check(call); (err != nil) != c.refused {
+					t.Errorf("%s, and a command that was sent at %d gives %v", name, ms, err)
+				}
+			}
+		})
 	}
 }

@@ -143,7 +143,6 @@ func (s *served) Answer(answers []*api.Answer) { s.answer(answers, true) }
 
 // answer refuses the large replies that the client has no memory for. It will ask for them again.
 func (s *served) answer(answers []*api.Answer, writeNow bool) {
-	s.probe.hideLeaders(answers)
 	settled := s.settled.Swap(0)
 	unanswered := s.unanswered.Add(-settled) + settled
 	s.release(int(settled))
