@@ -207,3 +207,26 @@ func TestASiteAndItsHomeAreRecoveredTogether(t *testing.T) {
 		})
 	}
 }
+
+// The survivors' logs are equal, so the first is the heir. It has forgotten in a restart that its last entry was committed.
+func TestAnHeirDropsNothingThatAnotherSurvivorKnowsToBeCommitted(t *testing.T) {
+	t.Parallel()
+	b := &blackout{t: t, Cluster: nodetest.Start(t, nodetest.Options{Nodes: 5, Replicas: 5})}
+	hosts, user := b.Layout.Partition(1).Hosts(), connect(t, b.Addrs...)
+	at := func(place int) int { return int(hosts[place] - 1) }
+	b.Await("five voters", func() bool { return len(b.replica(at(0), 1).GetHolding().GetVoters()) == 5 })
+	b.Stop(at(3))
+	b.Stop(at(4))
+	user.put("key", "acknowledged")
+	last := b.replica(at(1), 1).Holding.LastIndex
+	b.Await("the second survivor to hear of the commit", func() bool { return b.replica(at(1), 1).CommitIndex >= last })
+	b.Stop(at(0))
+	b.Stop(at(2))
+	b.Await("the leader to be gone", func() bool { return b.replica(at(1), 1).Leader == 0 })
+	b.Restart(at(0))
+	b.Await("the recovery", func() bool {
+		_, err := b.admin(at(1)).Recover(t.Context(), &api.Recover{GiveUp: hosts[2:], Confirm: true, DropUnconfirmed: true, OperatorTimeMs: nowMs()})
+		return err == nil
+	})
+	user.expect(linearizable, "key", "acknowledged")
+}

@@ -29,6 +29,8 @@ type Holding struct {
 	// Unconfirmed counts the entries after the commit index, and Time is the stamp of the last applied.
 	Unconfirmed uint64
 	Time        int64
+	// CommitTerm is that of the entry at the commit index.
+	CommitTerm uint64
 	// Of the newest table that it has heard of.
 	Table, TableRecoveries uint32
 	TableEra               uint64 // the latest in which it has held: others from before that are void
@@ -55,9 +57,9 @@ func (r *Replica) Holding() *Holding {
 		h.LastTerm, h.LastIndex = last.term, last.index
 		h.Unconfirmed = last.index - min(r.commit, last.index)
 	}
-	committed := r.past().Committed.GetTerm()
+	h.CommitTerm = r.past().Committed.GetTerm()
 	for _, s := range r.roster.known {
-		if s.FencedBelow != 0 && s.FencedBelow <= committed {
+		if s.FencedBelow != 0 && s.FencedBelow <= h.CommitTerm {
 			h.Fences = append(h.Fences, s)
 		}
 	}
@@ -103,6 +105,13 @@ func (r *Replica) Refound(recoveries uint32, overtaken bool) (over bool) {
 	return placed > recoveries || r.newestTable.GetRecoveries() >= recoveries
 }
 
+// Confirm tells an heir, before Refound, of an entry that another survivor knows to be committed. If it has that, it drops nothing up to there.
+func (r *Replica) Confirm(term, index uint64) {
+	if at := (position{term, index}); r.log != nil && r.holds(at) && (index > r.confirmed.index || !r.holds(r.confirmed)) {
+		r.confirmed = at
+	}
+}
+
 func (r *Replica) isHeir() bool { return r.heir != 0 && r.heir == r.cfg.Placement.GetRecoveries() }
 
 func (h *Holding) hasCopy() bool { return h != nil && h.LastIndex > 0 }
@@ -115,6 +124,8 @@ func (r *Replica) refound() {
 	switch last := r.last(); {
 	case r.commit < last.index && !r.overtaken:
 		r.commitUpTo(last.index)
+	case r.commit < r.confirmed.index && r.holds(r.confirmed):
+		r.commitUpTo(r.confirmed.index)
 	case r.applied.index == r.commit && !r.flusher.running && !r.forks.unsettled:
 		r.leap()
 	}

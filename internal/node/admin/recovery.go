@@ -108,6 +108,7 @@ func askUnderNewest(ctx context.Context, m *member.Member, toVouch bool) (*api.L
 func (s clusterService) tellHeirs(ctx context.Context, layout *api.Layout, recovery *api.Recovery, drop bool) error {
 	for _, g := range recovery.Groups {
 		bequest := &nodepb.Bequest{Layout: layout, Partition: g.Partition, FromNothing: g.Partition == directory.ID && len(g.Survivors) == 0}
+		bequest.Survivors = g.Survivors
 		bequest.DropUnconfirmed = drop && g.Partition != directory.ID // The directory's last entry may revoke a token.
 		if _, err := s.Peers.Succession(layout.Addr(g.Heir)).Bequeath(ctx, bequest); err != nil {
 			return brokeOff("the recovery broke off at node %d, the heir of partition %d: run it again: %v",

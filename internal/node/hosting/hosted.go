@@ -209,9 +209,16 @@ func (h *Hosted) SetLayout(layout *api.Layout) {
 }
 
 // Refound asks the replica to make its group anew, and tells whether that is over. It is false while the replica is closed.
-func (h *Hosted) Refound(ctx context.Context, recoveries uint32, overtaken bool) (over bool) {
+func (h *Hosted) Refound(ctx context.Context, recoveries uint32, overtaken bool, survivors []*api.Survivor) (over bool) {
 	answer := make(chan bool, 1)
-	return h.call(ctx, func(l *loop) { answer <- l.partition.Refound(recoveries, overtaken) }) == nil && <-answer
+	return h.call(ctx, func(l *loop) {
+		for _, s := range survivors {
+			// Without the entry's own term, the log's last is safe: two logs with entries of one term agree up to the earlier.
+			held := s.GetHolding()
+			l.partition.Confirm(cmp.Or(held.GetCommitTerm(), held.GetLastTerm()), held.GetLastIndex()-held.GetUnconfirmed())
+		}
+		answer <- l.partition.Refound(recoveries, overtaken)
+	}) == nil && <-answer
 }
 
 // Partition is the id of the replica's.

@@ -29,18 +29,19 @@ func (m *Member) Inherit(ctx context.Context, bequest *nodepb.Bequest) error {
 			return err
 		}
 	}
-	m.running.Go(func() { m.refound(m.life, bequest.Layout.Partition(bequest.Partition), bequest.DropUnconfirmed) })
+	m.running.Go(func() { m.refound(m.life, bequest) })
 	return nil
 }
 
 // refound returns once the group has been made anew, or a later recovery has begun.
-func (m *Member) refound(ctx context.Context, p *api.Partition, drop bool) {
+func (m *Member) refound(ctx context.Context, bequest *nodepb.Bequest) {
+	p, drop := bequest.Layout.Partition(bequest.Partition), bequest.DropUnconfirmed
 	for decided := false; m.Layout().Partition(p.Id).GetRecoveries() <= p.Recoveries; {
 		if hosted := m.Replicas.Get(p.Id); hosted != nil {
 			if !decided {
 				drop, decided = m.decideTail(ctx, p.Id, hosted.Status(ctx).Holding, drop)
 			}
-			if decided && ctx.Err() == nil && hosted.Refound(ctx, p.Recoveries, drop) {
+			if decided && ctx.Err() == nil && hosted.Refound(ctx, p.Recoveries, drop, bequest.Survivors) {
 				return
 			}
 		}
