@@ -20,6 +20,8 @@ These verdicts come from reading each change beside the test that it replaces. T
 | `TestAnOlderProgramStopsAtANewerFormatAndHarmsNothing` | As strict. It restarts the node sooner, while the raise's entry is still in the log, and its last case covers a later start. |
 | `TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs` | It leaves out only the backup of format 1, which must now restore, and also checks the error's advice. |
 | The fuzzer's leftovers | As strict. It leaps only while that ends turns, and then demands the same empty tables. |
+| The fuzzer's "stuck" check | It was weaker. A run that waits for children passed on the view's own count of them, while any unrelated run lived, and the drain then terminated it. So a wait that nothing would end could go unseen. The drain now leaves such runs alone, and demands that their waits end. |
+| `newSilentHome` | As strict. It also copies the second follower's disk, while that is stopped. The older tests never put that copy back, and their stories and demands are the same. |
 | `heavy_test.go` | The same seeds and checks, each in a process. |
 | The mutants' hunt | As strict. A saved seed that misses falls back on all 500, and a catch must still pass without the bug. As before, a mutant's time-out counts as a catch, which a low priority makes likelier. |
 | `.ci/run` | Every stage is kept, and so was every seed below 38 cores. From there on it left out heavy seeds from 4 up. It also passed if a stage's verdict was never written, as on a full disk or if its shell was killed. Both are mended. Only `open-bugs` and real processes now run without the tag `invariants`. |

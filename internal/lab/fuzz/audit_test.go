@@ -89,7 +89,7 @@ func (w *trial) endRuns() {
 		for _, p := range w.parts {
 			p.Each("schedules", func(k state.Key, _ []byte) { parts := k.Parts(); w.do(p, &api.Schedule{Name: parts.Name()}) })
 			for _, r := range p.Runs() {
-				if r.Live() {
+				if r.Live() && !r.AwaitsChildren { // That wait must end by itself.
 					live = true
 					w.do(p, &api.Control{RunId: r.ID, Action: api.Control_ACTION_TERMINATE})
 				}
