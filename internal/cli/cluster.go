@@ -60,7 +60,7 @@ func summary(layout *api.Layout) string {
 
 func (g *globals) clusterVouch() *cobra.Command {
 	var partition uint32
-	var force, all bool
+	var force, all, salvage bool
 	var without []uint
 	var cmd *cobra.Command
 	cmd = g.bareVerb("vouch", cobra.NoArgs, "Let rebooted replicas go on without the peers that they wait for",
@@ -77,7 +77,7 @@ func (g *globals) clusterVouch() *cobra.Command {
 			if !force || !named || len(driver.ParseAddrs(s.addr)) != 1 {
 				return errors.New("vouching for an old disk loses data: read the risks in --help, name one node with --addr, and confirm with --force; or see what --all would do")
 			}
-			var vouch api.Vouch
+			vouch := api.Vouch{Salvage: salvage}
 			if cmd.Flags().Changed("partition") {
 				vouch.Partition = &partition
 			}
@@ -91,11 +91,13 @@ changes nothing, and says what is at risk. With it, name the silent nodes in --w
 
 On a node that has stopped its replicas because the cluster has two histories, it starts them again.
 
-` + oldDiskRisk
+` + salvageRisk + oldDiskRisk
 	cmd.Flags().Uint32Var(&partition, "partition", 0, "only this partition; 0 is the directory")
 	cmd.Flags().BoolVar(&force, "force", false, "confirm")
 	cmd.Flags().BoolVar(&all, "all", false, "every group of the cluster that waits only for silent nodes")
 	cmd.Flags().UintSliceVar(&without, "without", nil, "with --all: the ids of those nodes")
+	cmd.Flags().BoolVar(&salvage, "salvage", false, "do not wait for other partitions, since no copy of one is left")
+	cmd.MarkFlagsMutuallyExclusive("all", "salvage")
 	cmd.MarkFlagsMutuallyExclusive("all", "partition")
 	cmd.MarkFlagsMutuallyExclusive("without", "partition")
 	return cmd

@@ -31,6 +31,11 @@ partition has lost the refusal too, the step can have the effects of two attempt
 
 ` + clockRisk
 
+const salvageRisk = `With --salvage, a partition keeps an unconfirmed step without asking the partition of its run, which alone knows whether
+the step was refused and done elsewhere. That is only for a cluster that has no copy left of some partition.
+
+`
+
 // afterVouch is true even of a vouch that has lost nothing, since no replica can tell.
 const afterVouch = `After a vouch, run "keelson workflow release" in each namespace, even if no run is paused yet. If a disk was old,
 read its help first. Nothing shows whether a vouch has lost writes, so until then runs that were under way are paused
@@ -48,7 +53,7 @@ func joinIDs(ids []uint32, separator string) string {
 }
 
 func (s *session) vouch(wish *api.Vouch) error {
-	s.cmd.PrintErrln(oldDiskRisk)
+	s.cmd.PrintErrln(choose(wish.Salvage, salvageRisk, "") + oldDiskRisk)
 	done, err := administerSlowly(s, func(c apiconnect.ClusterClient, ctx context.Context, wish *api.Vouch) (*api.Empty, error) {
 		wish.OperatorTimeMs = time.Now().UnixMilli()
 		return c.Vouch(ctx, wish)

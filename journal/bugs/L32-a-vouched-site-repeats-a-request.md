@@ -104,10 +104,27 @@ It does not ask if a peer leads, or if most voters end at that entry and are sti
 
 **Test.** `TestRebootedDisksAskHomeBeforeTheyElectALogWithAnUnconfirmedStep`.
 
-**Cost.** After a power cut under load, a partition whose machines are all back may wait for a home that has lost its majority, and for good if no copy of that home is left. On a crowded machine, 64 partitions on three nodes had leaders
+**Cost.** After a power cut under load, a partition whose machines are all back may wait for a home that has lost its majority. On a crowded machine, 64 partitions on three nodes had leaders
 3.3, 3.7 and 3.6 s after a power cut under load, and 2.9, 4.1 and 3.7 s without the questions. The simulator has no node around its replicas, and does not play this wait.
 
 **Two more found by reading.** The new half of a split counted as having denied while any replica of the old half had yet to apply the fork, even if the only copy that could know was closed.
 And one replica that was opening or far behind kept its whole node from denying, for all of its partitions.
 
 A group of one that went on from an old disk without a vouch may be behind the marks of its own lost terms. If it then grows, a vouch for current disks can be refused until its term or its counter has passed those.
+
+### A second reading of the wait
+
+It looked for an order of events in which a sound group never elects. The tests are in `rebooted_tail_test.go`, on whole nodes.
+
+| the story | the result |
+|---|---|
+| Two partitions hold each other's steps, and all machines reboot. | Both elect. |
+| Home has moved, its old nodes are gone, and the log's holder has the old layout. | It elects. |
+| Home is the site's own new half. One node has it, one cannot open it, and the third has yet to fork. | **Neither half elected.** The third copy needs the old half's election, which waited for it, and a recovery does not take a half that is being born. One closed copy had a veto. Now a majority of the other nodes is enough. |
+| No copy of home is left. | **The site waited for good**, and both a vouch and a recovery refused. `vouch --salvage` now ends the wait, but only where a recovery is impossible. |
+
+Naming all of home's nodes in `--without` would have needed no new option. But operators name nodes there that are merely down, so it cannot mean that a partition is gone.
+
+Nodes of format 5 were only read. One that holds the best log does not name its steps' homes, so that group waits for a majority of every partition.
+
+Also by reading: a replica asks nothing if a peer leads. So a deposed leader that was frozen, and wakes beside a majority of old disks before it has stepped down, can still commit its entry.

@@ -72,12 +72,7 @@ func (denials Denials) narrow(statuses Statuses) Statuses {
 
 // hasDenied needs a survey of narrowed statuses. It asks for the same majority as a recovery does, so a home that cannot answer can be recovered.
 func (s *survey) hasDenied(home *group) bool {
-	// The old half of a split answers for the new only on nodes that have yet to make it. The others may long have run it.
-	unasked := func(id uint32) bool {
-		r := s.nodes[id].replica(home.Id)
-		return r != nil && (r.Holding == nil || r.Holding.Lost)
-	}
-	if home.hasQuorum(s) || s.isBeingBorn(home) && !slices.ContainsFunc(home.Hosts(), unasked) {
+	if home.hasQuorum(s) || s.isBeingBorn(home) && s.oldHalfDenies(home) {
 		return true
 	}
 	// A group that is being recovered has no voters, but nobody is left to wait for once all of its hosts have answered.
@@ -88,4 +83,25 @@ func (s *survey) hasDenied(home *group) bool {
 		}
 		return r == nil || r.Role == "stopped"
 	})
+}
+
+// oldHalfDenies is for a home that is being split off. The old half answers for it on the nodes that have yet to make it, but not
+// beside a copy that cannot answer, which may long have run. A majority must do, since the rest may be made only after an election.
+func (s *survey) oldHalfDenies(home *group) bool {
+	var unasked []uint64
+	for _, id := range home.Hosts() {
+		if r := s.nodes[id].replica(home.Id); r != nil && (r.Holding == nil || r.Holding.Lost) {
+			unasked = append(unasked, s.nodes[id].replica(home.Parent).GetMemberId())
+		}
+	}
+	table, _, sound := s.group(home.Parent).countDisks(s)
+	return len(unasked) == 0 || isQuorum(slices.DeleteFunc(sound, func(member uint64) bool { return slices.Contains(unasked, member) }), table)
+}
+
+// CheckSalvage lets an operator do without silent homes only if no recovery can make them answer.
+func CheckSalvage(layout *api.Layout, statuses Statuses) *api.Error {
+	if _, refusal := newSurvey(layout, statuses).assess(false); refusal.GetCode() == api.Code_CODE_NOT_FOUND {
+		return nil
+	}
+	return api.Errorf(api.Code_CODE_CONFLICT, "a salvage is only for a cluster that has no copy left of some partition: see `keelson cluster recover`")
 }

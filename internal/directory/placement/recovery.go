@@ -189,7 +189,8 @@ func (s *survey) findHeir(g *group, parent *api.StrickenGroup) (*api.StrickenGro
 		return nil, api.Errorf(api.Code_CODE_CONFLICT, "a replica of %v has yet to be opened, as just after a split: try again", g)
 	default:
 		return nil, api.Errorf(api.Code_CODE_NOT_FOUND, "no node that answers has a copy of %v, so the cluster cannot be recovered: "+
-			"bring one of nodes %v back with its disk, or restore a backup into a new cluster", g, g.Hosts())
+			"bring one of nodes %v back with its disk, or restore a backup into a new cluster; "+
+			"`keelson cluster vouch --salvage` lets the partitions that wait for it go on", g, g.Hosts())
 	}
 	return found, nil
 }

@@ -35,7 +35,7 @@ func (s clusterService) Vouch(ctx context.Context, vouch *api.Vouch) (*api.Empty
 	if noClock != nil {
 		return nil, noClock
 	}
-	return &api.Empty{}, m.Vouch(ctx, vouch.Partition, operator)
+	return &api.Empty{}, m.Vouch(ctx, vouch.Partition, vouch.Salvage, operator)
 }
 
 // VouchAll can be repeated if it breaks off, since a group is part of the standstill until it has a leader.

@@ -30,6 +30,8 @@ type tails struct {
 
 	mu       sync.Mutex
 	hearings map[uint32]hearing
+	// salvaged has the term up to which each partition's logs need not wait for silent homes, on an operator's word.
+	salvaged map[uint32]uint64
 }
 
 type hearing struct {
@@ -102,7 +104,7 @@ func (m *Member) objection(ctx context.Context, layout *api.Layout, statuses pla
 	if answer.overtaken {
 		return placement.Overtaken
 	}
-	if silent := end.SilentHomes(layout, statuses, answer.denials); len(silent) > 0 {
+	if silent := end.SilentHomes(layout, statuses, answer.denials); len(silent) > 0 && !m.tails.isSalvaged(end) {
 		return fmt.Sprintf("waiting for a majority of partitions %v, which may know of a later leader: start their nodes, or see `keelson cluster recover`", silent)
 	}
 	return ""
@@ -130,4 +132,19 @@ func (t *tails) settle(heard []hearing) {
 			t.hearings[h.partition] = h
 		}
 	}
+}
+
+func (t *tails) salvage(end placement.LogEnd) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.salvaged == nil {
+		t.salvaged = map[uint32]uint64{}
+	}
+	t.salvaged[end.Partition] = end.Term
+}
+
+func (t *tails) isSalvaged(end placement.LogEnd) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return end.Term <= t.salvaged[end.Partition]
 }

@@ -16,7 +16,8 @@ import (
 // Vouch passes on an operator's word for the disk of one replica, or of all if partition is nil.
 // The latter also ends a halt. The replicas then start as they do after a restart.
 // It refuses the word for a partition that is overtaken or may be, and for all if a clock is wrong.
-func (m *Member) Vouch(ctx context.Context, partition *uint32, operator OperatorClock) error {
+// With salvage it does not wait for silent homes.
+func (m *Member) Vouch(ctx context.Context, partition *uint32, salvage bool, operator OperatorClock) error {
 	if partition == nil && m.Halted() != "" {
 		m.cfg.Logger.Warn("an operator has chosen this node's history")
 		return m.setHalted("")
@@ -37,6 +38,12 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32, operator Operator
 	if ctx.Err() != nil {
 		return errOutOfTime
 	}
+	if salvage {
+		if refusal := placement.CheckSalvage(layout, findings.Statuses); refusal != nil {
+			return refusal
+		}
+		clear(findings.silentHomes)
+	}
 	var allowed, overtaken []uint32
 	var refusals []string
 	for _, hosted := range all {
@@ -54,6 +61,11 @@ func (m *Member) Vouch(ctx context.Context, partition *uint32, operator Operator
 	}
 	if _, err := m.AwaitLeaps(ctx, operator, layout, findings.Statuses.MayLeap(layout, allowed)); err != nil {
 		return err
+	}
+	for _, end := range placement.UnprovenEnds(layout, findings.Statuses, true) {
+		if salvage && slices.Contains(allowed, end.Partition) {
+			m.tails.salvage(end)
+		}
 	}
 	var failed error
 	for _, id := range allowed {
