@@ -268,3 +268,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [bugs](bugs.md) | Bugs, and how they were found |
 | [leads](leads.md) | Leads |
 | [fork-of-a-child-escapes-its-parent](fork-of-a-child-escapes-its-parent.md) | The fork of a child escaped its parent |
+| [an-heir-drops-a-committed-entry](an-heir-drops-a-committed-entry.md) | `--drop-unconfirmed` dropped what another survivor knew to be committed |
