@@ -91,7 +91,7 @@ func (g *globals) workflowSignal() *cobra.Command {
 			return s.print(sent, "%s", choose(sent.Accepted, choose(sent.Started, "accepted, and started a run", "accepted"),
 				"a duplicate: a signal with this key has been read, or waits to be"))
 		})
-	cmd.Flags().StringVar(&signal.Key, "key", "", "makes it safe to repeat: a second signal with this name and key is dropped")
+	cmd.Flags().StringVar(&signal.Key, "key", "", "makes it safe to repeat: a second signal with this name and key is dropped, or refused if its payload differs")
 	cmd.Flags().BoolVar(&signal.BeforeStart, "before-start", false, "keep the signal if the run has not started yet")
 	cmd.Flags().StringVar(&workflow, "start", "", "start a run of this `workflow` if there is no live one to read the signal")
 	cmd.Flags().StringVar(&input, "input", "", "the input of that run")

@@ -11,6 +11,6 @@ Handling `EPIPE` is not enough for the last, since the lines are lost before the
 until then, so a reader's own buffer cannot swallow several. The pipe is shrunk to one page, which lets `poll` wait for that. A closed pipe ends the command quietly,
 after the group has been told its place.
 
-**Cost.** Three system calls and a wake-up for each record, which was not timed. A program that waits for `stream consume --limit` to end before it reads the pipe now waits for ever.
+**Cost.** Three system calls and a wake-up for each record, which was not timed. A program that reads only after the exit of `--limit` [has a rule of its own](../design/defaults-from-reading.md#a-pipe-that-is-read-after-the-exit).
 
 **What is left.** This needs Linux and a pipe. A socket, or a program in the middle such as `grep`, can still take lines that the last reader never sees.

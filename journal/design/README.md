@@ -142,3 +142,4 @@ In about the order of the work.
 | [view-fuzzer](view-fuzzer.md) | The fuzzer of the views, and a job's row that stayed on the agenda |
 | [review-of-children-histories-and-schedules](review-of-children-histories-and-schedules.md) | A second reading of format 6's children, keys, full histories, schedules and bounds |
 | [defaults-from-reading](defaults-from-reading.md) | Defaults that were doubted from reading, each with its verdict |
+| [review-of-stops-limits-and-pipes](review-of-stops-limits-and-pipes.md) | A second reading of slow calls, stops, parents under a limit, and pipes |

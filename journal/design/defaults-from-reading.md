@@ -20,7 +20,7 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature (issue
 | Priorities hold only within a partition. | **Limit.** An order over all partitions would need one log. No job is lost or repeated, and jobs with one route have the exact order. |
 | A limit does not count work from before it, and counts afresh after a recovery. | **Limit.** Both follow an operator's act, and end with the work that was under way. Counting without a limit would cost all work two commits. |
 | Parents and children under one limit can wait for ever. | **Fixed** for a workflow that starts itself, [below](#parents-under-a-limit). |
-| A bundled TypeScript worker has no thread for renewals. | **Open.** `relay.ts` still falls back on the event loop if a bundle lacks its file. It belongs with PU4. |
+| A bundled TypeScript worker has no thread for renewals. | **Fixed** with PU4: the build embeds the thread's code. |
 | Lists on the command line end at 100 items. | **Fixed** earlier: `TestAScriptGetsAWholeList`. |
 
 ## Lost data
@@ -55,7 +55,7 @@ Two payments with one order's id as their key gave "duplicate" and no error. The
 
 A second tape of payloads' hashes would have cost each booking 16 bytes. Instead the last 6 of the 16 bytes of a key's hash now hold the payload's. Keys are compared within
 one run id, so 80 bits are plenty. A hash of format 5 is whole, which reads as "payload unknown", and so needs no migration. Comparing a codec's output would have refused
-honest repeats, so the Go SDK sends `payload_digest`. Without one the signal is a duplicate as before. **Open:** TypeScript with a codec does not send it yet.
+honest repeats, so the Go SDK sends `payload_digest`. Without one the signal is a duplicate as before. TypeScript has sent it since [the second reading](review-of-stops-limits-and-pipes.md).
 
 The simulator's carts and `TestRandomRuns` gave each copy its own payload, to trace it. They now take the refusal where they took "duplicate".
 
@@ -67,7 +67,7 @@ The first version replayed after every step, and the package's own tests, which 
 
 ## Parents under a limit
 
-Refusing the child would let an operator fail runs by setting a limit. Letting children ride on the parent's permit would let a fan-out pass the limit. So the parent gives up its permits while it waits for children,
+Refusing the child would let an operator fail runs by setting a limit. Letting children ride on the parent's permit would let a fan-out pass the limit. So the parent gives up its permits while it waits for such a child,
 and asks again. Its compensations' wait for children needed the same. Other runs are counted as before.
 **Not covered:** a circle through a second workflow, a parent that waits for its child's signal, and a concurrency that is first set after the child's start on a parent that a rate has counted.
 
@@ -83,5 +83,6 @@ Checking at the replay would make the code take another path than its history. R
 `stream consume` waited for each line to leave its pipe, so a program that waited for the exit of `--limit N` before reading hung. The writer cannot tell that program from a `head` that starts late.
 Exiting without moving the group would give the program the same records for ever. A process left behind to watch the pipe would have no exit code.
 So with `--limit`, a reader that has not taken the first line in 3 s gets all N, and they count. One that has begun is waited for line by line, as is any without `--limit`.
-What is left: a reader that asks for N, starts over 3 s late and then takes fewer skips the rest; and one that reads some and then waits for the exit still waits.
+[The second reading](review-of-stops-limits-and-pipes.md) kept that to a reader which is above the command among the processes.
+What is left: such a reader that asks for N, starts over 3 s late and then takes fewer skips the rest; and one that reads some and then waits for the exit still waits.
 The wait had also shrunk the pipe to one page, where N lines did not fit, so it now restores the size.

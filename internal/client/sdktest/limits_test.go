@@ -215,7 +215,9 @@ func TestAParentKeepsItsRoomWhileItWaitsForOtherChildren(t *testing.T) {
 				if !fails {
 					return payment.Wait(run)
 				}
-				run.Compensate(func(run *keelson.Run) error { return run.Call("undo", func(context.Context, string) error { return nil }) })
+				run.Compensate(func(run *keelson.Run) error {
+					return run.Call("undo", func(context.Context, string) error { return nil })
+				})
 				return 0, errors.New("no stock")
 			})
 			f.background(worker.Run)
