@@ -1,7 +1,7 @@
 import { afterGrace, Bell, childOf, leaseClock, MAX_TIMER_MS, outlive, OVER, sleep, startDue } from "./async.js";
 import type { Client } from "./client.js";
 import type { PopRequest } from "./driver/pop.js";
-import { prepareRenewer, runHandler, until } from "./driver/relay.js";
+import { prepareRenewer, runHandler, until } from "./driver/renewer.js";
 import { codeOf, invalid, messageOf } from "./errors.js";
 import { isEndOf } from "./failure.js";
 import { Code } from "./gen/api/errors_pb.js";

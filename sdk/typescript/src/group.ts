@@ -5,7 +5,7 @@ import { millis } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_GROUP_LEASE_MS } from "./driver/limits.js";
 import type { Renewal } from "./driver/loop-state.js";
-import { collect, isRenewing, prepareRenewer, renewalsEnded, Renewer, runHandler, until } from "./driver/relay.js";
+import { collect, isRenewing, prepareRenewer, renewalsEnded, Renewer, runHandler, until } from "./driver/renewer.js";
 import { codeOf, invalid, KeelsonError } from "./errors.js";
 import { Code } from "./gen/api/errors_pb.js";
 import type { Position } from "./gen/api/streams_pb.js";

@@ -1,6 +1,6 @@
 import type { Driver } from "./driver/driver.js";
 import type { Renewal } from "./driver/loop-state.js";
-import { Renewer, type Holder } from "./driver/relay.js";
+import { Renewer, type Holder } from "./driver/renewer.js";
 
 /** @internal A job's lease, which the thread keeps while a codec or a handler blocks the event loop. */
 export class JobLease implements Holder {

@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { brand } from "./copies.js";
 import { MAX_TEXT_BYTES, storable } from "./driver/limits.js";
-import { mayBlock } from "./driver/relay.js";
+import { mayBlock } from "./driver/renewer.js";
 import { invalid, messageOf } from "./errors.js";
 import { EffectSchema, type Effect } from "./gen/api/command_pb.js";
 import { FailureSchema, type Failure, type Start } from "./gen/api/runs_pb.js";

@@ -5,7 +5,7 @@ import { Backoff, leaseClock } from "./async.js";
 import { partOf } from "./driver/driver.js";
 import { DEFAULT_JOB_LEASE_MS, MAX_PAGE, storable } from "./driver/limits.js";
 import { countJobs } from "./driver/pop.js";
-import { prepareRenewer } from "./driver/relay.js";
+import { prepareRenewer } from "./driver/renewer.js";
 import { eachPart, merge, spanOf, type Span } from "./driver/spans.js";
 import { giveUp, invalid, KeelsonError, messageOf } from "./errors.js";
 import type { Job as JobMessage, QueueInfo as QueueCounts, RedriveCursor } from "./gen/api/queues_pb.js";

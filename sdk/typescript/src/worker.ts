@@ -3,7 +3,7 @@ import { hostname } from "node:os";
 import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { childOf } from "./async.js";
 import type { Client } from "./client.js";
-import { prepareRenewer } from "./driver/relay.js";
+import { prepareRenewer } from "./driver/renewer.js";
 import { unreplayed } from "./enclosing.js";
 import { CallSlots, type Config, type Handler } from "./engine/config.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { keys, queue, runWorker, signal, streams, workflow, type Client } from "keelson";
 import { paced, startDue } from "../src/async.js";
-import { mayBlock } from "../src/driver/relay.js";
+import { mayBlock } from "../src/driver/renewer.js";
 import { enclosing } from "../src/enclosing.js";
 import { eventually, open, until } from "./fixture.js";
 

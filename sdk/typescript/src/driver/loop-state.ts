@@ -1,4 +1,4 @@
-// What the event loop and the thread of relay.ts tell each other.
+// What the event loop and the thread of renewer.ts tell each other.
 
 import type { EffectInit } from "./driver.js";
 

@@ -1,4 +1,4 @@
-// The thread that relay.ts starts. It seldom has anything to send, so it connects anew each time.
+// The thread that renewer.ts starts. It seldom has anything to send, so it connects anew each time.
 
 import { readFile } from "node:fs/promises";
 import { receiveMessageOnPort, workerData } from "node:worker_threads";
@@ -8,7 +8,7 @@ import { fromBinary } from "../protobuf.js";
 import { Connection } from "./connection.js";
 import { Driver } from "./driver.js";
 import { Loop, processClock, type Destination, type Grant, type Order, type Update } from "./loop-state.js";
-import type { ThreadData } from "./relay.js";
+import type { ThreadData } from "./renewer.js";
 
 /** A turn counts as long once it has taken this share of a lease. */
 const LONG_TURN_SHARE = 0.1;

@@ -1,7 +1,7 @@
 import { createHash } from "node:crypto";
 import { Halt, MAX_TIMER_MS } from "../async.js";
 import { MAX_DURATION_MS } from "../driver/limits.js";
-import { mayBlock } from "../driver/relay.js";
+import { mayBlock } from "../driver/renewer.js";
 import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
 import { isMisuse, isPermanent, recordOf } from "../failure.js";

@@ -1,7 +1,7 @@
 import { isMessage } from "@bufbuild/protobuf";
 import { drained, never, paced, turnDue } from "../async.js";
 import { MAX_BRANCHES, MAX_NAME_BYTES } from "../driver/limits.js";
-import { noteProgress } from "../driver/relay.js";
+import { noteProgress } from "../driver/renewer.js";
 import { refused } from "../failure.js";
 import { Code } from "../gen/api/errors_pb.js";
 import { StepKind } from "../gen/api/runs_pb.js";

@@ -1,7 +1,7 @@
 import { Bell, childOf, ignore, leaseClock, onAbort, sleep, within } from "../async.js";
 import type { Claimed, EffectInit } from "../driver/driver.js";
 import { MAX_WAIT_MS, SLOTS } from "../driver/limits.js";
-import { collect, Renewer } from "../driver/relay.js";
+import { collect, Renewer } from "../driver/renewer.js";
 import { isTooNew } from "../driver/too-new.js";
 import { codeOf, isRetryable, KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
