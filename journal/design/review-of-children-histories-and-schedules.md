@@ -24,7 +24,7 @@ A program that drops a stream's age by setting only its size goes on losing old 
 
 ## What is left
 
-- Parallel waits for signals still fail once those add up to over 9 MiB. A signal that is kept apart could not be set aside at a termination.
+- Parallel waits for signals that add up to over 9 MiB now block their run. New code cannot free a run that is blocked inside a parallel step.
 
 ## The changed tests
 
