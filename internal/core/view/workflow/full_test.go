@@ -13,7 +13,6 @@ const fitting = api.MaxHistoryBytes / api.MaxValueBytes
 
 var largest = strings.Repeat("x", api.MaxValueBytes)
 
-
 func TestWaitsForLargeResultsOfChildrenLeaveRoomForCompensations(t *testing.T) {
 	for _, order := range []string{"the waits come first", "the children end first"} {
 		t.Run(order, func(t *testing.T) {
