@@ -127,4 +127,6 @@ Naming all of home's nodes in `--without` would have needed no new option. But o
 
 Nodes of format 5 were only read. One that holds the best log does not name its steps' homes, so that group waits for a majority of every partition.
 
-Also by reading: a replica asks nothing if a peer leads. So a deposed leader that was frozen, and wakes beside a majority of old disks before it has stepped down, can still commit its entry.
+**A leader that was paused.** A replica asked nothing if a peer led. So a deposed leader that woke beside a majority of old disks committed its entry unasked. Now a leader counts only once it has committed
+all that it had at its first report, which can cost a follower of a busy one another roll call, of 100 ms. `TestALeaderThatWakesBesideRebootedFollowersHasItsTailHeld` fails without that.
+By reading, a request that such a leader logs only after its first report is still not asked about.

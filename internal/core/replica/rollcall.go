@@ -15,6 +15,7 @@ import (
 type report struct {
 	*replicapb.Report
 	mustApply uint64
+	firstEnd  uint64 // the last index of its log at that first answer
 	heardAt   int64 // tick; once there is a claim, only reports that have saved it move this
 }
 
@@ -165,12 +166,12 @@ func (r *Replica) receiveReport(from NodeID, m *replicapb.Report) {
 	}
 	last := d.reports[from]
 	if last.GetRound() != m.Round {
-		last.mustApply = m.Commit
+		last.mustApply, last.firstEnd = m.Commit, m.Last.GetIndex()
 	}
 	if r.hasSavedClaim(m) {
 		last.heardAt = r.ticks
 	}
-	d.reports[from] = report{m, last.mustApply, last.heardAt}
+	d.reports[from] = report{m, last.mustApply, last.firstEnd, last.heardAt}
 	if m.Life != last.GetLife() {
 		// That node's last process may have committed something after the others reported.
 		r.startRound()

@@ -36,7 +36,7 @@ func (r *Replica) bestTail() (_ Tail, unconfirmed bool) {
 			continue
 		}
 		switch last := positionOf(report.Last); {
-		case report.Leads:
+		case report.Leads && report.Commit >= report.firstEnd: // One that was deposed in a pause leads too, but commits nothing.
 			return Tail{}, false
 		case best.before(last):
 			best, holder, commit = last, node, report.Commit
