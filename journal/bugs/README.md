@@ -269,3 +269,8 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [leads](leads.md) | Leads |
 | [fork-of-a-child-escapes-its-parent](fork-of-a-child-escapes-its-parent.md) | The fork of a child escaped its parent |
 | [an-heir-drops-a-committed-entry](an-heir-drops-a-committed-entry.md) | `--drop-unconfirmed` dropped what another survivor knew to be committed |
+| [PU3-slow-call-repeats](PU3-slow-call-repeats.md) | A call of over 30 seconds had its effect without end |
+| [PU4-blocking-step](PU4-blocking-step.md) | A TypeScript step that blocked for 3 seconds was never recorded |
+| [PU5-two-copies](PU5-two-copies.md) | Two copies of the TypeScript SDK did not know each other's errors |
+| [PU6-stop-makes-dead-letter](PU6-stop-makes-dead-letter.md) | An orderly stop made a dead letter of a sound job |
+| [PY3-slow-codec](PY3-slow-codec.md) | A slow payload codec made dead letters that no handler had seen |

@@ -143,3 +143,5 @@ In about the order of the work.
 | [review-of-children-histories-and-schedules](review-of-children-histories-and-schedules.md) | A second reading of format 6's children, keys, full histories, schedules and bounds |
 | [defaults-from-reading](defaults-from-reading.md) | Defaults that were doubted from reading, each with its verdict |
 | [review-of-stops-limits-and-pipes](review-of-stops-limits-and-pipes.md) | A second reading of slow calls, stops, parents under a limit, and pipes |
+| [folders](folders.md) | Folders that show the design |
+| [frozen-views](frozen-views.md) | How the frozen views meet the partition |
