@@ -114,6 +114,12 @@ func TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed(t *testing.T) {
 			return nil
 		})
 	}})}
+	// A disk that does not know its slots gets an empty copy of the new half, which then has no majority. A log notes a commit only with an entry.
+	user := connect(t, b.Addrs...)
+	b.Await("the third node to know its slots", func() bool { return b.replica(2, 1).SlotEnd != 0 })
+	last := b.replica(2, 1).Holding.LastIndex
+	user.put("key", "confirmed")
+	b.Await("its log to note that", func() bool { return b.replica(2, 1).AppliedIndex > last })
 	b.Stop(2)
 	unsplit := t.TempDir() + "/unsplit"
 	check(t, os.CopyFS(unsplit, os.DirFS(b.Dir(2))))
@@ -127,7 +133,7 @@ func TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed(t *testing.T) {
 	})
 	b.Stop(2)
 	check(t, errors.Join(os.RemoveAll(b.Dir(2)), os.Rename(unsplit, b.Dir(2))))
-	layout, user := b.Node(0).Layout(), connect(t, b.Addrs...)
+	layout := b.Node(0).Layout()
 	site, home := layout.Partition(1), layout.Partition(2)
 	user.put(nameIn(layout, home, "key"), "confirmed")
 	key := nameIn(layout, site, "key")

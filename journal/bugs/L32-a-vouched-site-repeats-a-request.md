@@ -123,6 +123,9 @@ It looked for an order of events in which a sound group never elects. The tests 
 | Home is the site's own new half. One node has it, one cannot open it, and the third has yet to fork. | **Neither half elected.** The third copy needs the old half's election, which waited for it, and a recovery does not take a half that is being born. One closed copy had a veto. Now a majority of the other nodes is enough. |
 | No copy of home is left. | **The site waited for good**, and both a vouch and a recovery refused. `vouch --salvage` now ends the wait, but only where a recovery is impossible. |
 
+The split's test at first failed now and then with the fix. The third disk was sometimes copied before it knew its slots, so its node opened an empty copy of the new half.
+Home then had one copy that answered, and the wait was right. The test now copies the disk later.
+
 Naming all of home's nodes in `--without` would have needed no new option. But operators name nodes there that are merely down, so it cannot mean that a partition is gone.
 
 Nodes of format 5 were only read. One that holds the best log does not name its steps' homes, so that group waits for a majority of every partition.
