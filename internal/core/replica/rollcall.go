@@ -16,7 +16,7 @@ type report struct {
 	*replicapb.Report
 	mustApply uint64
 	firstEnd  uint64 // the last index of its log at that first answer
-	heardAt   int64 // tick; once there is a claim, only reports that have saved it move this
+	heardAt   int64  // tick; once there is a claim, only reports that have saved it move this
 }
 
 func (r *Replica) startRound() {
