@@ -124,7 +124,7 @@ async function work<T>(
 
   let report = (signal: AbortSignal) => source.ack(client, job, { signal });
   try {
-    await runHandler(() => consumer.handle(source.decode(job), { signal: handling.signal }));
+    await runHandler(leaseMs, () => consumer.handle(source.decode(job), { signal: handling.signal }));
   } catch (error) {
     // A handler may use the consumer's signal in place of its own, and is then cut short at once.
     if (cutShort.aborted || isEndOf(stop, error)) {

@@ -282,7 +282,7 @@ class Member<R extends { offset: number }> {
           if (signal.aborted) return;
           this.#checkLease();
           handling = true;
-          await runHandler(() => this.#of.handle(record, { signal: reader.handling.signal }));
+          await runHandler(this.#leaseMs, () => this.#of.handle(record, { signal: reader.handling.signal }));
           [handling, reader.next, reader.epoch, reader.provenance] = [false, record.offset + 1, seen.epoch, seen.provenance];
         }
       } catch (error) {

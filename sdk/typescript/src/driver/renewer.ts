@@ -20,7 +20,8 @@ import { RENEWER_SOURCE } from "./renewer-source.js";
 
 /** The user's code that has no time-out, which is a handler or a payload codec, is taken to hang once it has blocked for so long. */
 const MAX_BLOCK_MS = 300_000;
-const HANDLER: Enclosure = { check: ignore, mayBlockMs: MAX_BLOCK_MS };
+/** Whoever sets a short lease wants a hang found soon. So a handler may block for only so many of its leases. */
+const MAX_BLOCK_LEASES = 10;
 
 export interface ThreadData {
   port: MessagePort;
@@ -106,8 +107,9 @@ export function mayBlock<T>(code: () => T, ms: number = MAX_BLOCK_MS): T {
 }
 
 /** Calls the handler of a job or a record, which may block at any point. */
-export function runHandler(handle: () => unknown): unknown {
-  return mayBlock(() => enclosing.run(HANDLER, handle));
+export function runHandler(leaseMs: number, handle: () => unknown): unknown {
+  const handler: Enclosure = { check: ignore, mayBlockMs: Math.min(MAX_BLOCK_LEASES * leaseMs, MAX_BLOCK_MS) };
+  return mayBlock(() => enclosing.run(handler, handle), handler.mayBlockMs);
 }
 
 /** The hook for callbacks overlooks promises that are older than it, and the one for promises overlooks timers and I/O. */
