@@ -11,6 +11,7 @@ Each change was read for a bad order of events, which was then forced. Every tes
 | `stream consume --limit 2` into a command that died after 4 s without reading skipped both records. | Any reader that took 3 s was thought to wait for the exit. | Only a process above the command is, which `/proc` tells. | `TestAReaderThatIsSlowToStartAndThenDiesSkipsNoRecord` |
 | With a codec, TypeScript's second payload under a signal's key was dropped. | It sent no digest. | It sends one. | `signal-keys.test.ts` |
 | A trace lacked a short sleep's span on a starved machine. | The timer fired while the yield was on its way. What is recorded under a hold counted as seen. | A yield with old news leaves the last event unseen. | `TestAWaitThatEndsAsItsWorkerLetsGoIsTheNextHoldersToTrace` |
+| A TypeScript handler that hung kept its job for five minutes, with a lease of 300 ms. | Every handler might block for that long. | It may for ten leases, which by default is the same for a job. | `TestATypeScriptProcessThatHangsAfterALongTurnLosesItsLeases`, unchanged |
 | The error for the routes `{cy}` and `cy` advised braces. | A job's route is taken as given. | The error says so. Stripping the braces would move the routes of stored jobs. | `queue.txtar` |
 
 The first test of the limit passed on the broken code, since it looked before the permit had moved. The changelog lacked three breaks: signals' keys, watches and `--ttl 0`.
@@ -42,3 +43,4 @@ The first test of the limit passed on the broken code, since it looked before th
 | `kv.txtar`, `TestWhatIsStoredCannotSteerATerminal` | They expected the added byte, and now expect the exact value. |
 | `TestObserverHearsEachStepOnceAsNews` | As strict. It still compares the whole list, with the new replays. |
 | `workflow.txtar`, `TestRandomRuns`, the simulator's carts | As strict about what is read or lost. In the last two, a new payload under a used key now meets the refusal where it met "duplicate". |
+| `TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream`, `TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect` | Replaced in this reading. They caught a message to the thread which is no longer sent. They now hold up the thread's connect, with the same lease, patience and outcomes. |

@@ -169,31 +169,55 @@ func TestATypeScriptProcessThatHangsAfterALongTurnLosesItsLeases(t *testing.T) {
 	}
 }
 
-// The member is stopped while the thread, which has yet to start, has a sync to send. That must not make it a member again.
-// The handler skips the clocks in place of a block, so that the lease can be far longer than the test.
+// stopWhileTheThreadConnects stops a member whose thread has a sync to send, and hangs in its connect until openGate is called.
+// The clocks skip in place of a long block, so that the lease can be far longer than the test.
+const stopWhileTheThreadConnects = `
+	import assert from "node:assert";
+	import { syncBuiltinESMExports } from "node:module";
+	import { setTimeout } from "node:timers/promises";
+	import threads from "node:worker_threads";
+	import { connect, streams } from "keelson";
+	const [gate, leaseMs] = [new Int32Array(new SharedArrayBuffer(12)), 600_000];
+	const [BLOCKED, CONNECTING, OPEN] = [0, 1, 2];
+	function inThread({ gate, leaseMs, BLOCKED, CONNECTING, OPEN }) {
+		const { prototype } = require("node:net").Socket;
+		const [now, later, connect] = [process.hrtime.bigint, globalThis.setTimeout, prototype.connect];
+		process.hrtime.bigint = () => now() + BigInt((Atomics.load(gate, BLOCKED) * leaseMs * 1e6) / 2);
+		globalThis.setTimeout = (then, ms) => later(then, Atomics.load(gate, BLOCKED) ? ms : 10);
+		prototype.connect = function (...target) {
+			Atomics.store(gate, CONNECTING, 1), Atomics.notify(gate, CONNECTING), Atomics.wait(gate, OPEN, 0);
+			return connect.apply(this, target);
+		};
+	}
+	threads.Worker = class extends threads.Worker {
+		constructor(source, options) {
+			Object.assign(options.workerData, { gate, leaseMs, BLOCKED, CONNECTING, OPEN });
+			super("(" + inThread + ")(require('node:worker_threads').workerData);" + source, options);
+		}
+	};
+	syncBuiltinESMExports();
+	const openGate = () => (Atomics.store(gate, OPEN, 1), Atomics.notify(gate, OPEN));
+	const [client, events, stop] = [await connect(), streams("e/"), new AbortController()];
+	await events.appendAll(client, "a", [0]);
+	await events.consume(client, "g", async () => {
+		await setTimeout(1);
+		Atomics.store(gate, BLOCKED, 1);
+		assert.notEqual(Atomics.wait(gate, CONNECTING, 0, 60_000), "timed-out");
+		for (const clock of [Date, performance]) {
+			const now = clock.now.bind(clock);
+			clock.now = () => now() + leaseMs / 2;
+		}
+		stop.abort();
+	}, { streams: ["a"], leaseMs, signal: stop.signal });
+	const patience = AbortSignal.timeout(60_000);`
+
+// The thread's sync must not make the stopped member a member again.
 func TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream(t *testing.T) {
-	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
-		import { setTimeout } from "node:timers/promises";
-		import { connect, streams } from "keelson";
-		const [client, events, stop, leaseMs] = [await connect(), streams("e/"), new AbortController(), 600_000];
-		await events.appendAll(client, "a", [0]);
-		const post = MessagePort.prototype.postMessage;
-		const relayed = new Promise((resolve) => {
-			MessagePort.prototype.postMessage = function (errand, ...rest) {
-				if (errand?.renewals) this.on("message", ({ id }) => id > 0 && resolve()), setImmediate(() => stop.abort());
-				post.call(this, errand, ...rest);
-			};
-		});
-		await events.consume(client, "g", async () => {
-			await setTimeout(1);
-			for (const clock of [Date, performance]) {
-				const now = clock.now.bind(clock);
-				clock.now = () => now() + leaseMs / 2;
-			}
-			await null;
-		}, { streams: ["a"], leaseMs, signal: stop.signal });
-		await Promise.race([relayed, setTimeout(10_000)]); // The SDK can take a report without an event.
-		const patience = AbortSignal.timeout(60_000);
+	said := inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", stopWhileTheThreadConnects+`
+		const { renewalsEnded } = await import("./dist/src/driver/renewer.js");
+		openGate();
+		await renewalsEnded(patience);
+		patience.throwIfAborted();
 		while ((await events.describeGroup(client, "g"))[0].owner) await setTimeout(20, null, { signal: patience });
 		console.log("nobody holds it");
 		process.exit();`)
@@ -204,29 +228,7 @@ func TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream(t *testing.T) {
 
 // The thread's sync never gets through, as when the node takes no new connections. The member's own connection still works.
 func TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect(t *testing.T) {
-	inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", `
-		import assert from "node:assert";
-		import { setTimeout } from "node:timers/promises";
-		import { connect, streams } from "keelson";
-		const [client, events, stop, leaseMs] = [await connect(), streams("e/"), new AbortController(), 600_000];
-		await events.appendAll(client, "a", [0]);
-		const post = MessagePort.prototype.postMessage;
-		let relayed = false;
-		MessagePort.prototype.postMessage = function (errand, ...rest) {
-			if (errand?.renewals) relayed = true;
-			else post.call(this, errand, ...rest);
-		};
-		await events.consume(client, "g", async () => {
-			await setTimeout(1);
-			for (const clock of [Date, performance]) {
-				const now = clock.now.bind(clock);
-				clock.now = () => now() + leaseMs / 2;
-			}
-			await null;
-			stop.abort();
-		}, { streams: ["a"], leaseMs, signal: stop.signal });
-		assert(relayed);
-		const patience = AbortSignal.timeout(60_000);
+	inTypeScript(t, cluster.Options{Nodes: 1}).run("node", "--input-type=module", "--eval", stopWhileTheThreadConnects+`
 		const isHandedOver = ([{ next, owner }]) => next === 1 && !owner;
 		while (!isHandedOver(await events.describeGroup(client, "g"))) await setTimeout(20, null, { signal: patience });
 		process.exit();`)
