@@ -28,15 +28,13 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: read
   }
   // Fields are counted without the indexes of arrays, since a codec may write a set in another order.
   const lost = new Map<string, number>();
-  const unwanted = dropping.map((field) => field.split("."));
-  const isUnwanted = (names: string[]): boolean =>
-    unwanted.some((field) => field.length === names.length && field.every((name, i) => matches(name, names[i]!)));
+  const unwanted = dropping.map(patternOf);
   const count = (path: string, value: unknown, by: number): void => {
     if (Array.isArray(value)) return value.forEach((element) => count(`${path}[]`, element, by));
     if (typeof value !== "object" || value === null) return;
     for (const [name, field] of Object.entries(value)) {
-      const at = path ? `${path}.${name}` : name;
-      if (field === null || isUnwanted(at.split("."))) continue;
+      const at = (path && `${path}.`) + name.replaceAll(".", "\\.");
+      if (field === null || unwanted.some((pattern) => pattern.test(at))) continue;
       lost.set(at, (lost.get(at) ?? 0) + by);
       count(at, field, by);
     }
@@ -46,6 +44,9 @@ export function droppedPart<T>(codec: Codec<T>, data: Uint8Array, dropping: read
   return [...lost].find(([, times]) => times > 0)?.[0];
 }
 
-function matches(pattern: string, name: string): boolean {
-  return pattern.startsWith("*") ? name.endsWith(pattern.slice(1)) : pattern === name;
+/** A dot within a name, as of an address that is a record's key, is escaped in a path. */
+const WILDCARDS: Record<string, string> = { "*": String.raw`(?:\\\.|[^.])*`, ".": String.raw`\\?\.` };
+
+function patternOf(field: string): RegExp {
+  return new RegExp(`^${field.replace(/\W/g, (mark) => WILDCARDS[mark] ?? `\\${mark}`)}$`);
 }

@@ -5,6 +5,7 @@ import { brand } from "./copies.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "./driver/confirm.js";
 import { partOf, type EffectInit } from "./driver/driver.js";
 import { sumAfter, UNCOMMITTED } from "./driver/guess.js";
+import { routeOf } from "./driver/route.js";
 import { compareNames, spanOf } from "./driver/spans.js";
 import type { Read, Turn } from "./driver/turn.js";
 import { enclosing } from "./enclosing.js";
@@ -26,6 +27,10 @@ const EAGER_RERUNS = 4;
 export class Contention {
   /** The key of the last conflict that a turn could have avoided. */
   key?: string;
+  /** In order, the keys of all conflicts that the last execution has still read. With several, the next takes a turn on each. */
+  lostOn: readonly string[] = [];
+  /** The keys that the last execution has read. */
+  read?: ReadonlyMap<string, KeyValue>;
   /** The keys whose versions the function has asked for. They are read without a turn. */
   #versioned?: Set<string>;
   #noTurns = false;
@@ -50,6 +55,8 @@ export class Contention {
     const key = conflict.current?.key;
     this.#noTurns ||= conflict === TURN_TOO_LARGE;
     if (!key || !this.needsVersion(key)) this.key = key;
+    const isWanted = (each: string): boolean => !this.#noTurns && !!this.read?.has(each) && routeOf(each) === routeOf(key ?? each);
+    this.lostOn = [...new Set([...this.lostOn, key ?? ""])].filter(isWanted).sort(compareNames);
     if (++this.#losses > EAGER_RERUNS) await (this.#pause ??= new Backoff()).wait(signal);
   }
 }
@@ -115,6 +122,8 @@ export class Tx {
   #readBusyKey = false;
   /** A read has been picked for the turn. */
   #choseTurn = false;
+  /** The values that came with turns on several keys. */
+  #inTurn?: KeyValue[];
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
   #broken?: unknown;
   /** The first write that failed, or the first value that could not be decoded. */
@@ -141,6 +150,7 @@ export class Tx {
     this.#client = client;
     this.#commit = { sealer: client.sealer };
     this.#contention = contention;
+    contention.read = this.#keys;
     this.#signal = signal;
     this.#step = step;
   }
@@ -447,25 +457,44 @@ export class Tx {
 
   /**
    * Reads are only hints from the leader, which a claim may have brought, and the log judges them. One of them takes a turn: that of the key which was last lost
-   * on, or else the first. It passes over keys whose versions the function looks at, which swaps on their way don't have yet. If the command
-   * would reach the key only through another partition, the read only finds out whether the key is busy.
+   * on, or else the first. It passes over keys that are absent and quiet, and those whose versions the function looks at, which swaps on their
+   * way don't have yet. If the command would reach the key only through another partition, the read only finds out whether the key is busy.
    */
   #fetch(key: string): Read | Promise<Read> {
     const { driver } = this.#client;
-    const { key: contended } = this.#contention;
+    const { key: contended, lostOn } = this.#contention;
+    if (lostOn.length > 1 && !this.#choseTurn && !this.#isRelayed(lostOn[0]!)) return this.#fetchAmongBusy(key);
+    const held = this.#inTurn?.find((value) => value.key === key);
+    if (held && (held.version !== UNCOMMITTED || !this.#contention.needsVersion(key))) return { value: held };
     const mayTakeTurn = !this.#contention.needsVersion(key) && !this.#turn;
     const wantsTurn = mayTakeTurn && !this.#choseTurn && (!contended || key === contended);
     this.#choseTurn ||= wantsTurn;
     const prefetched = this.#step?.firstReads?.read(key, mayTakeTurn, this.#signal);
     if (prefetched) return prefetched;
-    if (wantsTurn && (!this.#step || driver.owner(this.#step.slot) === driver.ownerOfName(key))) {
-      return driver.turns.take(key, contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
+    if (wantsTurn && !this.#isRelayed(key)) {
+      const taking = driver.turns.take(key, contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
+      if (!(taking instanceof Promise)) return taking;
+      return taking.then((read) => ((this.#choseTurn = !!(read.turn ?? read.value.version)), read));
     }
     const turn = wantsTurn ? Wish.NOT_YET : Wish.UNSPECIFIED;
     return driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal).then((reply) => {
       this.#readBusyKey ||= reply.busy;
-      return { value: partOf(reply, "key") };
+      const value = partOf(reply, "key");
+      if (wantsTurn) this.#choseTurn = reply.busy || !!value.version;
+      return { value };
     });
+  }
+
+  #isRelayed(key: string): boolean {
+    const { driver } = this.#client;
+    return !!this.#step && driver.owner(this.#step.slot) !== driver.ownerOfName(key);
+  }
+
+  /** Is the first read of a function that has lost on several keys, and takes a turn on each of those. */
+  async #fetchAmongBusy(key: string): Promise<Read> {
+    this.#choseTurn = true;
+    ({ values: this.#inTurn, turn: this.#turn } = await this.#client.driver.turns.takeSeveral(this.#contention.lostOn, this.#signal));
+    return this.#fetch(key);
   }
 
   async #end(stream: string): Promise<bigint> {

@@ -32,3 +32,15 @@ test("a schema that strips a part of a continued run's input blocks the run", as
   const { failure } = await until(client, "r", (run) => run.endedAt ?? run.failure?.kind === "mismatch");
   assert.match(failure?.message ?? "", /would drop "frozen"/);
 });
+
+test("a wildcard stands for a name with a dot too", async (t) => {
+  const [client, whole] = [await open(t), keys<object>("teams/")];
+  const teams = keys(
+    "teams/",
+    checked(() => ({ "ann@example.com": {} })),
+  );
+  const ifVersion = await whole.put(client, "a", { "ann@example.com": { pin: 1 } });
+  await assert.rejects(teams.put(client, "a", { "ann@example.com": {} }, { ifVersion, dropping: ["pin"] }), /would erase/);
+  await teams.put(client, "a", { "ann@example.com": {} }, { ifVersion, dropping: ["*.pin"] });
+  assert.deepEqual(await whole.get(client, "a"), { "ann@example.com": {} });
+});

@@ -13,6 +13,7 @@ import { YoungMap } from "../young.js";
 import { partOf, type Driver } from "./driver.js";
 import { leaves, writtenKey } from "./guess.js";
 import { TURN_MS } from "./limits.js";
+import { TurnSets, type Reads } from "./turn-set.js";
 
 /** For how long one turn is handed on. */
 const SHARE_MS = TURN_MS / 2;
@@ -26,12 +27,21 @@ export interface Read {
   turn?: Turn;
 }
 
+/** It must be given to the driver with the reader's command, or passed. */
+export type Turn = Pick<Share, "numberToEnd" | "sent" | "answered" | "pass"> & Partial<Pick<Share, "stage">>;
+
 /** A driver's lines of readers. A key has one only while something is under way on it. */
 export class Turns {
   readonly #lines = new YoungMap<string, Line>();
   #sweeper?: NodeJS.Timeout;
+  #sets?: TurnSets;
 
   constructor(readonly driver: Driver) {}
+
+  /** Reads several busy keys, which must be sorted. */
+  takeSeveral(keys: readonly string[], signal?: Abort): Promise<Reads> {
+    return (this.#sets ??= new TurnSets(this.driver)).take(keys, signal);
+  }
 
   /** Reads a key for a swap. The read has no turn unless others may be swapping the key too. */
   take(key: string, wish: Wish, signal?: Abort): Read | Promise<Read> {
@@ -97,7 +107,7 @@ class Line {
   /** The first in line is asking the leader. */
   #asking = false;
   /** The reader who has been given the value, until it has sent its command. */
-  #reader?: Turn;
+  #reader?: Share;
   /** Counts the commands on their way. The line outlives them, since a later turn may go on from what they leave. */
   #unanswered = 0;
   /** What the commands so far will leave, if that is known. They are one chain, each resting on the one before, and chains are counted. */
@@ -150,7 +160,7 @@ class Line {
   /** The value has what was written in turn, but may lack what any other answer has shown. */
   hear(turn?: Turn): void {
     this.heard++;
-    if (turn?.line !== this || turn.stage !== "sent") this.#beginChain(undefined);
+    if (!(turn instanceof Share) || turn.line !== this || turn.stage !== "sent") this.#beginChain(undefined);
   }
 
   /** Gives the number that the reader's command must carry: 0 if others will share the turn. */
@@ -159,7 +169,7 @@ class Line {
   }
 
   /** Lets the next reader go on, from what this one's command will leave, if it has sent one. */
-  pass(turn: Turn, command?: Command): void {
+  pass(turn: Share, command?: Command): void {
     if (command && this.#value && turn.chain === this.#chain) this.#value = leaves(command, this.#value);
     if (command) this.#unanswered++;
     this.#reader = undefined;
@@ -167,7 +177,7 @@ class Line {
   }
 
   /** If a command was not applied, neither will be those that rest on it. */
-  answered(turn: Turn, applied: boolean): void {
+  answered(turn: Share, applied: boolean): void {
     if (!applied && turn.chain === this.#chain) this.#beginChain(undefined);
     this.#unanswered--;
     this.#advance();
@@ -190,7 +200,7 @@ class Line {
     if (this.#reader) return undefined;
     if (!this.#canShare) return this.#asking ? undefined : this.#ask(reader, true);
     this.#shares--;
-    return { value: this.#value!, turn: (this.#reader = new Turn(this, this.#chain)) };
+    return { value: this.#value!, turn: (this.#reader = new Share(this, this.#chain)) };
   }
 
   async #ask(reader: Reader, inLine: boolean): Promise<Read> {
@@ -261,8 +271,8 @@ class Line {
   }
 }
 
-/** One reader's share of a turn. It must be given to the driver with the reader's command, or passed. */
-export class Turn {
+/** One reader's share of a turn. */
+class Share {
   stage: "reading" | "sent" | "over" = "reading";
   readonly sinceMs = performance.now();
   #ends = 0n;
