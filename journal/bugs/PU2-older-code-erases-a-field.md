@@ -14,4 +14,15 @@ A number is passed over at its first byte, and a struct with unchanged names aft
 `TestARunAllocatesLittle` takes 161 objects and 12,192 bytes, within its bounds. Nothing was timed.
 
 The first draft lost the unknown fields of an inner struct that the code had made zero, and that `omitzero` then left out.
-Left: in a list or a self-encoding type, Go still drops an unknown field whose value is zero. A plain put replaces everything.
+A plain put replaces everything.
+
+A second reading found more:
+
+- A stored `since` that Go reads into a `Since time.Time` was taken for lost, so the key could not be written. So was a zero time under `omitzero`.
+- `{"home":{"city":"x","zip":1}}` became `{"Home":{"City":"x"},"home":{"zip":1}}`.
+- An unknown `false` in a list or a self-decoding struct was dropped. Refusing those alone would stop more writers in a deploy, so a list
+  that is unchanged, or only appended to, now keeps its fields.
+- A `*` among dropped fields did not match a name with a dot, in either SDK.
+
+A wrong guess was that tags such as `embed` would bring back a cleared field: those types are refused. A swap with an idempotency key can be repeated.
+Left: a run's input still loses an unknown field that is zero, as the last release documents.

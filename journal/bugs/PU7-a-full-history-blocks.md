@@ -17,3 +17,15 @@ The census goes by a stored flag, since rows of format 5 were never counted in t
 
 Left: new code cannot free a run that is blocked inside a parallel step, and that block cuts off the calls of other branches, which are
 made again under their keys. Parallel waits whose signals overrun a quarter of the reserve still fail as too large.
+
+## A second reading of the SDKs
+
+A bounded add to a key whose name had the words for a full history blocked its run for good, since the refusal quotes the name.
+Home now wants the code `too_large`, and looks only behind the last quote.
+
+Parallel signals that overran the reserve still failed their waits, and the run was refunded. Keeping them apart would let one terminate
+make 256 MiB of dead letters. So the wait is withdrawn and its signal stays unread, and the next holder is blocked at it. The first
+draft also ended the hold, and so lost a call beside the wait. Workers hand the run back by themselves.
+
+Workers of each SDK were killed at eight points around `ShouldContinueAsNew`, half of them in code that did not ask yet.
+All 16 runs completed, with one key for each call.

@@ -145,3 +145,4 @@ In about the order of the work.
 | [review-of-stops-limits-and-pipes](review-of-stops-limits-and-pipes.md) | A second reading of slow calls, stops, parents under a limit, and pipes |
 | [folders](folders.md) | Folders that show the design |
 | [frozen-views](frozen-views.md) | How the frozen views meet the partition |
+| [review-of-tests-for-full-histories](review-of-tests-for-full-histories.md) | A review of the tests that full histories and unknown fields have changed |
