@@ -10,6 +10,7 @@ import (
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -108,8 +109,12 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 	return a
 }
 
-// disturbTwin now and then begins a flush, ends one, or loses all since the last.
+// disturbTwin now and then begins a flush, ends one, or loses all since the last. It also gives the twin
+// room for no objects, for one or two, or for a few, and so evicts the others.
 func (w *trial) disturbTwin(p *partition) {
+	if w.evictions.OneIn(4) {
+		p.disk.LimitOverlay(generate.Pick(w.evictions, 0, 500, 1000, 2000, 4000, 16_000))
+	}
 	switch {
 	case p.frozen == nil && w.OneIn(30):
 		p.frozen, p.frozenAt = p.disk.Freeze(), len(p.unflushed)

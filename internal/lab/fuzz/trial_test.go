@@ -18,6 +18,7 @@ import (
 // trial is what one seed decides.
 type trial struct {
 	generate.Dice
+	evictions      generate.Dice
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
@@ -37,7 +38,7 @@ const startMs = 1_800_000_000_000
 func newTrial(seed uint64, open, openTwin func(*store.Store) view.StateMachine) *trial {
 	w := &trial{
 		Dice: generate.NewDice(seed, 1), open: open, openTwin: openTwin, losesEntries: seed%3 == 0,
-		now: startMs, steady: 1000, tally: map[string]int{}, record: newRecord(),
+		now: startMs, steady: 1000, tally: map[string]int{}, record: newRecord(), evictions: generate.NewDice(seed, 3),
 	}
 	w.commands = generate.New(generate.NewDice(seed, 2), w)
 	w.commands.LargeBytes = *largeBytes

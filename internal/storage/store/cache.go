@@ -42,11 +42,13 @@ const (
 type RowCache struct {
 	shards []shard
 	stores atomic.Uint32
+	budget int
+	open   atomic.Int32 // stores that have not been closed
 }
 
 // NewRowCache takes memory as it fills, up to about budget bytes.
 func NewRowCache(budget int) *RowCache {
-	c := &RowCache{shards: make([]shard, min(1+budget/(chunksInShard*minChunkBytes), maxShards))}
+	c := &RowCache{budget: budget, shards: make([]shard, min(1+budget/(chunksInShard*minChunkBytes), maxShards))}
 	chunkBytes := max(budget/len(c.shards)/chunksInShard, minChunkBytes)
 	for i := range c.shards {
 		c.shards[i].chunkBytes = uint64(chunkBytes)

@@ -24,6 +24,7 @@ type Clone struct {
 // Clone ends all savepoints, and captures everything written so far. Any goroutine may use the result.
 func (s *Store) Clone() *Clone {
 	s.Forget()
+	s.writeBackAll()
 	frozen, active := new(Flush), &Flush{size: s.dirty, digest: s.digest}
 	for id, t := range s.tables {
 		if t == nil {

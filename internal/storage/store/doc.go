@@ -14,6 +14,7 @@
 //	reusing their memory  spares.go
 //	scans                 scan.go, table.go; files.go reads Pebble
 //	sparing the disk      gaps.go, filter.go, cache.go
+//	rows kept elsewhere   overlay.go
 //	a second store        clone.go
 //	undoing, comparing    savepoint.go, digest.go
 //	Pebble                disk.go, tuning.go, scheduler.go, bulk.go, pace.go

@@ -35,6 +35,7 @@ func (s *Store) Freeze() *Flush {
 		panic("store: Freeze before the last flush has finished")
 	}
 	s.Forget()
+	s.writeBackAll()
 	s.flush = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}
 	s.dirty = 0
 	for id, t := range s.tables {

@@ -36,7 +36,7 @@ func (s *Store) ScanSome(from, to []byte, rows int, visit func(key, value []byte
 // SortSome does for so many rows what the first scan of a key's table would do for all that are in
 // memory. It reports whether none are left.
 func (s *Store) SortSome(key []byte, rows int) bool {
-	t := s.table(key)
+	t := s.current(key)
 	return t.active.sort(rows) && t.frozen.sort(rows)
 }
 
@@ -56,7 +56,7 @@ func (s *Store) scan(from, to, horizon []byte, yield visitor) {
 	}
 	for id := first; id < ownTable && bytes.Compare(tableStart(id), to) < 0; id++ {
 		start, end := tableStart(id), tableStart(id+1)
-		if !s.table(start).scan(later(from, start), earlier(to, end), horizon, yield) {
+		if !s.current(start).scan(later(from, start), earlier(to, end), horizon, yield) {
 			return
 		}
 	}

@@ -25,27 +25,35 @@ func UntoldMs(settings *api.Settings) int64 {
 
 func keptMs(tx *state.Tx) int64 { return tx.Settings().WatchWindowMs + UntoldMs(tx.Settings()) }
 
-func logChange(tx *state.Tx, e *entry, version uint64, write []byte) {
-	tx.Insert(changeKey(tx, version).Name(e.name).In(e.key.Slot()), write)
+var changeLogs = state.NewKind(ChangeLogs, logKey, func(now, _ *viewpb.ChangeLog) state.Sum {
+	return state.Sum(now.Trimmed).Of(uint64(now.ScheduledMs))
+})
+
+// logChange returns the encoded write, which may be kept.
+func logChange(tx *state.Tx, e *entry, write *viewpb.KeyWrite) []byte {
+	logged := tx.InsertAndGet(changeKey(tx, write.Version).Name(e.name).In(e.object.Key().Slot()), tx.Encode(write))
 	tx.Wake(changesTopic(tx))
 
-	key, log := logKey(tx), state.Borrow[viewpb.ChangeLog](tx)
-	tx.Load(key, log)
+	head := loadLog(tx)
+	log := &head.Value
 	// A trim that is scheduled later than this was scheduled under a longer window.
 	if due := tx.Aged(keptMs(tx) + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
-		tx.Reschedule(state.Chores, key, log.ScheduledMs, due)
+		tx.Reschedule(state.Chores, head.Key(), log.ScheduledMs, due)
+		head.Edit()
 		log.ScheduledMs = due
-		tx.Save(key, log)
+		head.Save()
 	}
+	return logged
 }
 
 // Trim drops changes that are older than the watch window.
 func Trim(tx *state.Tx, key state.Key, at int64) int {
-	var log viewpb.ChangeLog
-	tx.Load(key, &log)
+	head := loadLog(tx)
+	log := &head.Value
 	if log.ScheduledMs != at {
 		return 1
 	}
+	head.Edit()
 	log.ScheduledMs = 0
 	var old []state.Key
 	take := func(change state.Key, value []byte) (more bool) {
@@ -73,7 +81,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 		tx.Delete(change)
 	}
 	tx.Reschedule(state.Chores, key, 0, log.ScheduledMs)
-	tx.Save(key, &log)
+	head.Save()
 	return len(old)
 }
 
@@ -96,8 +104,7 @@ func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Co
 	}
 	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
 	if !surelyUnchanged(tx, q) {
-		var log viewpb.ChangeLog
-		tx.Load(logKey(tx), &log)
+		log := &loadLog(tx).Value
 		if *q.After < log.Trimmed {
 			err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes after position %d have left the watch window of %d ms, "+
 				"which begins at position %d: read the keys again, and watch from there",
@@ -122,7 +129,7 @@ func surelyUnchanged(tx *state.Tx, q *api.Changes) bool {
 	if q.Prefix {
 		return false
 	}
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.load(tx, q.Key)
 	return e.row.Version != 0 && e.row.Version <= *q.After
 }
@@ -157,4 +164,8 @@ func changesTopic(tx *state.Tx) state.Topic { return state.TopicOf(changes, tx.N
 
 func changeKey(tx *state.Tx, version uint64) state.Key { return tx.Key(changes).Uint(version) }
 
-func logKey(tx *state.Tx) state.Key { return tx.Key(ChangeLogs).In(state.WholePartition) }
+func loadLog(tx *state.Tx) *state.Object[viewpb.ChangeLog] { return changeLogs.Get(tx, tx.ID("")) }
+
+func logKey(table state.Key, id state.ID) state.Key {
+	return table.Name(id.Namespace).In(state.WholePartition)
+}

@@ -22,24 +22,31 @@ const (
 	changes
 )
 
+// The sum leaves out what only a write can change, since the change log takes that into the digest.
+var keys = state.NewKind(Values, state.ByName, func(now, _ *viewpb.KeyWrite) state.Sum {
+	return state.Sum(now.Version).Of(uint64(now.ExpiresAtMs))
+})
+
+// absent stands for the row of a key that has expired. Nothing writes to it.
+var absent viewpb.KeyWrite
+
 // entry is a key as it is stored, which may have expired. Its version is 0 if it has no row.
 type entry struct {
-	name string
-	key  state.Key
-	row  viewpb.KeyWrite
+	name   string
+	object *state.Object[viewpb.KeyWrite]
+	row    *viewpb.KeyWrite
 }
 
 func (e *entry) load(tx *state.Tx, name string) {
-	e.name = name
-	e.key = tx.Key(Values).Name(name).In(api.NameSlot(tx.Namespace, name))
-	tx.Load(e.key, &e.row)
+	e.name, e.object = name, keys.Get(tx, tx.ID(name))
+	e.row = &e.object.Value
 }
 
 // loadForWrite first settles an expiry that the agenda has not reached, so that watches see it.
 func (e *entry) loadForWrite(tx *state.Tx, name string) {
 	e.load(tx, name)
-	if expired(tx, &e.row) {
-		e.remove(tx)
+	if expired(tx, e.row) {
+		e.remove(tx, e.row.ExpiresAtMs)
 	}
 }
 
@@ -50,31 +57,37 @@ func expired(tx *state.Tx, row *viewpb.KeyWrite) bool {
 }
 
 func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.Doubt, ttlVersion uint64) (version uint64) {
-	write := state.Borrow[viewpb.KeyWrite](tx)
-	write.Version = tx.Next()
-	write.AgingMs = tx.Aging()
-	write.ExpiresAtMs = expiresAt
-	write.Value = value
+	tx.Reschedule(state.Deadlines, e.object.Key(), e.row.ExpiresAtMs, expiresAt)
+	e.object.Edit()
+	write := e.row
+	*write = viewpb.KeyWrite{Version: tx.Next(), AgingMs: tx.Aging(), ExpiresAtMs: expiresAt, Value: value}
+	valueEnd := write.SizeVT() // The other fields have higher numbers, and so are encoded after the value.
 	write.Doubt = doubt
 	write.TtlVersion = ttlVersion
 	write.Once = expiresAt != 0 && strings.HasPrefix(e.name, api.OncePrefix)
-	data := tx.Encode(write)
-	if e.row.Version == 0 {
-		tx.Insert(e.key, data)
-	} else {
-		tx.Put(e.key, data)
+	logged := logChange(tx, e, write)
+	// The value lies in the command. The object shares the change log's copy, and so needs none of its own.
+	if write.Value = nil; len(value) > 0 {
+		write.Value = logged[valueEnd-len(value) : valueEnd : valueEnd]
 	}
-	tx.Reschedule(state.Deadlines, e.key, e.row.ExpiresAtMs, expiresAt)
-	logChange(tx, e, write.Version, data)
+	e.object.SaveEncoded(logged)
 	return write.Version
 }
 
-func (e *entry) remove(tx *state.Tx) {
+// remove is given the time at which the key is on the agenda.
+func (e *entry) remove(tx *state.Tx, scheduledMs int64) {
 	write := viewpb.KeyWrite{Version: tx.Next(), AgingMs: tx.Aging(), Deleted: true}
-	tx.Delete(e.key)
-	tx.Reschedule(state.Deadlines, e.key, e.row.ExpiresAtMs, 0)
-	logChange(tx, e, write.Version, tx.Encode(&write))
-	e.row.Reset()
+	e.object.Delete()
+	tx.Reschedule(state.Deadlines, e.object.Key(), scheduledMs, 0)
+	logChange(tx, e, &write)
+}
+
+// postpone is for a key that has just been taken off the agenda.
+func (e *entry) postpone(tx *state.Tx, expiresAt int64) {
+	tx.Reschedule(state.Deadlines, e.object.Key(), 0, expiresAt)
+	e.object.Edit()
+	e.row.ExpiresAtMs = expiresAt
+	e.object.Save()
 }
 
 func keyValue(name string, row *viewpb.KeyWrite) *api.KeyValue {
@@ -83,23 +96,23 @@ func keyValue(name string, row *viewpb.KeyWrite) *api.KeyValue {
 
 // Get reads a key. Its version is 0 if it is absent.
 func Get(tx *state.Tx, name string) *api.KeyValue {
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.loadLive(tx, name)
-	return keyValue(name, &e.row)
+	return keyValue(name, e.row)
 }
 
 func (e *entry) loadLive(tx *state.Tx, name string) {
 	e.load(tx, name)
-	if expired(tx, &e.row) {
-		e.row.Reset()
+	if expired(tx, e.row) {
+		e.row = &absent
 	}
 }
 
 // Judge says why a condition does not hold, if it does not.
 func Judge(tx *state.Tx, c *api.KeyCondition) *api.Error {
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.loadLive(tx, c.Key)
-	if err := unsure(tx, c.Key, &e.row); err != nil {
+	if err := unsure(tx, c.Key, e.row); err != nil {
 		return err
 	}
 	if err := e.expect(c.Version, c.Value); err != nil || c.AtLeast == nil && c.AtMost == nil {
@@ -117,7 +130,7 @@ func Judge(tx *state.Tx, c *api.KeyCondition) *api.Error {
 
 // Put writes a key, if it is as the put expects.
 func Put(tx *state.Tx, put *api.Put) (*api.PutResult, *api.Error) {
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.loadForWrite(tx, put.Key)
 	if err := e.expect(put.IfVersion, put.IfValue); err != nil {
 		return nil, err
@@ -132,21 +145,21 @@ func Put(tx *state.Tx, put *api.Put) (*api.PutResult, *api.Error) {
 
 // Delete removes a key, if it is as the delete expects.
 func Delete(tx *state.Tx, del *api.Delete) (*api.DeleteResult, *api.Error) {
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.loadForWrite(tx, del.Key)
 	if err := e.expect(del.IfVersion, nil); err != nil {
 		return nil, err
 	}
 	existed := e.row.Version != 0
 	if existed {
-		e.remove(tx)
+		e.remove(tx, e.row.ExpiresAtMs)
 	}
 	return &api.DeleteResult{Existed: existed}, nil
 }
 
 // Add changes a number, if the sum stays within its bounds.
 func Add(tx *state.Tx, add *api.Add) (*api.AddResult, *api.Error) {
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.loadForWrite(tx, add.Key)
 	n, ok := e.number()
 	if !ok {
@@ -164,7 +177,7 @@ func Add(tx *state.Tx, add *api.Add) (*api.AddResult, *api.Error) {
 	if add.TtlMs > 0 {
 		expiresAt, doubt = tx.Delay(add.TtlMs)
 	} else if expiresAt != 0 {
-		keptFrom = ttlVersion(&e.row)
+		keptFrom = ttlVersion(e.row)
 	}
 	return &api.AddResult{Number: sum, Version: e.set(tx, strconv.AppendInt(nil, sum, 10), expiresAt, doubt, keptFrom)}, nil
 }
@@ -172,20 +185,16 @@ func Add(tx *state.Tx, add *api.Add) (*api.AddResult, *api.Error) {
 // Expire removes a key whose time has come.
 func Expire(tx *state.Tx, key state.Key, at int64) int {
 	parts := key.Parts()
-	e := entry{name: parts.Name(), key: key}
+	var e entry
+	e.load(tx, parts.Name())
 	switch {
-	case !tx.Load(key, &e.row) || e.row.ExpiresAtMs != at:
+	case !e.object.Exists() || e.row.ExpiresAtMs != at:
 	case e.row.Once && e.keptUntil(tx) != 0:
-		e.row.ExpiresAtMs = tx.Now + e.keptUntil(tx) - tx.Aging()
-		tx.Reschedule(state.Deadlines, key, 0, e.row.ExpiresAtMs)
-		tx.Save(key, &e.row)
-	case e.row.Once, expired(tx, &e.row):
-		e.row.ExpiresAtMs = 0 // It is already off the agenda.
-		e.remove(tx)
+		e.postpone(tx, tx.Now+e.keptUntil(tx)-tx.Aging())
+	case e.row.Once, expired(tx, e.row):
+		e.remove(tx, 0) // It is already off the agenda.
 	default: // Log time has jumped, and less has really passed.
-		e.row.ExpiresAtMs = tx.Proven(e.row.Doubt)
-		tx.Reschedule(state.Deadlines, key, 0, e.row.ExpiresAtMs)
-		tx.Save(key, &e.row)
+		e.postpone(tx, tx.Proven(e.row.Doubt))
 	}
 	return 1
 }
@@ -234,7 +243,7 @@ func outside(n int64, least, most *int64) string {
 
 func (e *entry) refuse(code api.Code, format string, args ...any) *api.Error {
 	err := api.Errorf(code, "the key %q %s", e.name, fmt.Sprintf(format, args...))
-	err.Current = keyValue(e.name, &e.row)
+	err.Current = keyValue(e.name, e.row)
 	return err
 }
 

@@ -29,9 +29,9 @@ func Unsure(tx *state.Tx, name string) *api.Error {
 	if !tx.HasUnmeasuredOutage() {
 		return nil
 	}
-	e := state.Borrow[entry](tx)
+	var e entry
 	e.load(tx, name)
-	return unsure(tx, name, &e.row)
+	return unsure(tx, name, e.row)
 }
 
 // UnsureOf refuses an effect that goes by such a key.

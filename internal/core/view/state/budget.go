@@ -79,8 +79,8 @@ func (m *meter) abort() {
 	}
 }
 
-func checkRowSize(value []byte) {
-	if len(value) > MaxRowBytes {
+func checkRowSize(size int) {
+	if size > MaxRowBytes {
 		panic("state: a row is larger than MaxRowBytes")
 	}
 }

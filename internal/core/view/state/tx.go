@@ -5,7 +5,7 @@
 // A view is given a Tx. It names its rows with a Key, reads and writes them with Load and Save, and
 // asks for later attention with Reschedule (agenda.go). budget.go bounds the work of an entry, page.go the answers to queries,
 // census.go counts rows for operators, split.go hides and sweeps out what a split has given away, and
-// borrow.go lends memory for the length of one command.
+// borrow.go lends memory for the length of one command. The rows of busy tables are kept decoded, as objects: see object.go.
 package state
 
 import (
@@ -57,6 +57,8 @@ type Tx struct {
 	owed     []lender // those that have lent since the last Enter
 
 	retentionClockBefore int64
+
+	objects objectCache
 }
 
 var (
@@ -67,6 +69,7 @@ var (
 // Open reads what a Tx keeps at hand.
 func Open(s *store.Store) *Tx {
 	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
+	tx.objects.open(tx)
 	tx.meter.beginItem()
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
@@ -138,6 +141,8 @@ func (tx *Tx) EarliestBegin(term uint64) int64 {
 func (tx *Tx) End() []Topic {
 	tx.writeCensus()
 	tx.Save(headKey, &tx.head)
+	tx.objects.followLimit()
+	tx.objects.settle()
 	tx.store.Recycle()
 	tx.applying = false
 	return tx.woken
@@ -151,6 +156,7 @@ func (tx *Tx) Enter(namespace string) {
 	tx.meter.beginItem()
 	tx.reclaim()
 	tx.store.Forget()
+	tx.objects.settle()
 }
 
 // Config must not be changed.
@@ -367,11 +373,13 @@ func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
 	savepoint := tx.store.Savepoint()
 	moves := len(tx.census.moves)
 	tally, atomic := tx.Tally, tx.meter.atomic
-	tx.meter.atomic = true
+	floor, edits := tx.objects.floor, len(tx.objects.edits)
+	tx.meter.atomic, tx.objects.floor = true, edits
 	err := fn()
-	tx.meter.atomic = atomic
+	tx.meter.atomic, tx.objects.floor = atomic, floor
 	if err != nil {
 		tx.store.RollBack(savepoint)
+		tx.objects.rollBack(edits)
 		tx.census.moves, tx.Tally = tx.census.moves[:moves], tally
 	}
 	return err
@@ -400,17 +408,25 @@ func (tx *Tx) Get(key Key) ([]byte, bool) {
 
 // Put writes a row. It copies the value.
 func (tx *Tx) Put(key Key, value []byte) {
-	checkRowSize(value)
+	checkRowSize(len(value))
 	tx.meter.countRow(len(key) + len(value))
 	tx.store.Put(key, value)
 }
 
 // Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
 func (tx *Tx) Insert(key Key, value []byte) {
-	checkRowSize(value)
+	checkRowSize(len(value))
 	tx.meter.countRow(len(key) + len(value))
 	tx.inserted++
 	tx.store.Insert(key, value)
+}
+
+// InsertAndGet is Insert, and gives the row's copy of the value. That never changes, and may be kept.
+func (tx *Tx) InsertAndGet(key Key, value []byte) []byte {
+	checkRowSize(len(value))
+	tx.meter.countRow(len(key) + len(value))
+	tx.inserted++
+	return tx.store.InsertAndGet(key, value)
 }
 
 // Keep says that the row just written will be read again, perhaps minutes from now.

@@ -20,9 +20,10 @@ const (
 // Retain gives a stream limits of its own.
 func Retain(tx *state.Tx, retain *api.Retain) {
 	s := load(tx, retain.Stream)
+	s.object.Edit()
 	s.advanceFirst(tx)
 	if !s.OwnRetention { // Its trims move to the other agenda.
-		tx.Reschedule(state.Chores, s.key(tx), s.ScheduledMs, 0)
+		tx.Reschedule(state.Chores, s.object.Key(), s.ScheduledMs, 0)
 		s.ScheduledMs = 0
 	}
 	s.OwnRetention = true
@@ -87,7 +88,7 @@ func (s *stream) planTrim(tx *state.Tx) {
 		return
 	}
 	if s.ScheduledMs == 0 || due < s.ScheduledMs {
-		tx.Reschedule(agenda, s.key(tx), s.ScheduledMs, due)
+		tx.Reschedule(agenda, s.object.Key(), s.ScheduledMs, due)
 		s.ScheduledMs = due
 	}
 }
@@ -106,6 +107,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) (rows int) {
 	if s.ScheduledMs != at {
 		return 1
 	}
+	s.object.Edit()
 	s.ScheduledMs = 0
 	if s.Stored == s.First {
 		s.advanceFirst(tx)
@@ -145,6 +147,7 @@ func Sweep(tx *state.Tx, at int64) int {
 		tx.Namespace = key.Namespace()
 		parts := key.Parts()
 		if s := load(tx, parts.Name()); !s.OwnRetention {
+			s.object.Edit()
 			s.advanceFirst(tx)
 			s.save(tx)
 		}

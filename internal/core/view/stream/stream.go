@@ -26,31 +26,39 @@ const (
 // Each record has its two times and the size of all the records before it. These only rise with the
 // offset, so a binary search finds a time, or where retention by age or by size begins.
 type stream struct {
-	viewpb.StreamHead
+	*viewpb.StreamHead
+	object *state.Object[viewpb.StreamHead]
 	name   string
 	slot   uint32
-	exists bool
 }
 
-func load(tx *state.Tx, name string) *stream {
-	s := state.Borrow[stream](tx)
-	s.name, s.slot = name, api.NameSlot(tx.Namespace, name)
-	s.exists = tx.Load(s.key(tx), &s.StreamHead)
-	return s
+var heads = state.NewKind(Heads, state.ByName, sumOfHead)
+
+// sumOfHead leaves OwnRetention to the row's size, which the digest also has.
+func sumOfHead(h, before *viewpb.StreamHead) state.Sum {
+	sum := state.Sum(h.Stored).Of(h.First, h.End, h.TotalBytes, h.FirstBytesBefore, h.MaxBytes, h.Term, h.TermFrom, h.TermBefore,
+		uint64(h.FirstTimeMs), uint64(h.FirstAgingMs), uint64(h.FirstUncertainUpToMs), uint64(h.MaxAgeMs), uint64(h.ScheduledMs))
+	for _, epoch := range h.Epochs[len(before.Epochs):] {
+		sum = sum.Of(epoch.Epoch, epoch.Offset)
+	}
+	return sum
 }
 
+func load(tx *state.Tx, name string) stream {
+	o := heads.Get(tx, tx.ID(name))
+	return stream{StreamHead: &o.Value, object: o, name: name, slot: o.Key().Slot()}
+}
+
+// save ends an edit of the head.
 func (s *stream) save(tx *state.Tx) {
 	s.planTrim(tx)
-	if s.exists {
-		tx.Save(s.key(tx), &s.StreamHead)
-	} else {
-		tx.Create(s.key(tx), &s.StreamHead)
-	}
+	s.object.Save()
 }
 
 // Judge says why a condition does not hold, if it does not.
 func Judge(tx *state.Tx, c *api.StreamCondition) *api.Error {
-	return load(tx, c.Stream).expect(&c.End)
+	s := load(tx, c.Stream)
+	return s.expect(&c.End)
 }
 
 // End is a stream's next offset.
@@ -71,6 +79,7 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	if err := s.expect(a.IfEnd); err != nil {
 		return nil, err
 	}
+	s.object.Edit()
 	if s.First == s.End {
 		s.markFirst(s.markAt(tx, s.End))
 	}
@@ -309,8 +318,6 @@ func (s *stream) search(tx *state.Tx, bound mark) uint64 {
 }
 
 func (s *stream) topic(tx *state.Tx) state.Topic { return state.TopicOf(Heads, tx.Namespace, s.name) }
-
-func (s *stream) key(tx *state.Tx) state.Key { return tx.Key(Heads).Name(s.name).In(s.slot) }
 
 func (s *stream) recordKey(tx *state.Tx, offset uint64) state.Key {
 	return tx.Key(records).Name(s.name).Uint(offset).In(s.slot)
