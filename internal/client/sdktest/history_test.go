@@ -154,7 +154,9 @@ func TestARefusalThatQuotesANameIsNotTakenForAFullHistory(t *testing.T) {
 	f, booking := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewWorkflow[string, bool]("booking")
 	worker := keelson.NewWorker(f.client)
 	booking.Handle(worker, func(run *keelson.Run, show string) (soldOut bool, _ error) {
-		err := run.Commit("reserve", func(tx *keelson.Tx) error { return errorOf(keelson.NewCounters("seats/").AddWithinTx(tx, show, -1, 0, 9)) })
+		err := run.Commit("reserve", func(tx *keelson.Tx) error {
+			return errorOf(keelson.NewCounters("seats/").AddWithinTx(tx, show, -1, 0, 9))
+		})
 		return errors.Is(err, keelson.ErrOutOfBounds), nil
 	})
 	f.background(worker.Run)
