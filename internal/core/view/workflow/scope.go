@@ -266,6 +266,8 @@ func (r *run) yieldIfChildrenGoOn(step *api.Step) (yielded bool) {
 	}
 	r.release(true)
 	r.AwaitsChildren, r.Losses = true, nil
+	// Like an unrecorded call, the failure has effects that no event shows. Newer code must not take another path past it.
+	r.Unsettled = r.Unsettled || r.Cancel == nil
 	r.unblock()
 	r.cancelChildrenOfFailure()
 	r.save()

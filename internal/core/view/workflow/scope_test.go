@@ -451,3 +451,18 @@ func TestARepeatedStartOfAFailedChildWaitsForItsCanceledChildren(t *testing.T) {
 	grandchild.fail()
 	c.wantAwaitedChildren(parent.id())
 }
+
+func TestAFailureThatHasCanceledChildrenKeepsItsVersion(t *testing.T) {
+	c, _, h := story(t)
+	kid := c.startAndTake(h, "0", in(home, "kid"))
+	h.step("1", refund())
+	c.wantFate(kid.id(), "cancel")
+	kid.finish("")
+	c.settle()
+	newer := c.deployed(1, 1)
+	h = newer.take()
+	want(t, "the version under which newer code replays the failure", c.describe(h.id()).Version, 0)
+	h.step("1", refund())
+	h.handBackSettled()
+	want(t, "the version once the failure is in the history", c.describe(newer.take().id()).Version, 1)
+}
