@@ -48,6 +48,7 @@ func compensationsWaitForChildren(h *history, f *finding) {
 		}
 		earlier, undone := outcome(child, record.Undo)
 		later, parentUndone := outcome(all[parent], record.Undo)
-		f.require(undone && (!parentUndone || number(earlier.Value) < number(later.Value)), "%v has %v, and its parent has %v", child, earlier, later)
+		owed := parentUndone || all[parent].Value == "canceled" || all[parent].Value == "failed"
+		f.require(undone && (!owed || parentUndone && number(earlier.Value) < number(later.Value)), "%v has %v, and its parent has %v", child, earlier, later)
 	}
 }

@@ -28,7 +28,10 @@ var familyForgeries = []forgery{
 		s.ended("f", "failed", record.Item{Name: record.Undo, Value: either(s, "3", "1")}).Key = record.Family
 		s.ended("f"+record.Bound, "canceled", record.Item{Name: record.Undo, Value: "2"}).Key = record.Relative
 	}},
+	{"a parent's wait swallows its compensation", compensationsWaitForChildren, func(s *story) {
+		s.family(either(s, "terminated", "failed"), record.Bound, "canceled", undo)
+	}},
 	{"a canceled child does not compensate", compensationsWaitForChildren, func(s *story) {
-		s.family("failed", record.Bound, "canceled", either(s, undo, home))
+		s.family("terminated", record.Bound, "canceled", either(s, undo, home))
 	}},
 }
