@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/client/driver"
 )
 
 // PayloadCodec changes the bytes of all that a Client stores, as to encrypt or compress them. It works
@@ -37,25 +36,23 @@ type PayloadCodec interface {
 var ErrCodec = ownError("codec", "the payload codec has failed")
 
 const (
-	// sealedTextPrefix does as api.SealedPrefix for fields that must be text. Base64 follows it.
+	// sealedPrefix begins all bytes that have been through a codec. Its first byte is in no text or JSON.
+	sealedPrefix = "\xffKeelson"
+	// sealedTextPrefix does the same for fields that must be text. Base64 follows it.
 	sealedTextPrefix = "keelson.encoded:"
 	// maxSealedText is how much of a text is kept. It leaves room for the codec's own bytes, and for base64.
 	maxSealedText = api.MaxTextBytes / 2
 )
 
 // A sealer applies a Client's codec: it seals payloads on their way out, and opens them on their way in.
-// The zero value has no codec. Plain bytes never begin with api.SealedPrefix, so that tells the two apart.
-type sealer struct {
-	codec PayloadCodec
-	// cluster is nil for a worker that only replays.
-	cluster *driver.Driver
-}
+// The zero value has no codec. Plain bytes never begin with sealedPrefix, so that tells the two apart.
+type sealer struct{ codec PayloadCodec }
 
 func sealerOf(codec PayloadCodec) sealer {
 	if codec == nil {
 		return sealer{}
 	}
-	return sealer{codec: unreplayedCodec{codec}}
+	return sealer{unreplayedCodec{codec}}
 }
 
 // unreplayedCodec lets a codec use a Client, as to fetch its keys, although it is also called between a workflow's steps.
@@ -76,7 +73,7 @@ func (u unreplayedCodec) Digest(plain []byte) (digest []byte) {
 	return digest
 }
 
-func isSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(api.SealedPrefix)) }
+func isSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(sealedPrefix)) }
 
 // codecError keeps only the text of an error that the codec has from a request of its own. Otherwise the caller would
 // take that request's code and outcome for those of the one that needed the codec.
@@ -89,7 +86,7 @@ func codecError(err error) error {
 
 func (s sealer) seal(plain []byte) ([]byte, error) {
 	if isSealed(plain) {
-		return nil, invalidf("a value cannot begin with %q, which marks the output of a payload codec", api.SealedPrefix)
+		return nil, invalidf("a value cannot begin with %q, which marks the output of a payload codec", sealedPrefix)
 	}
 	if s.codec == nil {
 		return plain, nil
@@ -98,7 +95,7 @@ func (s sealer) seal(plain []byte) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w (%w)", codecError(err), ErrNotApplied)
 	}
-	return append([]byte(api.SealedPrefix), encoded...), nil
+	return append([]byte(sealedPrefix), encoded...), nil
 }
 
 func (s sealer) open(stored []byte) ([]byte, error) {
@@ -108,7 +105,7 @@ func (s sealer) open(stored []byte) ([]byte, error) {
 	if s.codec == nil {
 		return nil, fmt.Errorf("%w: the data was stored with a codec, and Options.Codec is not set", ErrCodec)
 	}
-	plain, err := s.codec.Decode(stored[len(api.SealedPrefix):])
+	plain, err := s.codec.Decode(stored[len(sealedPrefix):])
 	if err != nil {
 		return nil, codecError(err)
 	}
@@ -145,7 +142,7 @@ func (s sealer) openText(stored string) (string, error) {
 	}
 	encoded, notBase64 := base64.StdEncoding.DecodeString(text)
 	if notBase64 == nil {
-		plain, err := s.open(append([]byte(api.SealedPrefix), encoded...))
+		plain, err := s.open(append([]byte(sealedPrefix), encoded...))
 		return string(plain), err
 	}
 	return stored, nil
@@ -185,9 +182,6 @@ func (s sealer) sealWrite(w write) (err error) {
 	case *api.Effect_Start:
 		err = s.sealStart(e.Start.RunId, e.Start)
 	case *api.Effect_Signal:
-		if s.codec != nil && e.Signal.Key != "" && s.cluster.HasFormat(6) {
-			e.Signal.PayloadDigest = s.inputDigest(e.Signal.RunId+"\x00"+e.Signal.Key, e.Signal.Payload)
-		}
 		e.Signal.Payload, err = s.seal(e.Signal.Payload)
 		err = cmp.Or(err, s.sealStart(e.Signal.RunId, e.Signal.Start))
 	case *api.Effect_Schedule:

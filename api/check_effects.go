@@ -88,7 +88,6 @@ func (k *checker) signal(s *Signal) {
 	k.name("signal's name", s.Name)
 	k.value("signal's payload", s.Payload)
 	k.optionalName("signal's key", s.Key)
-	k.atMost("bytes of the payload's digest", len(s.PayloadDigest), MaxDigestBytes)
 	k.uid(s.Uid)
 	k.require(s.Uid == "" || !s.BeforeStart && s.Start == nil, "a signal with a uid is for a run that has started, so it cannot start one or come before it")
 	if start := s.Start; start != nil {

@@ -764,7 +764,6 @@ type Signal struct {
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	// Makes the signal safe to repeat. It is a duplicate if one with this name and key is waiting to be read,
 	// or has been read by a run of this id. One that became a dead letter does not count.
-	// If the earlier one had another payload, the answer is ALREADY_EXISTS.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Keep the signal for a run that has not started, instead of answering NOT_FOUND.
 	BeforeStart bool `protobuf:"varint,5,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
@@ -773,9 +772,7 @@ type Signal struct {
 	// Makes this a signal-with-start: if the id has no live run, this begins one. If a run that was already
 	// there ends without reading the signal, this begins the next, which gets it. Its run_id may be left out,
 	// and it takes no policies.
-	Start *Start `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
-	// With a key and a payload that a codec has encoded: what is compared in the payload's place.
-	PayloadDigest []byte `protobuf:"bytes,8,opt,name=payload_digest,json=payloadDigest,proto3" json:"payload_digest,omitempty"`
+	Start         *Start `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,13 +852,6 @@ func (x *Signal) GetUid() string {
 func (x *Signal) GetStart() *Start {
 	if x != nil {
 		return x.Start
-	}
-	return nil
-}
-
-func (x *Signal) GetPayloadDigest() []byte {
-	if x != nil {
-		return x.PayloadDigest
 	}
 	return nil
 }
@@ -2335,7 +2325,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\bdetached\x18\t \x01(\bR\bdetached\"9\n" +
 	"\vStartResult\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xe4\x01\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xbd\x01\n" +
 	"\x06Signal\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2343,8 +2333,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12!\n" +
 	"\fbefore_start\x18\x05 \x01(\bR\vbeforeStart\x12\x10\n" +
 	"\x03uid\x18\x06 \x01(\tR\x03uid\x12'\n" +
-	"\x05start\x18\a \x01(\v2\x11.keelson.v1.StartR\x05start\x12%\n" +
-	"\x0epayload_digest\x18\b \x01(\fR\rpayloadDigest\"D\n" +
+	"\x05start\x18\a \x01(\v2\x11.keelson.v1.StartR\x05start\"D\n" +
 	"\fSignalResult\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\"\x88\x02\n" +

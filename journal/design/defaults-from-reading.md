@@ -9,7 +9,7 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature (issue
 |---|---|
 | A start, a signal or a keyed write that is repeated after a day applies again; so does a call's own write after a long pause. | **Limit.** Memory of requests must end. Retries come within minutes, and a signal's key lasts for as long as its run. A call's write needs a crash just before its record and then a day without a worker. |
 | Within that day, the same id and input give the old result. | **Refuted.** That is what makes a start safe to repeat. `Started.Created` says which it was, and another input is refused. |
-| A signal with a used key is dropped whatever its payload. | **Fixed**, [below](#a-signals-key). |
+| A signal with a used key is dropped whatever its payload. | **Limit.** A refusal was built and taken back, [below](#a-signals-key). |
 | An HTTP write that is sent again applies twice, and stale reads can go backward. | **Limit.** A server cannot tell a repeat from a second request. HTTP clients do not repeat a POST unasked, reads are linearizable by default, and the SDKs have sessions. |
 | In Go, a misspelled or renamed field is zero. | **Limit.** An absent field looks like one that older code never wrote, which deploys rely on. Programs that share a declared type cannot misspell it. Erasing an unknown field was a bug of its own (PU2, PY4). A signal that is typed by hand can still meet this. |
 | A call that is renamed while under way gets another key. | **Limit.** It needs a rename without a version and a crash within that call. Every run that is past the call blocks on the same deploy, as does `keelsontest.Replay`. |
@@ -50,6 +50,9 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature (issue
 | Streams and undelivered messages are kept for ever, and no namespace has a quota. | Deleting is **the planned erasure**. Keeping is the default that loses nothing. A quota is a **limit**. |
 
 ## A signal's key
+
+**This change was taken back**, and is [a patch](../alternatives/compare-signal-payloads.patch). The guide of `3eb67e4f` says that payloads are not compared. A program that follows it gives
+each signal its own key, and so gains nothing. But its repeats may differ, as by a time of sending, and the refusal would fail its step and compensate a sound run. The rest describes the patch.
 
 Two payments with one order's id as their key gave "duplicate" and no error. The second is now `already_exists`, as a start with another input is, or from an outbox a dead letter.
 

@@ -16,8 +16,6 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.Retain.keep_max_age":    6,
 	"keelson.v1.Retain.keep_max_bytes":  6,
 
-	"keelson.v1.Signal.payload_digest": 6,
-
 	"keelson.v1.Start.detached":              6,
 	"keelson.v1.Control.ACTION_STOP_WAITING": 6,
 }

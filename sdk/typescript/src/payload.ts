@@ -42,8 +42,6 @@ export class CodecError extends Error {
 const SEALED_PREFIX = Buffer.from("\xffKeelson", "latin1");
 /** Does the same for fields that must be text. Base64 follows it. */
 const SEALED_TEXT_PREFIX = "keelson.encoded:";
-/** The first format in which signals with one key are compared. */
-const SIGNAL_DIGESTS_SINCE = 6;
 
 /** @internal Plain bytes never begin with the prefix, so that tells them from sealed ones. */
 export function isSealed(data: Uint8Array): boolean {
@@ -52,11 +50,7 @@ export function isSealed(data: Uint8Array): boolean {
 
 /** @internal Applies a client's codec, if it has one: it seals payloads on their way out, and opens them on their way in. */
 export class Sealer {
-  /** A worker that only replays has no cluster. */
-  constructor(
-    readonly codec?: PayloadCodec,
-    private readonly cluster?: { hasFormat(format: number): boolean },
-  ) {}
+  constructor(readonly codec?: PayloadCodec) {}
 
   seal(plain: Uint8Array): Uint8Array {
     if (isSealed(plain)) throw invalid("a value cannot begin with the bytes that mark the output of a payload codec");
@@ -114,8 +108,6 @@ export class Sealer {
     if (kind.case === "put") kind.value.value = this.seal(kind.value.value);
     if (kind.case === "append") kind.value.records = kind.value.records.map((record) => this.seal(record));
     if (kind.case === "push" && kind.value.runId && this.codec) kind.value.inputDigest = this.#digest(kind.value.runId, kind.value.payload);
-    if (kind.case === "signal" && kind.value.key && this.codec && this.cluster?.hasFormat(SIGNAL_DIGESTS_SINCE))
-      kind.value.payloadDigest = this.#digest(`${kind.value.runId}\0${kind.value.key}`, kind.value.payload);
     if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
     if (kind.case === "release") kind.value.error = this.sealText(kind.value.error);
     if (kind.case === "start") this.#sealStart(kind.value.runId, kind.value);

@@ -78,7 +78,7 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 	}
 	m.Unread++
 	m.UnreadBytes += uint64(len(s.Payload) + len(s.Start.GetInput()))
-	r.rememberKey(m.Keys, sumOf(s))
+	r.rememberKey(m.Keys, s.Name, s.Key)
 	return number
 }
 

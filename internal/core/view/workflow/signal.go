@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
@@ -17,6 +18,13 @@ import (
 // A keyed signal is a duplicate only while an earlier copy is in a mailbox or has been read. The keys of
 // those that were read stay with the run id, past the run's end and into the runs that replace it. A key is
 // forgotten when its signal becomes a dead letter that no code can have acted on. So "duplicate" never hides a signal that was lost.
+
+const (
+	hashBytes = 16
+	// A tape holds at least api.SignalKeysKept keys. Older ones move to rows of their own, a chunk at a time,
+	// and stay there for the retention of idempotency keys.
+	maxSignalKeyBytes = api.SignalKeysKept*hashBytes + tailBytes + hashBytes
+)
 
 // Signal handles a signal whose sender hears the answer. The caller undoes a failure.
 func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
@@ -36,11 +44,7 @@ func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 
 // signal saves the run if it accepts the signal, and otherwise changes nothing.
 func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
-	if earlier := r.findSum(s.Name, s.Key); earlier != nil {
-		if hasOtherPayload(s, earlier) {
-			return nil, api.Errorf(api.Code_CODE_ALREADY_EXISTS, "run %q has had the signal %q with the key %q and another payload: "+
-				"give each signal its own key, and repeat one unchanged", r.id, s.Name, s.Key)
-		}
+	if r.isDuplicate(s.Name, s.Key) {
 		return new(api.SignalResult), nil
 	}
 	if err := r.checkSignal(s); err != nil {
@@ -100,27 +104,22 @@ func (r *run) endWait(s *api.Signal) (read bool) {
 		if i < 0 {
 			return false
 		}
-		_, read = r.recordArrival(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key}, sumOf(s))
+		_, read = r.recordSignal(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key})
 		r.addNews()
 	}
 	return true
 }
 
-// recordSignal is recordArrival for a signal that is still in its mailbox.
-func (r *run) recordSignal(o *pb.Open, unread *pb.Arrival) (event *api.Event, read bool) {
-	return r.recordArrival(o, unread, r.findSum(o.Step.Signal, unread.Key))
-}
-
-// recordArrival ends a wait with a signal. If the history has no room, the signal stays unread, and the wait is withdrawn,
+// recordSignal ends a wait with a signal. If the history has no room, the signal stays unread, and the wait is withdrawn,
 // or in a compensation fails.
-func (r *run) recordArrival(o *pb.Open, signal *pb.Arrival, sum []byte) (event *api.Event, read bool) {
+func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, read bool) {
 	if !o.Compensating && !r.fits(o, signal) {
 		r.withdraw(o)
 		return nil, false
 	}
 	event = r.winningEvent(o, signal)
 	if read = event.Failure == nil; read {
-		r.rememberKey(r.SignalKeys, sum)
+		r.rememberKey(r.SignalKeys, o.Step.Signal, signal.Key)
 		event.SignalKey = signal.Key
 		if o.Step.Signal != o.Step.Name {
 			event.Signal = o.Step.Signal
@@ -209,6 +208,120 @@ func (r *run) isUnusedSignal(e *api.Event) bool {
 func undeliveredSignal(tx *state.Tx, s *api.Signal, reason api.Undelivered_Reason, why string) {
 	what := &api.Undelivered{Reason: reason, Kind: "signal", Target: s.RunId, Signal: s.Name, SignalKey: s.Key}
 	queue.PushUndelivered(tx, api.Route(s.RunId), what, s.Payload, why)
+}
+
+// keyTapes are those that say which keys are duplicates. Some may be nil.
+func (r *run) keyTapes() [3]*pb.Tape {
+	return [...]*pb.Tape{r.SignalKeys, r.Signals.GetKeys(), r.SignalsWithStart.GetKeys()}
+}
+
+func (r *run) isDuplicate(name, key string) bool {
+	if key == "" {
+		return false
+	}
+	for _, tape := range r.keyTapes() {
+		if tape == nil || tapeSize(tape) == 0 { // The usual signal is its run's first, and is not even hashed.
+			continue
+		}
+		sum := hashKey(name, key)
+		for piece := range r.piecesBackward(tape) {
+			if indexOfKey(piece, sum) >= 0 {
+				return true
+			}
+		}
+		if r.oldKey(tape, sum) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func indexOfKey(piece, key []byte) int {
+	for at := 0; at < len(piece); at += hashBytes {
+		if bytes.Equal(piece[at:at+hashBytes], key) {
+			return at
+		}
+	}
+	return -1
+}
+
+func (r *run) rememberKey(tape *pb.Tape, name, key string) {
+	if key == "" {
+		return
+	}
+	r.extendTape(tape, hashKey(name, key))
+	if tapeSize(tape) > maxSignalKeyBytes {
+		for sum := range slices.Chunk(r.chunk(tape, tape.First), hashBytes) {
+			r.keepOldKey(tape, sum)
+		}
+		r.dropOldestChunk(tape)
+	}
+}
+
+// forgottenKey takes the place of a key on a tape.
+var forgottenKey = make([]byte, hashBytes)
+
+func (r *run) oldKeyRow(tape *pb.Tape, sum []byte) state.Key {
+	return r.tx.Key(OldSignalKeys).Uint(tape.Number).Bytes(sum...).In(r.slot)
+}
+
+// oldKey gives nil unless the key has left the tape, and is still kept.
+func (r *run) oldKey(tape *pb.Tape, sum []byte) *pb.OldSignalKey {
+	if tape.First == 0 {
+		return nil
+	}
+	if old := new(pb.OldSignalKey); r.tx.Load(r.oldKeyRow(tape, sum), old) {
+		return old
+	}
+	return nil
+}
+
+func (r *run) keepOldKey(tape *pb.Tape, sum []byte) {
+	if bytes.Equal(sum, forgottenKey) || r.oldKey(tape, sum) != nil {
+		return
+	}
+	tx, row := r.tx, r.oldKeyRow(tape, sum)
+	old := &pb.OldSignalKey{SinceMs: tx.Aging(), ScheduledMs: tx.Aged(tx.Settings().IdempotencyRetentionMs)}
+	tx.Save(row, old)
+	tx.Reschedule(state.Chores, row, 0, old.ScheduledMs)
+}
+
+func expireOldKey(tx *state.Tx, row state.Key) {
+	var old pb.OldSignalKey
+	tx.Load(row, &old)
+	if old.ScheduledMs = tx.KeptUntil(old.SinceMs, tx.Settings().IdempotencyRetentionMs); old.ScheduledMs == 0 {
+		tx.Delete(row)
+		return
+	}
+	tx.Save(row, &old)
+	tx.Reschedule(state.Chores, row, 0, old.ScheduledMs)
+}
+
+// forgetKey lets a signal with this name and key be accepted again.
+func (r *run) forgetKey(name, key string) {
+	sum := hashKey(name, key)
+	for _, tape := range r.keyTapes() {
+		if key == "" || tape == nil {
+			continue
+		}
+		r.editTape(tape, func(piece []byte) []byte {
+			at := indexOfKey(piece, sum)
+			if at < 0 {
+				return nil
+			}
+			return slices.Concat(piece[:at], forgottenKey, piece[at+hashBytes:])
+		})
+		if old := r.oldKey(tape, sum); old != nil {
+			r.tx.Delete(r.oldKeyRow(tape, sum))
+			r.tx.Reschedule(state.Chores, r.oldKeyRow(tape, sum), old.ScheduledMs, 0)
+		}
+	}
+}
+
+// hashKey includes the signal's name. Senders often use one id, such as an order's, as the key of several kinds of
+// signal, and the second kind would otherwise be dropped as a duplicate of the first.
+func hashKey(name, key string) []byte {
+	return hash([]byte(name), key)
 }
 
 func hash(origin []byte, name string) []byte {

@@ -146,19 +146,6 @@ func TestUnreadSignalsAreBounded(t *testing.T) {
 	c.refused(c.tryEffect(&api.Signal{RunId: large.id(), Name: "s", Payload: []byte("x")}), api.Code_CODE_TOO_LARGE)
 }
 
-// An older SDK sends no digest, and leaves the same row as any signal of format 5.
-func TestAnEncodedPayloadWithoutADigestIsComparedWithNothing(t *testing.T) {
-	c, _, h := story(t)
-	send := func(key, payload, digest string) bool {
-		return c.do(&api.Signal{RunId: h.id(), Name: "s", Key: key, Payload: []byte(payload), PayloadDigest: []byte(digest)}).GetSignal().Accepted
-	}
-	want(t, "the first", send("a", api.SealedPrefix+"1", ""), true)
-	want(t, "one with a digest", send("a", api.SealedPrefix+"2", "digest"), false)
-	want(t, "a plain one", send("a", "3", ""), false)
-	want(t, "a first with a digest", send("b", api.SealedPrefix+"1", "digest"), true)
-	want(t, "one without", send("b", api.SealedPrefix+"2", ""), false)
-}
-
 func TestARunRemembersItsLatestSignalKeys(t *testing.T) {
 	c, w, h := story(t)
 	send := func(i int) bool {
