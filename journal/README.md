@@ -19,3 +19,4 @@ Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" a
 | [design](design/README.md) | One entry for each design decision. |
 | [bugs](bugs/README.md) | One entry for each bug: what broke, how it was found, and the test that it left. |
 | [runs](runs/README.md) | Past measurements, and the verdicts of past checks. |
+| [alternatives](alternatives) | Designs that lost, as patches. |
