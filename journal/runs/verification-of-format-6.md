@@ -61,3 +61,28 @@ D56, D63 and D91 had been reworded in place. Each has its frozen words again, an
 | D136 | 2j, if a reboot of all meets a wrong clock | No run here had both. |
 | D141, D142 | R | the refusal of a raise |
 | D127, D131, D133, D134, D137 to D140, D143, D144 | neither | These rest on the project's own tests. |
+
+## A second reading of these judgments
+
+| judgment | verdict |
+|---|---|
+| D58 | As strict as the rule allows. Each excuse leads up to a terminate that a client sent, through no detached child and no completed parent. |
+| D57 | **Was too loose.** It excused a cancel at any time, if the parent's program ended in a failure. The child must now end after the parent's last forward step. That found [a bug](../bugs/a-deploy-undid-a-parents-failure.md) in its first round. |
+| D116 | As strict, since the excuse covers only the new children that nobody waits for. But R counted no rows, and said nothing, if its last backup failed. That is now a complaint, and the backup gets 90 s like the other that must succeed, where it had 20. |
+| D42 | **Was too loose.** It excused a job whose handler's context had not ended. It also counted a stop that cut a handler short at once in favour of D128. Workers now record that the context ended, and why. The excuse needs that record, and a stop that ends a context within 25 s breaks D128. A handler whose lease could not be extended during a stop may keep its attempt. |
+| D123 | Right. The promise is about effects, a commit has the time of the partition that applied it, and B8 holds each to one effect. |
+| 14c | **Was too loose.** It passed if the parent never compensated. A failed or canceled parent now must. Only R judges a child that completes because its cancel came too late. |
+| D100's 90 s | Stricter than before, when no backup had to succeed. No promise names a time. |
+| 4o | Right. A run inherits its starter's doubt. Only the new workflows have founders, and each run is still held at most once for a vouch. |
+| 4j | Stricter: each missing run that the old check reported, the new one does too. It still excuses the edges of an outage of 50 to 100 s. |
+| The stop of 1 s in chaos and `verify` | As strict. It is the last release's fixed time, so stops still cut calls short. R runs the default under faults. |
+
+These runs followed, on crowded cores. R's faults were mostly deploys, kills and cuts. It catches all 29 planted lies.
+
+| run | result |
+|---|---|
+| `make chaos` for 120 s, seed 533135, before the bug's fix | It passed, with 549,769 operations. No minority's refusal was tried. |
+| `verify` for 50 s with `--extras families`, before the fix | It passed, with 47,093 successful requests, and judged 14c 155 times. |
+| R, seed 71, before the fix | 68,287 successful requests, and the one complaint of D57. |
+| R, seed 72, in TypeScript, before the fix | 15,382, and no complaint. |
+| R, seed 71, after the fix | 51,508, and no complaint. The bug is rare, so its own test is the better evidence. |
