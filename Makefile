@@ -23,8 +23,9 @@ demo: ## Run bookings on a local cluster, kill a leader and a worker, and audit 
 	bin/tidewell demo
 
 SUITE = go run ./internal/lab/cmd/suite
-# Programs that are built side by side would each compile the packages that they share.
-compile-tests:
+# Programs that are built side by side would each compile the packages that they share, and
+# a test that waits for a build would use up its time.
+compile-tests: build
 	go list -export -deps -test ./... >/dev/null
 
 test: compile-tests test-programs ## Run every test, after installing the programs that they drive
