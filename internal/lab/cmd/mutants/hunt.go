@@ -14,8 +14,8 @@ import (
 const (
 	// A bug has survived if this many seeds pass.
 	seeds = 500
-	// coresPerSearch is how many seeds of one bug are played at once.
-	coresPerSearch = 4
+	// The earlySeeds catch nearly all bugs, and are played on coresPerSearch. The rare search beyond them gets more cores.
+	earlySeeds, coresPerSearch = 8, 4
 )
 
 // hunter looks for the seeds that catch bugs.
@@ -47,12 +47,10 @@ func (h *hunter) hunt(b bug, lastSeed string) (c catch, err error) {
 	}
 	defer os.Remove(mutant)
 	if lastSeed != "" {
-		c, err = play(mutant, lastSeed, 1)
+		c, err = play(mutant, lastSeed, 1, 1)
 	}
 	if c.seed == "" {
-		h.searches <- struct{}{}
-		c, err = play(mutant, "1", seeds)
-		<-h.searches
+		c, err = h.search(mutant)
 	}
 	if err == nil && !h.passesWhenSound(c.seed) {
 		return catch{}, fmt.Errorf("seed %s fails without it too", c.seed)
@@ -60,13 +58,23 @@ func (h *hunter) hunt(b bug, lastSeed string) (c catch, err error) {
 	return c, err
 }
 
+func (h *hunter) search(mutant string) (catch, error) {
+	h.searches <- struct{}{}
+	defer func() { <-h.searches }()
+	cores := runtime.GOMAXPROCS(0)
+	if c, err := play(mutant, "1", earlySeeds, min(coresPerSearch, cores)); err == nil {
+		return c, nil
+	}
+	return play(mutant, fmt.Sprint(earlySeeds+1), seeds-earlySeeds, max(cores/2, 2))
+}
+
 var failure = regexp.MustCompile(`seed (\d+) broke (.{0,170})`)
 
 // play plays up to n seeds, until one fails.
-func play(mutant, first string, n int) (catch, error) {
+func play(mutant, first string, n, cores int) (catch, error) {
 	cmd := exec.Command(mutant, "-test.run=^TestSeeds$", "-first-failure", fmt.Sprint("-seeds=", n), "-first="+first)
 	// The hunt is a job itself, so its seeds must not wait for the jobserver.
-	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(coresPerSearch, runtime.GOMAXPROCS(0))), jobserver.Variable+"=")
+	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores), jobserver.Variable+"=")
 	out, err := cmd.CombinedOutput()
 	if err == nil {
 		return catch{}, fmt.Errorf("it survived %d seeds", n)
