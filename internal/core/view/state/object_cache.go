@@ -84,7 +84,8 @@ func (c *objectCache) shrink() {
 
 // followLimit lowers the limit a step at a time, so that no entry has to evict much.
 func (c *objectCache) followLimit() {
-	c.limit = max(c.tx.store.OverlayBytes(), c.bytes.clean+c.bytes.dirty-maxDirtyBytes)
+	held := min(c.bytes.clean+c.bytes.dirty, c.limit) // The last item may have gone beyond it.
+	c.limit = max(c.tx.store.OverlayBytes(), held-maxDirtyBytes)
 }
 
 func (c *objectCache) largest(dirty bool) anyTable {

@@ -333,6 +333,32 @@ func TestLittleIsLeftForAFlushToWriteBack(t *testing.T) {
 	}
 }
 
+func TestLargeObjectsAtTheEndsOfEntriesStayWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	s, err := store.Open(vfs.NewMem(), "state", store.Options{RowCache: store.NewRowCache(32 << 20)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	tx, large := state.Open(s), strings.Repeat("x", api.MaxValueBytes)
+	for _, limit := range []int{s.OverlayBytes(), 0} {
+		s.LimitOverlay(limit)
+		for range 16 {
+			tx.Begin(statetest.Start, 1)
+			a, b := state.ID{Number: tx.Next()}, state.ID{Number: tx.Next()}
+			diaries[0].Get(tx, a)
+			diaries[0].Get(tx, b)
+			tx.Enter("")
+			write(diaries[0].Get(tx, a), 1, large)
+			write(diaries[0].Get(tx, b), 1, large)
+			tx.End()
+		}
+		if clean, dirty := tx.ObjectBytes(); clean+dirty > limit {
+			t.Errorf("objects take %d bytes, and may take %d", clean+dirty, limit)
+		}
+	}
+}
+
 func TestRowsThatAreUsedOnceAreNotCached(t *testing.T) {
 	t.Parallel()
 	tx := statetest.New(t)
