@@ -202,7 +202,13 @@ func TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem(t *testing.T) {
 	}
 	for i, size := 1, len(largest); size > 0; i++ {
 		c.signal(h.id(), fmt.Sprint("s", i), largest[:size])
-		if size <= 256 || h.await(fmt.Sprintf("0.%d/0", i)).GetStep().GetEvent() == nil {
+		reply := h.await(fmt.Sprintf("0.%d/0", i))
+		if reply.Error != nil && i > fitting {
+			c.refused(reply, api.Code_CODE_NOT_FOUND) // The wait was withdrawn.
+		} else {
+			want(t, "bytes in the result", len(c.ok(reply).GetStep().GetEvent().GetResult()), size)
+		}
+		if size <= 256 || reply.Error != nil {
 			size /= 2
 		}
 	}
