@@ -95,6 +95,18 @@ The estimated floor is 3: for a booking, each replica must keep about 900 bytes 
 For the whole node, the floor is 14 µs a step, against 145 measured and 54 with the prototype, segments and one thread.
 Prefetching rows gained only 2 to 4%, but took 22% off the prototype's apply. The profile is flat, so the gain comes only when most tables have been converted.
 
+## A second reading
+
+It found one fault. The limit falls a step at a time, and each step began at what the cache held before the entry's last item was settled.
+So entries that ended with large values raised it without bound: after 16 with two values of 1 MiB each, objects took 17.8 MB where 4.2 were allowed.
+We first guessed that one such value would do. Among others of its size, it only keeps the limit from falling. A step now begins at the limit or below.
+`TestLargeObjectsAtTheEndsOfEntriesStayWithinTheLimit` fails without that.
+
+The fuzzer was also run once with three more disturbances of its twin: each entry's bytes were wiped after it, every seventh was followed by `HeardAfter`, which in format 5 opens
+a second machine, and all rows were compared after every 41st. Twelve seeds passed with the tag `invariants`, and twelve across a raise.
+
+The digest covers saves, and not write-backs. So a wrong write-back would show in it only once that row had been read again and had led to another write.
+
 ## What is left
 
 - Runs, jobs, lines, sessions and the outbox, and flat decoding of commands. Nearly all of the gain lies there.

@@ -25,3 +25,17 @@ These verdicts come from reading each change beside the test that it replaces. T
 | `heavy_test.go` | The same seeds and checks, each in a process. |
 | The mutants' hunt | As strict. A saved seed that misses falls back on all 500, and a catch must still pass without the bug. As before, a mutant's time-out counts as a catch, which a low priority makes likelier. |
 | `.ci/run` | Every stage is kept, and so was every seed below 38 cores. From there on it left out heavy seeds from 4 up. It also passed if a stage's verdict was never written, as on a full disk or if its shell was killed. Both are mended. Only `open-bugs` and real processes now run without the tag `invariants`. |
+
+## Later changes
+
+| test | verdict |
+|---|---|
+| The fuzzer's `disturbTwin` | Stricter. Evictions have dice of their own, so each seed keeps its commands, flushes and restarts. But equal digests no longer prove that objects' rows are equal. Those are compared only when a trial ends. |
+| The fuzzer's `endRuns` | Stricter. It terminates fewer runs, and all must end within as many rounds. Its drain no longer tries a termination of a run that waits for children. |
+| `mutants/tight.go` | Stricter. It adds two limits, and changes none. |
+| `TestATypeScriptMemberThatLeavesAfterALongTurnHoldsNoStream` | Stricter. The thread's sync now always comes late, and the test no longer goes on after 10 s without it. It fails if the member leaves without `renewalsEnded`. |
+| `TestATypeScriptMemberThatIsStoppedSavesItsPositionsThoughItsThreadCannotConnect` | As strict, with the same lease, patience and demand. It fails without the member's own sync before that wait. |
+| `TestOnlyAnSDKThatIsTooOldIsRefused` | Stricter for format 5, which now also writes at once. **Weaker for format 1**, as the promise now is. A client that reads for a second and then writes had to be refused, and is now let in. The first worker had to be refused, and now workers are tried until one is, while the others may play their runs. So it would pass if most of them got in. The gateway's own test has the rule of 200 ms, but nothing shows how often a real worker is that quick. |
+| `TestAnOldHalfElectsThoughACopyOfItsStepsHomeIsClosed` | As strict about its bug: it fails if one closed copy has a veto again. Its set-up now rules out a disk that does not know its slots. With such a disk the old half waits for the closed copy, though all of its own replicas run. This test no longer meets that case, and does not show that the wait ends. |
+| `TestASignalThatDoesNotFitInTheHistoryIsKeptForTheNextGeneration` | As strict for the new rule. It still checks all 13 waits and the kept signal, and adds that no failure is recorded. The wait after the join is gone, since the branches no longer end. |
+| `TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem` | It was weaker. It took any answer without an event for a withdrawn wait, and so could pass with a history that was not full. Now each wait must have its whole signal or be gone, and the first ones must have theirs. |
