@@ -164,7 +164,9 @@ function startThread(): void {
       const workerData: ThreadData = { port: port2, loop, sending, originMs: -performance.now() + processClock() };
       const env = { ...process.env, NODE_OPTIONS: "" }; // A module that it preloads may throw in a thread.
       let failure: unknown = "it has ended";
-      const worker = new Worker(RENEWER_SOURCE, { eval: true, workerData, transferList: [port2], execArgv: [], env })
+      // Passing on the thread's output would make the process's own pipes non-blocking, so that a large writeSync fails.
+      const ownOutput = { stdout: true, stderr: true };
+      const worker = new Worker(RENEWER_SOURCE, { eval: true, workerData, transferList: [port2], execArgv: [], env, ...ownOutput })
         .on("error", (error) => (failure = error))
         .on("exit", () => doWithoutThread(failure));
       port1.once("message", () => worker.unref());
