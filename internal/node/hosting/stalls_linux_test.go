@@ -46,6 +46,7 @@ type group struct {
 	slowLinks atomic.Bool
 	answers   chan struct{}
 	commands  uint64
+	keyPrefix string
 
 	mu  sync.Mutex
 	log bytes.Buffer
@@ -163,7 +164,7 @@ func (g *group) put(keys, valueBytes int, meanwhile func()) {
 		cmd := &api.Command{
 			Namespace: "test",
 			Id:        &api.RequestId{Session: make([]byte, api.SessionBytes), Number: g.commands, DoneBelow: g.commands, FirstSentMs: time.Now().UnixMilli()},
-			Effects:   []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint("key", key), Value: make([]byte, valueBytes)}}}},
+			Effects:   []*api.Effect{{Kind: &api.Effect_Put{Put: &api.Put{Key: fmt.Sprint(g.keyPrefix, "key", key), Value: make([]byte, valueBytes)}}}},
 		}
 		if err := cmd.Address(nil); err != nil {
 			g.t.Fatal(err)
@@ -251,6 +252,7 @@ func TestEachCauseOfASlowEntryIsNamed(t *testing.T) {
 		}},
 		{cause: slow.Reads, flushBytes: 4 << 10, plant: func(g *group) {
 			g.slowDisk.Store(nil)
+			g.keyPrefix = fmt.Sprint(g.commands) // A key that is used again stays in memory.
 			g.put(32, 1<<10, nil)
 			for v := g.leader().Vitals(g.t.Context()); v.Flushed < v.Applied; v = g.leader().Vitals(g.t.Context()) {
 				time.Sleep(time.Millisecond)
