@@ -99,7 +99,7 @@ func build(dir, pkg string, b bug) (program string, err error) {
 		return "", err
 	}
 	program = filepath.Join(dir, "mutant")
-	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-w", "-overlay", edited, "-o", program, pkg).CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "test", "-c", "-p=2", "-vet=off", "-ldflags=-w", "-overlay", edited, "-o", program, pkg).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build: %w\n%s", err, out)
 	}
 	return program, nil

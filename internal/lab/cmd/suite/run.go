@@ -2,8 +2,10 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"time"
 
@@ -39,7 +41,16 @@ func (s *suite) test(p testPackage, program string, cores int) {
 	if outcomes[0].err == nil {
 		outcomes = s.runProgram(p, program, cores)
 	}
+	_ = os.Remove(program) // Deleted soon, it need never be written to disk.
 	s.report.add(p.importPath, time.Since(began), outcomes)
+}
+
+// lowPriority begins a command that is to use only idle cores. Under nice alone, Linux lets others wait for a time slice.
+func lowPriority() []string {
+	if runtime.GOOS == "linux" {
+		return []string{"chrt", "--idle", "0"}
+	}
+	return []string{"nice"}
 }
 
 var listedTest = regexp.MustCompile(`(?m)^(Test|Fuzz|Example)\S*`)
@@ -57,7 +68,7 @@ func (s *suite) runProgram(p testPackage, program string, cores int) []outcome {
 	}
 	width, prefix := max(cores/4, 1), []string(nil)
 	if p.name() == simulator {
-		width, prefix = cores, []string{"nice", "-n", "19"}
+		width, prefix = cores, lowPriority()
 	}
 	tests := listedTest.FindAll(list.output, -1)
 	outcomes := make([]outcome, len(tests))
