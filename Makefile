@@ -6,7 +6,7 @@ export CGO_ENABLED ?= 0
 # With -trimpath, all checkouts share one build cache.
 export GOFLAGS += -trimpath
 # Tests make the costly checks of internal/base/invariant too.
-compile-tests test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=invariants
+compile-tests test test-short race stress sim-seeds sim-heavy sim-replay mutants: GOFLAGS += -tags=keelson_invariants
 
 # Some tests use cgo. Debian's gcc only recommends the C library's headers, whose package also has gencat.
 C_COMPILER = gcc:gcc gencat:libc6-dev

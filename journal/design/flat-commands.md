@@ -65,7 +65,7 @@ Strings and bytes lie in the entry, as before, so only structs and lists matter.
 - `CompleteReply` calls `Enter` for a repeated claim, which ends the command's life within `Machine.command`. Nothing reads the command, or `Machine.item`, after that.
 - A `Supervisor` may use an `Item` only during its call. The partition's does so.
 
-With the tag `invariants`, a reset fills each struct with nonsense and rests it. Three seeds of the simulator gave the same results with that as before the change.
+With the tag `keelson_invariants`, a reset fills each struct with nonsense and rests it. Three seeds of the simulator gave the same results with that as before the change.
 `FuzzDecode` found no difference from the generated decoder in 440,000 inputs.
 
 ## What is left

@@ -27,7 +27,7 @@ o.Save()                        // or o.Delete()
 - **Memory.** A row is cached at its second miss. At the first it is a *visitor*, which is written back and dropped when its item ends. Clean objects are evicted between items, with a second chance, from the table that has most.
   A node's objects may take an eighth as much as its cache of rows, in equal shares for its replicas.
 
-With the tag `invariants`, each object has a checksum, which catches a change without `Edit` and a write through a pointer.
+With the tag `keelson_invariants`, each object has a checksum, which catches a change without `Edit` and a write through a pointer.
 
 ## How to convert a table
 
@@ -103,7 +103,7 @@ We first guessed that one such value would do. Among others of its size, it only
 `TestLargeObjectsAtTheEndsOfEntriesStayWithinTheLimit` fails without that.
 
 The fuzzer was also run once with three more disturbances of its twin: each entry's bytes were wiped after it, every seventh was followed by `HeardAfter`, which in format 5 opens
-a second machine, and all rows were compared after every 41st. Twelve seeds passed with the tag `invariants`, and twelve across a raise.
+a second machine, and all rows were compared after every 41st. Twelve seeds passed with the tag `keelson_invariants`, and twelve across a raise.
 
 The digest covers saves, and not write-backs. So a wrong write-back would show in it only once that row had been read again and had led to another write.
 

@@ -24,7 +24,7 @@ These verdicts come from reading each change beside the test that it replaces. T
 | `newSilentHome` | As strict. It also copies the second follower's disk, while that is stopped. The older tests never put that copy back, and their stories and demands are the same. |
 | `heavy_test.go` | The same seeds and checks, each in a process. |
 | The mutants' hunt | As strict. A saved seed that misses falls back on all 500, and a catch must still pass without the bug. As before, a mutant's time-out counts as a catch, which a low priority makes likelier. |
-| `.ci/run` | Every stage is kept, and so was every seed below 38 cores. From there on it left out heavy seeds from 4 up. It also passed if a stage's verdict was never written, as on a full disk or if its shell was killed. Both are mended. Only `open-bugs` and real processes now run without the tag `invariants`. |
+| `.ci/run` | Every stage is kept, and so was every seed below 38 cores. From there on it left out heavy seeds from 4 up. It also passed if a stage's verdict was never written, as on a full disk or if its shell was killed. Both are mended. Only `open-bugs` and real processes now run without the tag `keelson_invariants`. |
 
 ## Later changes
 
