@@ -49,8 +49,10 @@ func TestSeed(t *testing.T) {
 const failurePrefix = "broken:"
 
 // runApart gives a test of one seed a process of its own, since the source of Raft's jitter is global.
-func runApart(t *testing.T, test string, seed uint64, timeout time.Duration) (out []byte, err error) {
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+test+"$", "-test.v", fmt.Sprint("-test.timeout=", timeout), fmt.Sprint("-seed=", seed))
+// It is killed once it has used so much CPU. The time that passes says less, since seeds give way to all other work.
+func runApart(t *testing.T, test string, seed uint64, cpu time.Duration) (out []byte, err error) {
+	cmd := exec.CommandContext(t.Context(), "sh", "-c", fmt.Sprintf(`ulimit -t %.0f && exec "$0" "$@"`, cpu.Seconds()),
+		os.Args[0], "-test.run=^"+test+"$", "-test.v", "-test.timeout=30m", fmt.Sprint("-seed=", seed))
 	// Collecting seldom saves time. But without a limit, the garbage of a seed on each core can fill the machine.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=2GiB")
 	err = jobserver.Do(func() (err error) {
