@@ -1,6 +1,6 @@
 # The check from outside learns format 6
 
-This check was made while format 6 was being written, at commits up to `d96bb834`. It is no verdict on later code.
+This check was made while format 6 was being written, at commits up to `d96bb834`. [The final check](#the-final-check) judges later code.
 [The promises](../../verify/promises.md#added-with-format-6) from D121 on are new. R is the second recorder, which is not in this
 repository. [The patch](recorder-format-6.patch) has the changes to its code, and applies with `patch -p1` in its folder.
 
@@ -86,3 +86,50 @@ These runs followed, on crowded cores. R's faults were mostly deploys, kills and
 | R, seed 71, before the fix | 68,287 successful requests, and the one complaint of D57. |
 | R, seed 72, in TypeScript, before the fix | 15,382, and no complaint. |
 | R, seed 71, after the fix | 51,508, and no complaint. The bug is rare, so its own test is the better evidence. |
+
+## The final check
+
+This check is of `ea991b41`, by a reader who wrote neither the product nor the checks. **No record contradicts a promise.** There was
+no complaint and no failed job, and nothing was run twice. In all, 2,512,556 requests succeeded through 430 faults. That count
+includes operations such as moves and backups, and kills of workers.
+
+| run | seeds | successful requests | faults | result |
+|---|---|--:|--:|---|
+| `verify`, secured | 372800 | 84,956 | 52 | 75 rows held. |
+| `verify`, with a clock an hour slow | 372801 | 158,858 | 73 | 83 rows held, with the drills `poison` and `lasting-disks`. |
+| `verify`, vouches and traps | 372802 | 93,496 | 50 | 73 rows held. |
+| `verify`, wiped, old and damaged disks | 372809 | 114,956 | 24 | 61 rows held. |
+| `verify`, failing and full disks | 372811 | 182,339 | 34 | 58 rows held. It was added because no other run had drawn 6h's fault. |
+| `verify`, the other 37 drills | 372810, 372812 | | | All held, and so did `wave` among them. |
+| R, plain | 372803 | 22,005 | 26 | It held, and caught all 29 planted lies. |
+| R, hasty with a codec | 372804 | 14,994 | 22 | It held. |
+| R, ext4 | 372805 | 16,398 | 41 | It held through 15 real power cuts, nine of them of all nodes. |
+| R, recoveries | 372806 | 29,667 | 24 | It held through two lost majorities. |
+| R, TypeScript | 372807 | 13,792 | 17 | It held. |
+| R, an upgrade from `3eb67e4f` | 372808 | 40,216 | 21 | It held, and the format was raised under faults. |
+| `make chaos` for 120 s | 917105 | 1,740,879 | 46 | All 22 rows were kept, with 16 refusals by a minority. |
+
+The reproductions of the 16 bugs that were known at `3eb67e4f`, PU1 to PU10 and PY1 to PY6, all show the right behaviour.
+
+### What it did not judge
+
+- Other tests shared the machine, whose load average passed 200 on 32 cores. So R's rounds were light, and nothing here is about the
+  peak rate or several machines.
+- The gaps in [the table above](#what-judges-the-new-promises) remain. D136 was not put to the test, since the run with a wrong clock
+  drew no reboot of all. Its exception to D91 stands, as do the others in [the guarantees](../../docs/guarantees.md).
+- 1b is the one row of `verify` that no run checked. Only R had real power cuts.
+- Some evidence is thin. R judged D125 nine times, D128 71 times and D124 93 times, against 1,631 for D123. `verify` judged 14c 1,243 times.
+
+### A review of the last changes to checks
+
+None is looser than what it replaced.
+
+| change | verdict | what it can still miss |
+|---|---|---|
+| D57 in R | Stricter, and right: it only adds a demand, where nothing but the parent's failure can have canceled the child. | It compares the child's end, and not its cancel, with the parent's steps. An early cancel passes if the child is slow to end. Rounds with recoveries skip it. |
+| D42 and D128 in R | Stricter. The excuse needs all that it did before, and a record that the context ended. Both SDKs pass a stop's cause on to the handler, so the workers name it rightly. | A stop that ended a context early with another cause would count as a lost lease, and be excused. A job that was once dead need not have rising attempts, as before. |
+| D116 in R | Stricter, since a failed backup is now a complaint. The 90 s loosen nothing, since the old limit only skipped the check. | R ignores a failure of `debug state`, and would then count no rows in silence. Here it counted rows in every round but that with recoveries, which skips them. |
+| 14c, in `0e829229` | Stricter: all that failed before still fails. It is also sound, since both workflows register their compensation first. With the demand on failed parents taken out, the new forgery's test fails. | With the demand on canceled parents taken out, no test fails. That clause is right, but has no forgery. |
+| The forgery "a canceled child does not compensate" | As strict. Its parent had to become terminated, since a failed one with no compensation is now itself a lie. With the demand on the child taken out, its test fails. | |
+| `TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem`, in `48fdf8c2` | Stricter. Each wait must now give its whole result, or be refused as `not_found` once the largest values can have filled the history. The call at the end is unchanged. | |
+| The case `reads` of `TestEachCauseOfASlowEntryIsNamed`, in `bd08f8c4` | As strict. Only the keys are new for each try, so that a later try can still reach the disk. The delay, the 200 tries and the demand for both a count and a log line are the same. It fails if the node charges no time to reads. | |
