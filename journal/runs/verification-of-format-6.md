@@ -133,3 +133,8 @@ None is looser than what it replaced.
 | The forgery "a canceled child does not compensate" | As strict. Its parent had to become terminated, since a failed one with no compensation is now itself a lie. With the demand on the child taken out, its test fails. | |
 | `TestWaitsLeaveRoomForACallThatIsUnderWayBesideThem`, in `48fdf8c2` | Stricter. Each wait must now give its whole result, or be refused as `not_found` once the largest values can have filled the history. The call at the end is unchanged. | |
 | The case `reads` of `TestEachCauseOfASlowEntryIsNamed`, in `bd08f8c4` | As strict. Only the keys are new for each try, so that a later try can still reach the disk. The delay, the 200 tries and the demand for both a count and a log line are the same. It fails if the node charges no time to reads. | |
+
+After the check, `73355997` gave a seed of the simulator five minutes of CPU in place of five by the clock. By reading, that is as
+strict about a seed that spins: the limit is a hard one, the kernel kills the process, and that fails the seed. With a core to itself
+it ends no later than before. It is looser about a seed that blocks without using CPU, which still fails, but after 30 minutes in
+place of five. A seed that is killed also prints no stacks, as the time-out did.
