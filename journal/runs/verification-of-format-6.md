@@ -137,4 +137,4 @@ None is looser than what it replaced.
 After the check, `73355997` gave a seed of the simulator five minutes of CPU in place of five by the clock. By reading, that is as
 strict about a seed that spins: the limit is a hard one, the kernel kills the process, and that fails the seed. With a core to itself
 it ends no later than before. It is looser about a seed that blocks without using CPU, which still fails, but after 30 minutes in
-place of five. A seed that is killed also prints no stacks, as the time-out did.
+place of five. A seed that is killed also prints no stacks, whereas the time-out printed them.
