@@ -54,3 +54,8 @@ a latency, so pushes have 0.25 ms, and signals and reads 1 ms. That mix was not 
 
 Two later trials had a load average near 90 on the 32 cores, so they settle nothing. On shared cores, a small `zone-loss.json` had a lag of 12.6 ms with the old
 generator and 25.1 with the new, once each. At the peak's rate, with two cores of its own and a cluster that was far behind, the lag was 8.8 ms.
+
+## At full size
+
+Two cores were a wrong guess, drawn from a small machine. In [`sprint.json` on 32 cores](../runs/sprint-at-format-6.md), the generator's p99 lag was 22 to 51 ms with two,
+16 to 17 ms with none of its own, and 2.0 to 5.9 ms with four. It now gets four. The harness still takes about 2.9 cores in all, and above about 41,000 bookings a second the generator shares all cores again.

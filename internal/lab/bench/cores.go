@@ -11,7 +11,7 @@ import (
 
 const (
 	// The generator keeps time with spareCores, and one more for each requestsPerCore in a second.
-	spareCores, requestsPerCore = 0.5, 20_000
+	spareCores, requestsPerCore = 0.5, 10_000
 	// A stream's reader makes about readsPerS requests, and the leased jobs come back within about leasedSeconds.
 	readsPerS, leasedSeconds = 50, 10
 	// It gets no cores of its own on a machine with fewer than minCores, or if it would need over maxShare of them.
