@@ -37,9 +37,11 @@ test-short: compile-tests ## Run the quick tests of the core and the Go SDK, and
 	$(SUITE) -skip '$(SLOW_TESTS)' . ./internal/client/sdktest ./api ./docs ./internal/rules ./internal/lab/cmd/mutants ./internal/core/partition ./internal/core/replica ./internal/core/view/... ./internal/storage/store ./internal/storage/raftlog
 	$(MAKE) sim-seeds SIM_SEEDS=$$(getconf _NPROCESSORS_ONLN)
 
+# These fill histories by the megabyte. The detector slows that so much that their workers lose leases, which they do not allow for.
+TOO_LARGE_FOR_RACE = TestAFullHistoryBlocksItsRunUntil|TestTheAdviceToContinueAsNewIsReplayed|TestParallelWaitsForSignalsThatOverrun
 race: ## Run the tests of the Go SDK and what is under it with the race detector
 	tools/need $(C_COMPILER)
-	CGO_ENABLED=1 go test -race -timeout 30m . ./internal/client/... ./internal/wire/transport
+	CGO_ENABLED=1 go test -race -timeout 30m -skip '$(TOO_LARGE_FOR_RACE)' . ./internal/client/... ./internal/wire/transport
 
 open-bugs: test-programs ## Run the tests of the known issues, which are expected to fail
 	go run ./internal/lab/cmd/openbugs
