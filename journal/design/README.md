@@ -148,3 +148,4 @@ In about the order of the work.
 | [review-of-tests-for-full-histories](review-of-tests-for-full-histories.md) | A review of the tests that full histories and unknown fields have changed |
 | [object-table](object-table.md) | The object table |
 | [flat-commands](flat-commands.md) | Commands are decoded in one pass, into an arena |
+| [ci](ci.md) | CI in a third of the time |
