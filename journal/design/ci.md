@@ -1,12 +1,12 @@
-# CI in a third of the time
+# CI in under half the time
 
 CI took 29 to 35 minutes on 32 cores. Its stages ran in a row, and for about 17 minutes one simulation ran alone, since seeded tests cannot share a process.
 
 | change | what it does by itself |
 |---|---|
 | Each seeded test and each heavy seed gets a process. | Those 17 minutes overlap with the rest. |
-| All stages run side by side. Seeds and mutants share a jobserver with one token for each core. | No stage waits for its slowest seed. A seed takes up to 2 GB, so three stages of full width would not fit in memory. |
-| Work in virtual time has Linux's idle priority. | The tests in real time end after about five minutes, and no core is set aside for them. |
+| The seeds run beside the tests. Seeds and mutants share a jobserver with one token for each core. | No stage waits for its slowest seed. A seed takes up to 2 GB, so three stages of full width would not fit in memory. |
+| The seeds have Linux's idle priority. | The tests in real time come first, and no core is set aside for them. |
 | A mutant first tries the seed that last caught it. | `read-without-read-index` needs one seed in place of 162. The others are caught by one of the first few. |
 | Packages are compiled once, before the tests are linked. | Sixteen builds side by side each compiled the same packages, at a load average of 550. |
 
@@ -20,4 +20,7 @@ The stages were not timed with each change alone. CI is now bound by CPU, most o
 - Two new tests that fill histories by the megabyte failed under the race detector. Their disk in memory stalled for seconds, the worker lost its lease, and an unrecorded call was rightly made again.
   They and a third of their kind now run only without the detector, with the same expectations. Nobody else has reviewed that.
 - Five trials failed once on ten cores at a load average of 270, beside cold builds. In two upgrade trials, a run at a remote step on a busy key had lost 3 and 7 leases, and had not ended 90 s after the last fault.
-  A third met the same limit, one used up its four minutes, and in one the benchmark's audit listed runs during a split. Starvation is the likely cause, but it was not traced. All passed in CI.
+  A third met the same limit, one used up its four minutes, and in one the benchmark's audit listed runs during a split. Starvation is the likely cause, but it was not traced. All passed in the next two runs of CI.
+- With every stage side by side, CI took 736 s. But with a warm build cache they all began at once. Thirteen clusters under the race detector were then not ready after 70 s, one call overran its time-out,
+  and the `cluster upgrade` of `TestARaiseOutlivesAPowerCutAmidASplitAndAMove` ended with status 3. A stalled disk or starvation is the likely cause, and was not traced.
+  The race detector now runs alone, fewer packages run at once, and the mutants' builds wait for the tests.

@@ -51,7 +51,7 @@ func run(patterns []string, skip string) error {
 	defer os.RemoveAll(programs)
 	cores := runtime.GOMAXPROCS(0)
 	s := suite{skip: skip, report: report{out: os.Stdout}}
-	_ = parallel.Count(len(packages), max(cores/3, 2), func(i int) error { // Failures are in the report, so that every package is run.
+	_ = parallel.Count(len(packages), max(cores/5, 2), func(i int) error { // Failures are in the report, so that every package is run.
 		s.test(packages[i], filepath.Join(programs, fmt.Sprint(i), packages[i].name()+".test"), cores)
 		return nil
 	})
