@@ -47,10 +47,16 @@ func play(w *trial) (found string) {
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
+	playSeeds(t, func(*trial) {})
+}
+
+func playSeeds(t *testing.T, prepare func(*trial)) {
+	t.Helper()
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newTrial(seed, openViews, openViews)
+			prepare(w)
 			if found := play(w); found != "" {
 				t.Fatalf("%.3000s\nTo see it: make fuzz FUZZ_SEED=%d FUZZ_SEEDS=1 FUZZ=-trace", found, seed)
 			}

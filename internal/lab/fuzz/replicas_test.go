@@ -11,6 +11,7 @@ import (
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -33,7 +34,11 @@ type partition struct {
 	disk      *store.Store
 	frozen    *store.Flush
 	frozenAt  int
+	room      int
 	unflushed []logEntry
+
+	oracle    *oracle.Machine
+	plainRows *store.Store
 
 	// recent commands may be repeated, and those that wait are yet to be logged.
 	recent, wait []*api.Command
@@ -69,6 +74,13 @@ func (w *trial) load(p *partition, all [][2]string) {
 	}
 	p.machine, p.twin = w.open(p.Store), w.openTwin(p.disk)
 	p.flush()
+	if w.hasOracle {
+		p.plainRows = store.NewMemory()
+		for _, row := range all {
+			p.plainRows.Put([]byte(row[0]), []byte(row[1]))
+		}
+		p.oracle = oracle.New(p.plainRows)
+	}
 }
 
 func (p *partition) flush() {
@@ -101,6 +113,9 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 		p.Store.Digest() != p.disk.Digest() || a.Work != b.Work || !slices.Equal(a.Woken, b.Woken) {
 		w.fail("replicas", "differ")
 	}
+	if w.hasOracle {
+		w.askOracle(p, entry, b)
+	}
 	w.tally["entries"]++
 	w.disturbTwin(p)
 	if len(e.Commands)+len(e.Relayed)+len(e.Polls) > 0 {
@@ -110,10 +125,12 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 }
 
 // disturbTwin now and then begins a flush, ends one, or loses all since the last. It also gives the twin
-// room for no objects, for one or two, or for a few, and so evicts the others.
+// room for no objects, for a few, or for all, and so evicts the others.
 func (w *trial) disturbTwin(p *partition) {
-	if w.evictions.OneIn(4) {
-		p.disk.LimitOverlay(generate.Pick(w.evictions, 0, 500, 1000, 2000, 4000, 16_000))
+	const all = 64 << 20
+	if w.evictions.OneIn(4) && (p.room != all || w.evictions.OneIn(8)) {
+		p.room = generate.Pick(w.evictions, 0, 500, 1000, 2000, 4000, 16_000, all)
+		p.disk.LimitOverlay(p.room)
 	}
 	switch {
 	case p.frozen == nil && w.OneIn(30):

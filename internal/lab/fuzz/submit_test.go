@@ -38,7 +38,11 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 			continue
 		}
 		r := new(api.Reply)
-		rows.Must(r.UnmarshalVT(p.twin.CompleteReply(c, answers[i])))
+		whole := p.twin.CompleteReply(c, answers[i])
+		if w.hasOracle {
+			w.agreeOnReply(whole, p.oracle.CompleteReply(c, answers[i]))
+		}
+		rows.Must(r.UnmarshalVT(whole))
 		replies = append(replies, r)
 		w.note("p%d t%d %v\n      -> %.700v", p.id, w.now-startMs, c, r)
 		if code := r.Error.GetCode(); code == api.Code_CODE_MOVED || code == api.Code_CODE_TOO_OLD {

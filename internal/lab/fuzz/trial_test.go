@@ -22,6 +22,7 @@ type trial struct {
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
+	hasOracle      bool
 	// raiseAt is the round, from 1, with which the newest format begins, if the trial began in another.
 	raiseAt int
 
@@ -165,6 +166,9 @@ func (w *trial) read(p *partition) {
 	q := w.commands.Query(&p.Partition)
 	if m, ok := p.machine.(recorded); ok && q != nil {
 		m.note(replay.Event{Kind: replay.Query, Data: api.Encode(q)})
+	}
+	if q != nil && w.hasOracle {
+		w.agreeOnQuery(p, q)
 	}
 	for q != nil {
 		if _, _, draft = p.twin.Browse(q, draft, func() bool { return w.OneIn(2) }); draft == nil {

@@ -1,0 +1,171 @@
+package kv
+
+import (
+	"bytes"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// Each namespace has one change log, in the order of versions, so that it is written and trimmed
+// sequentially whatever the keys are. A watch is only a position in it, which the client holds.
+//
+// Every write wakes every waiting watch of its namespace, and each then moves its position past
+// what is not for it. That is what keeps a watch on a quiet key inside the window.
+
+// trimEveryMs gathers changes into batches, at the price of keeping them this much longer.
+const trimEveryMs = 100
+
+// UntoldMs is for how long a waiting watch may move its position without an answer. Its client would resume from the old
+// one meanwhile, so changes are kept that much longer than the window.
+func UntoldMs(settings *api.Settings) int64 {
+	return min(settings.GetWatchWindowMs()/8, api.MaxWait.Milliseconds())
+}
+
+func keptMs(tx *state.Tx) int64 { return tx.Settings().WatchWindowMs + UntoldMs(tx.Settings()) }
+
+var changeLogs = state.NewKind(ChangeLogs, logKey, func(now, _ *viewpb.ChangeLog) state.Sum {
+	return state.Sum(now.Trimmed).Of(uint64(now.ScheduledMs))
+})
+
+// logChange returns the encoded write, which may be kept.
+func logChange(tx *state.Tx, e *entry, write *viewpb.KeyWrite) []byte {
+	logged := tx.InsertAndGet(changeKey(tx, write.Version).Name(e.name).In(e.object.Key().Slot()), tx.Encode(write))
+	tx.Wake(changesTopic(tx))
+
+	head := loadLog(tx)
+	log := &head.Value
+	// A trim that is scheduled later than this was scheduled under a longer window.
+	if due := tx.Aged(keptMs(tx) + trimEveryMs); log.ScheduledMs == 0 || due < log.ScheduledMs {
+		tx.Reschedule(state.Chores, head.Key(), log.ScheduledMs, due)
+		head.Edit()
+		log.ScheduledMs = due
+		head.Save()
+	}
+	return logged
+}
+
+// Trim drops changes that are older than the watch window.
+func Trim(tx *state.Tx, key state.Key, at int64) int {
+	head := loadLog(tx)
+	log := &head.Value
+	if log.ScheduledMs != at {
+		return 1
+	}
+	head.Edit()
+	log.ScheduledMs = 0
+	var old []state.Key
+	take := func(change state.Key, value []byte) (more bool) {
+		var write viewpb.KeyWrite
+		state.Decode(value, &write)
+		if leaves := write.AgingMs + keptMs(tx) + 1; leaves > tx.RetentionClock() {
+			log.ScheduledMs = leaves + trimEveryMs
+			return false
+		}
+		if len(old) == state.StepRows || len(old) > 0 && tx.ShouldYield() {
+			log.ScheduledMs = tx.RetentionClock()
+			return false
+		}
+		old = append(old, tx.Copy(change))
+		log.Trimmed = write.Version
+		return true
+	}
+	if foreign := tx.ScanAcross(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1), take); foreign != nil {
+		// The other half's changes are in the same order of age, so the next trim can go on from this one.
+		if value, _ := tx.Get(foreign); take(foreign, value) {
+			log.ScheduledMs = tx.RetentionClock()
+		}
+	}
+	for _, change := range old {
+		tx.Delete(change)
+	}
+	tx.Reschedule(state.Chores, key, 0, log.ScheduledMs)
+	head.Save()
+	return len(old)
+}
+
+// Changes lists the writes to some slots' keys after a position. If there are none yet, it moves
+// the query's position up to the present, and gives the topic to wait on.
+func Changes(tx *state.Tx, slots state.Slots, q *api.Changes, consistency api.Consistency) (*api.ChangesResult, state.Topic, *api.Error) {
+	if q.After == nil {
+		return &api.ChangesResult{Position: tx.Last()}, 0, nil
+	}
+	// Only a replica that may be behind can be asked about a position that it has not reached.
+	if *q.After > tx.Last() && consistency == api.Consistency_CONSISTENCY_LINEARIZABLE {
+		return nil, 0, api.Errorf(api.Code_CODE_INVALID, "the position %d is beyond the present one, %d: "+
+			"pass on one that a watch of these keys gave", *q.After, tx.Last())
+	}
+	if tx.Lost(*q.After) {
+		err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes before position %d were lost, in part, when the partition was recovered or vouched for: "+
+			"read the keys again, and watch from there", *q.After)
+		err.Offset = tx.Last()
+		return nil, 0, err
+	}
+	result := &api.ChangesResult{Position: max(*q.After, tx.Last())}
+	if !surelyUnchanged(tx, q) {
+		log := &loadLog(tx).Value
+		if *q.After < log.Trimmed {
+			err := api.Errorf(api.Code_CODE_TRUNCATED, "the changes after position %d have left the watch window of %d ms, "+
+				"which begins at position %d: read the keys again, and watch from there",
+				*q.After, tx.Settings().WatchWindowMs, log.Trimmed)
+			err.Offset = log.Trimmed
+			return nil, 0, err
+		}
+		collect(tx, slots, q, result)
+	}
+	if len(result.Changes) > 0 || result.Position < tx.Last() {
+		return result, 0, nil
+	}
+	*q.After = result.Position
+	return result, changesTopic(tx), nil
+}
+
+// surelyUnchanged tells whether it is clear without the log that the watch has missed nothing.
+func surelyUnchanged(tx *state.Tx, q *api.Changes) bool {
+	if *q.After >= tx.Last() {
+		return true
+	}
+	if q.Prefix {
+		return false
+	}
+	var e entry
+	e.load(tx, q.Key)
+	return e.row.Version != 0 && e.row.Version <= *q.After
+}
+
+// collect fills a page, and lowers the result's position if that was not the end of the log.
+func collect(tx *state.Tx, slots state.Slots, q *api.Changes, result *api.ChangesResult) {
+	match := state.Key(q.Key)
+	if !q.Prefix {
+		match = append(match, 0)
+	}
+	page, position := tx.Page(q.Limit), *q.After
+	for key, value := range tx.Browse(changeKey(tx, *q.After+1), changeKey(tx, tx.Last()+1)) {
+		parts := key.Parts()
+		version := parts.Uint()
+		wanted := slots.Has(key.Slot()) && bytes.HasPrefix(parts, match)
+		if !page.Consider(wanted, len(parts)+len(value)) {
+			break
+		}
+		position = version
+		if wanted {
+			var write viewpb.KeyWrite
+			state.Decode(bytes.Clone(value), &write)
+			result.Changes = append(result.Changes, &api.Change{Key: keyValue(parts.Name(), &write), Deleted: write.Deleted})
+		}
+	}
+	if page.Cut() {
+		result.Position = position
+	}
+}
+
+func changesTopic(tx *state.Tx) state.Topic { return state.TopicOf(changes, tx.Namespace, "") }
+
+func changeKey(tx *state.Tx, version uint64) state.Key { return tx.Key(changes).Uint(version) }
+
+func loadLog(tx *state.Tx) *state.Object[viewpb.ChangeLog] { return changeLogs.Get(tx, tx.ID("")) }
+
+func logKey(table state.Key, id state.ID) state.Key {
+	return table.Name(id.Namespace).In(state.WholePartition)
+}

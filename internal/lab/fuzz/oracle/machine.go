@@ -1,0 +1,345 @@
+// Package oracle is a copy of the views that keeps nearly all state as plain rows. The fuzzer holds package view to
+// its answers. So a change of a rule is made in both, and a change of how state is kept only there.
+package oracle
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/queue"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/relay"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/session"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/workflow"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// An entry handles dueRowsPerEntry rows of each agenda of chores, and more for the rows that it has added, so that
+// they keep up with any load. Deadlines make work for others, so their pace is for the leader to set.
+const (
+	dueRowsPerEntry    = 256
+	choreRowsPerInsert = 2
+)
+
+// outageTickMs is how often the views need to hear of the clocks while those disagree about an outage, since reads go by the last entry's stamp.
+const outageTickMs int64 = 250
+
+// Machine is all the views of one partition. Commands and queries must have passed their Check.
+type Machine struct {
+	// Supervisor may be nil.
+	Supervisor Supervisor
+
+	tx       *state.Tx
+	sessions session.Cache
+	applied  Applied
+	// commands spares most entries the allocation of their list.
+	commands [256][]byte
+
+	// items counts the present entry's, item is the one at hand, and refusing says that it is refused.
+	items    uint32
+	item     Item
+	refusing bool
+	// executor is executeGuarded, bound once, since binding a method allocates.
+	executor workflow.Executor
+}
+
+// Applied is what an entry gave. It is valid until the next Apply.
+type Applied struct {
+	// An encoded Reply for each of the entry's relayed batches, commands and polls. That of a poll
+	// is nil if it found no work. Commands and Polls end early if the entry's budget ran out. The rest
+	// have had no effect that a client could see, so the leader logs them again.
+	Relayed, Commands, Polls [][]byte
+	// Awaited has a topic for each command, which is 0 unless the command has just sent its step to
+	// another partition. Its reply then stays up to date until that topic is woken.
+	Awaited []state.Topic
+	// CommandWork has the work that each command took.
+	CommandWork []int
+	Woken       []state.Topic
+	// Unfinished says that the first of the commands that were not applied has used up the budget itself. It has only come some
+	// way through rows of the other half of a split, or through jobs that a new limit holds back, and goes on from there when it is logged again.
+	Unfinished bool
+	// Behind says that it left deadlines that were due.
+	Behind bool
+	// Split says that the partition has given up some of its slots.
+	Split bool
+	Tally state.Tally
+	// Work is what it took, and ItemWork what the costliest of its commands, messages and due rows took.
+	Work, ItemWork int
+}
+
+// checkWork reports an entry that has overrun its budget as a bug. So it fails any test, fuzzer or simulation.
+func (a *Applied) checkWork() {
+	// Each phase may begin an item when its budget is almost spent. What lies outside the phases, such
+	// as the sweep, the census and the delivery notes, counts as one more.
+	const phases = 7 + 1
+	if a.ItemWork > state.MaxItemWork || a.Work > phases*(state.PhaseWork+a.ItemWork) {
+		OnBug(fmt.Sprintf("an entry did %d bytes of work, and its costliest item %d, where a phase may do %d and an item %d",
+			a.Work, a.ItemWork, state.PhaseWork, state.MaxItemWork), nil)
+	}
+}
+
+// New continues from the state in s.
+func New(s *store.Store) *Machine {
+	m := &Machine{tx: state.Open(s)}
+	m.executor = m.executeGuarded
+	return m
+}
+
+// Config is the newest that the log has carried. It must not be changed.
+func (m *Machine) Config() *viewpb.Config { return m.tx.Config() }
+
+// Now is the log time of the last entry.
+func (m *Machine) Now() int64 { return m.tx.Now }
+
+// NearMark tells whether the next term would pass over fewer numbers than usual. A leader then keeps few entries in flight.
+func (m *Machine) NearMark() bool { return m.tx.NearMark() }
+
+// EarliestBegin is the log time before which a term's first entry must not be made, or 0.
+func (m *Machine) EarliestBegin(term uint64) int64 { return m.tx.EarliestBegin(term) }
+
+// SettingsKnownUntil is the log time up to which the cluster's retentions have counted.
+func (m *Machine) SettingsKnownUntil() int64 {
+	return m.tx.Now - (m.tx.Aging() - m.tx.RetentionClock())
+}
+
+// NextDue gives the times before which no deadline and no chore needs an entry.
+func (m *Machine) NextDue() (deadline, chore int64) {
+	if m.tx.Sweeping() {
+		return 0, 0
+	}
+	deadline = m.nextDeadline()
+	if m.tx.HasUnmeasuredOutage() {
+		deadline = min(deadline, m.tx.Now+outageTickMs)
+	}
+	return deadline, min(m.NextChores())
+}
+
+// NextChores divides NextDue's time for chores between those that wait for the cluster's settings and those that do not.
+func (m *Machine) NextChores() (bySettings, local int64) {
+	if m.tx.Sweeping() {
+		return 0, 0
+	}
+	return m.tx.NextDue(state.Chores), m.tx.NextDue(state.LocalChores)
+}
+
+// NextTimer is when the first delay of a job in a queue ends, and 0 if there is none.
+func (m *Machine) NextTimer(namespace, name string) int64 {
+	return m.tx.NextDueIn(state.FlowOf(queue.Jobs, namespace, name))
+}
+
+func (m *Machine) nextDeadline() int64 {
+	return min(m.tx.NextDue(state.Deadlines), m.tx.NextDue(state.LeaseEnds))
+}
+
+// IndexLeap is what to add to a log index before a client is told it.
+func (m *Machine) IndexLeap() uint64 { return m.tx.IndexLeap() }
+
+// Sweeping tells whether rows of the other half of a split are left.
+func (m *Machine) Sweeping() bool { return m.tx.Sweeping() }
+
+// Apply applies one entry. An error means that this code cannot, and that nothing has changed.
+func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, error) {
+	entry := viewpb.Entry{Commands: m.commands[:0]}
+	defer func() { clear(m.commands[:min(len(entry.Commands), len(m.commands))]) }()
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		return nil, fmt.Errorf("decode entry: %w", err)
+	}
+	if err := m.checkRefused(&entry); err != nil {
+		return nil, err
+	}
+	m.items = 0
+	tx, out := m.tx, &m.applied
+	*out = Applied{
+		Relayed: out.Relayed[:0], Commands: out.Commands[:0], Polls: out.Polls[:0], Awaited: out.Awaited[:0], CommandWork: out.CommandWork[:0],
+	}
+
+	lastLoss, lastFormat := tx.LastLoss(), tx.Format
+	tx.WatchForOutage(at, term, entry.CountedSinceTerm)
+	tx.Begin(at, term)
+	queue.ClearRetiredAfter(tx, lastFormat)
+	if tx.LastLoss() != lastLoss && tx.Config().LayoutVersion != 0 {
+		tx.Enter("")
+		workflow.NoteVouch(tx)
+	}
+	tx.Confirm(entry.ConfirmedMs)
+	tx.HoldRetention(entry.SettingsKnownUntilMs)
+	tx.Claiming = entry.Claiming
+	out.Split = entry.Split != nil
+	if out.Split {
+		tx.Cede(entry.Split)
+		out.Woken = tx.End()
+		return out, nil
+	}
+	if entry.Config != nil {
+		configure(tx, entry.Config)
+	}
+	tx.BeginPhase()
+	for _, batch := range entry.Relayed {
+		out.Relayed = append(out.Relayed, m.receive(batch))
+	}
+	for _, number := range entry.Delivered {
+		tx.Enter("")
+		relay.Delivered(tx, number)
+	}
+	tx.BeginPhase()
+	for _, command := range entry.Commands {
+		if tx.PhaseSpent() {
+			break
+		}
+		before := tx.Work()
+		reply, unfinished := m.command(command, false)
+		if out.Unfinished = unfinished; unfinished {
+			break
+		}
+		out.Commands = append(out.Commands, reply)
+		out.CommandWork = append(out.CommandWork, tx.Work()-before)
+		out.Awaited = append(out.Awaited, tx.Awaited)
+	}
+	m.sessions.Close(tx)
+	inserted := tx.Inserted()
+	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
+	tx.RunDue(state.LeaseEnds, ration, m.handleDue)
+	tx.RunDue(state.Deadlines, ration, m.handleDue)
+	out.Behind = m.nextDeadline() <= tx.Now
+	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
+	tx.RunDue(state.LocalChores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
+	tx.BeginPhase()
+	for _, poll := range entry.Polls {
+		if tx.PhaseSpent() {
+			break
+		}
+		reply, unfinished := m.command(poll, true)
+		if unfinished {
+			break
+		}
+		out.Polls = append(out.Polls, reply)
+	}
+	m.sessions.Close(tx)
+	tx.Sweep(uncount)
+	out.Woken, out.Tally = tx.End(), tx.Tally
+	out.Work, out.ItemWork = tx.EntryWork()
+	out.checkWork()
+	tx.Enter("") // What the last command has borrowed would otherwise keep the whole entry in memory.
+	return out, nil
+}
+
+// Leap is for a state that goes on without entries which came after it. It is no entry, so only one replica may do it.
+func (m *Machine) Leap(by uint64, restoredMs, nowMs int64) {
+	m.tx.Leap(by, restoredMs, nowMs)
+	workflow.NoteLostEntries(m.tx)
+	m.tx.End()
+}
+
+// command applies one encoded command, and gives its encoded reply. That is nil for a poll that found no work.
+// A command that has found nothing only because its scan gave up is unfinished, and has no reply yet.
+func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool) {
+	tx := m.tx
+	tx.Enter("")
+	cmd, err := decodeCommand(tx, data)
+	if err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
+	}
+	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
+		return err.Encoded(), false
+	}
+	tx.Namespace, tx.Trace = cmd.Namespace, cmd.Trace
+	tx.Lone = len(cmd.Effects) == 1 && cmd.Step == nil
+	outer := m.beginItem(m.commandItem(cmd, poll))
+	repeated := true
+	var passing *api.Error // It is not stored, so that the client's next try is judged afresh.
+	reply = m.sessions.Once(tx, cmd, func() []byte {
+		repeated = false
+		var reply *api.Reply
+		err := m.unlessRefused(func() (err *api.Error) {
+			reply, err = m.perform(tx, cmd)
+			return err
+		})
+		if err.GetClocksDisagree() {
+			passing = err
+			return nil
+		}
+		if err != nil {
+			return err.Encoded()
+		}
+		unfinished = tx.GaveUp() && foundNoWork(reply)
+		if unfinished || poll && foundNoWork(reply) {
+			return nil
+		}
+		return api.Encode(reply)
+	})
+	if passing != nil {
+		reply = passing.Encoded()
+	}
+	if cmd.Abandoned && !m.refusing {
+		reply = abandon(tx, reply)
+	}
+	// A reply counts as work, since it is stored. But that of a claim is short until the leader has added the runs'
+	// histories. A new claim has taken room for those. For a repeated one, every replica reads what the leader will.
+	tx.Spend(tx.Room.Bytes())
+	if repeated && !m.refusing {
+		m.CompleteReply(cmd, reply)
+	}
+	m.endItem(outer)
+	return reply, unfinished
+}
+
+// decodeCommand decodes into borrowed memory, as far as the generated code allows.
+func decodeCommand(tx *state.Tx, data []byte) (*api.Command, error) {
+	parts := state.Borrow[struct {
+		api.Command
+		id         api.RequestId
+		step       api.Step
+		hold       api.Hold
+		place      api.Place
+		conditions [2]*api.Condition
+		effects    [2]*api.Effect
+	}](tx)
+	cmd := &parts.Command
+	cmd.Id = &parts.id
+	cmd.Step = &parts.step
+	cmd.Conditions = parts.conditions[:0]
+	cmd.Effects = parts.effects[:0]
+	cmd.Step.Hold, cmd.Step.Place = &parts.hold, &parts.place
+	err := cmd.UnmarshalVTUnsafe(data)
+	if parts.hold.RunId == "" { // Every step names its run.
+		cmd.Step = nil
+	}
+	return cmd, err
+}
+
+func (m *Machine) owns(slot, end uint32) *api.Error {
+	if m.tx.Owns(slot) && m.tx.Owns(end-1) {
+		return nil
+	}
+	return api.Errorf(api.Code_CODE_MOVED, "partition %d does not own all of the slots %d to %d", m.Config().Partition, slot, end-1)
+}
+
+// Counter is the last number that the partition has given out.
+func (m *Machine) Counter() uint64 { return m.tx.Last() }
+
+// Standpoint is how far a copy of another partition has come.
+type Standpoint = relay.Standpoint
+
+// HeardAfter is relay.HeardAfter.
+func (m *Machine) HeardAfter(at Standpoint) bool {
+	m.tx.Enter("")
+	return relay.HeardAfter(m.tx, at)
+}
+
+// HasMessageAfter is HeardAfter for an entry that has not been applied. What cannot be decoded shows nothing.
+func HasMessageAfter(data []byte, at Standpoint) bool {
+	var entry viewpb.Entry
+	return entry.UnmarshalVTUnsafe(data) == nil && slices.ContainsFunc(entry.Relayed, func(data []byte) bool {
+		batch := new(viewpb.RelayBatch)
+		return batch.UnmarshalVTUnsafe(data) == nil && relay.SentAfter(batch, at)
+	})
+}
+
+// Unsent yields the outbox above a number, in order.
+func (m *Machine) Unsent(after uint64, yield func(*viewpb.RelayMessage) bool) {
+	m.tx.Enter("")
+	relay.Unsent(m.tx, after)(yield)
+}

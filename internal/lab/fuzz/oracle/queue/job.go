@@ -1,0 +1,305 @@
+package queue
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/limit"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/ready"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+const (
+	stateNone    = viewpb.JobRow_STATE_NONE
+	stateBehind  = viewpb.JobRow_STATE_BEHIND
+	stateDelayed = viewpb.JobRow_STATE_DELAYED
+	stateHeld    = viewpb.JobRow_STATE_HELD
+	stateReady   = viewpb.JobRow_STATE_READY
+	stateLeased  = viewpb.JobRow_STATE_LEASED
+	stateDead    = viewpb.JobRow_STATE_DEAD
+	stateTaken   = viewpb.JobRow_STATE_TAKEN
+)
+
+// existsColumn is a job's one column in the census, which only has to find its queue. Describe tells the rest.
+const existsColumn state.Columns = 1
+
+// inlineBytes is the largest payload that is kept in its job's row, which each lease rewrites.
+const inlineBytes = 512
+
+// job is a job's row while it is being changed.
+//
+//	push -> (behind) -> (delayed) -> (held) -> ready -> leased -> acked, and gone
+//	                        ^---------^----------^--------+-----> dead -> redriven, like a push
+//
+// Each state has its own indexes: the lines while ready, the agenda while delayed, leased or ready with permits, the
+// dead letters while dead, and a count. Only enter and leave touch them, so every change is leave,
+// then enter, then save. A job with an order key that has become a run is taken, and in no index.
+type job struct {
+	viewpb.JobRow
+	number uint64
+	slot   uint32
+}
+
+func load(tx *state.Tx, number uint64, slot uint32) (*job, bool) {
+	j := state.Borrow[job](tx)
+	j.number, j.slot = number, slot
+	return j, tx.LoadBriefly(j.key(tx, Jobs), &j.JobRow)
+}
+
+// mustLoad is for a job that an index points to.
+func mustLoad(tx *state.Tx, number uint64, slot uint32) *job {
+	j, ok := load(tx, number, slot)
+	if !ok {
+		panic("queue: an index points to a job that does not exist")
+	}
+	return j
+}
+
+func (j *job) create(tx *state.Tx) {
+	key := j.key(tx, Jobs)
+	tx.Create(key, &j.JobRow)
+	tx.Keep(key)
+	tx.Count(Jobs, j.Queue, 0, existsColumn)
+}
+
+func (j *job) save(tx *state.Tx) {
+	key := j.key(tx, Jobs)
+	tx.Save(key, &j.JobRow)
+	tx.Keep(key)
+}
+
+func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
+	j.State = s
+	switch s {
+	case stateReady:
+		// With the size in the line, a pop knows what fits in its answer before it takes anything.
+		subject := state.Key(tx.Scratch(16)).Uint(j.number).Uint(uint64(j.size()))
+		item := ready.Item{Subject: subject, Slot: j.slot}
+		j.Ticket = j.line("").Add(tx, uint8(j.Priority), j.FairnessKey, item)
+		if j.ByRoute {
+			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
+		}
+		if len(j.Permits) > 0 {
+			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
+			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.IdleAtMs)
+		}
+		wake(tx, j.Queue)
+		return
+	case stateDelayed, stateLeased:
+		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), 0, j.DueMs)
+	case stateDead:
+		j.DiedAfter = tx.Last()
+		tx.Insert(deadKey(tx, j.Queue, j.number).In(j.slot), nil)
+	}
+	j.count(tx, +1)
+}
+
+func (j *job) leave(tx *state.Tx) {
+	switch j.State {
+	case stateReady:
+		if len(j.Ticket) > 0 {
+			j.line("").Remove(tx, j.Ticket)
+		}
+		if len(j.RouteTicket) > 0 {
+			j.line(j.Route).Remove(tx, j.RouteTicket)
+		}
+		if j.IdleAtMs != 0 {
+			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)
+		}
+		j.State, j.Ticket, j.RouteTicket, j.IdleAtMs, j.Recalled = stateNone, nil, nil, 0, false
+		return
+	case stateDelayed, stateLeased:
+		tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.DueMs, 0)
+		j.DueMs = 0
+	case stateDead:
+		tx.Delete(deadKey(tx, j.Queue, j.number).In(j.slot))
+	}
+	j.count(tx, -1)
+	j.State = stateNone
+}
+
+func (j *job) line(route string) ready.Line {
+	if j.Recalled {
+		return recalledLine(j.Queue, route)
+	}
+	return line(j.Queue, route)
+}
+
+// flow keeps the delays and leases of one queue from waiting behind those of another.
+func (j *job) flow(tx *state.Tx) state.Flow { return state.FlowOf(Jobs, tx.Namespace, j.Queue) }
+
+func (j *job) count(tx *state.Tx, delta int64) {
+	key := countsKey(tx, j.Queue)
+	counts := state.Borrow[viewpb.QueueCounts](tx)
+	existed := tx.Load(key, counts)
+	switch j.State {
+	case stateLeased:
+		counts.Leased += delta
+	case stateHeld:
+		counts.Held += delta
+	case stateDead:
+		if delta > 0 && (counts.Dead == 0 || j.number < counts.DeadFrom) {
+			counts.DeadFrom = j.number
+		}
+		counts.Dead += delta
+	default:
+		counts.Waiting += delta
+	}
+	switch {
+	case counts.Waiting+counts.Held+counts.Leased+counts.Dead == 0:
+		tx.Delete(key)
+	case existed:
+		tx.Save(key, counts)
+	default:
+		tx.Create(key, counts)
+	}
+}
+
+// admit puts a new or redriven job at the back of the queue.
+//
+// The jobs of an order key form a list, of which only the first is ever ready or leased. The key's
+// own row names the last.
+func (j *job) admit(tx *state.Tx) {
+	if j.OrderKey == "" {
+		j.advance(tx)
+		return
+	}
+	key := j.orderKey(tx)
+	number := binary.BigEndian.AppendUint64(nil, j.number)
+	value, ok := tx.Get(key)
+	if !ok {
+		tx.Insert(key, number)
+		j.advance(tx)
+		return
+	}
+	last := mustLoad(tx, binary.BigEndian.Uint64(value), j.slot)
+	last.Next = j.number
+	last.save(tx)
+	tx.Put(key, number)
+	j.enter(tx, stateBehind)
+}
+
+// advance makes a job ready, now or when its delay is over.
+func (j *job) advance(tx *state.Tx) {
+	j.DueMs = max(j.DueMs, tx.Proven(j.Doubt))
+	if j.DueMs > tx.Now {
+		j.enter(tx, stateDelayed)
+		return
+	}
+	j.DueMs, j.Doubt = 0, nil
+	if j.permitted(tx) {
+		j.enter(tx, stateReady)
+	} else {
+		j.enter(tx, stateHeld)
+	}
+}
+
+// permitted tells whether the job has all the permits that it needs, and otherwise asks for the next.
+func (j *job) permitted(tx *state.Tx) bool {
+	j.Permits = limit.Ask(tx, j.Permits, limit.Work{
+		Queue: j.Queue, Job: j.number, Key: j.FairnessKey, Priority: j.Priority, Slot: j.slot, Recalled: j.Recalls == 1,
+	})
+	return !limit.Asking(j.Permits)
+}
+
+// unblockNext lets the next job with the same order key go ahead.
+func (j *job) unblockNext(tx *state.Tx) {
+	switch {
+	case j.Next != 0:
+		next := mustLoad(tx, j.Next, j.slot)
+		next.leave(tx)
+		next.advance(tx)
+		next.save(tx)
+		j.Next = 0
+	case j.OrderKey != "":
+		tx.Delete(j.orderKey(tx))
+	}
+}
+
+// fail ends a lease without an ack.
+func (j *job) fail(tx *state.Tx, delayMs int64) {
+	j.leave(tx)
+	j.Permits = limit.Return(tx, j.Permits)
+	if j.Attempts >= cmp.Or(j.MaxAttempts, api.DefaultAttempts) {
+		j.unblockNext(tx)
+		j.enter(tx, stateDead)
+	} else {
+		j.delay(tx, delayMs)
+		j.advance(tx)
+	}
+	j.save(tx)
+}
+
+// giveBack ends a lease that nobody has seen, and does not count it as an attempt.
+func (j *job) giveBack(tx *state.Tx) {
+	j.Attempts-- // which also keeps the job from becoming a dead letter
+	j.fail(tx, 0)
+}
+
+// finish removes a job that has left its last state.
+func (j *job) finish(tx *state.Tx) {
+	j.unblockNext(tx)
+	tx.Delete(j.key(tx, Jobs))
+	j.forget(tx)
+}
+
+// keepPlace is finish for a job whose work goes on as a run. All that is left of it is its place in the list of its order key.
+func (j *job) keepPlace(tx *state.Tx) *viewpb.OrderPlace {
+	j.forget(tx)
+	tx.Save(j.key(tx, Jobs), &viewpb.JobRow{State: stateTaken, Queue: j.Queue, OrderKey: j.OrderKey, Next: j.Next})
+	return &viewpb.OrderPlace{Job: j.number, Slot: j.slot}
+}
+
+// forget removes what a job has besides its row.
+func (j *job) forget(tx *state.Tx) {
+	tx.Count(Jobs, j.Queue, existsColumn, 0)
+	if j.PayloadBytes > inlineBytes {
+		tx.Delete(j.key(tx, payloads))
+	}
+}
+
+func (j *job) payload(tx *state.Tx) []byte {
+	if j.PayloadBytes <= inlineBytes {
+		return j.Payload
+	}
+	payload, _ := tx.Get(j.key(tx, payloads))
+	return payload
+}
+
+// size is about what the job adds to an answer, in which the route appears in both id and lease.
+func (j *job) size() int {
+	const idDigits = 64
+	return int(j.PayloadBytes) + len(j.Queue) + 2*len(j.Route) + idDigits +
+		len(j.OrderKey) + len(j.FairnessKey) + len(j.RunId) + len(j.LastError) + j.Undelivered.SizeVT()
+}
+
+func (j *job) toAPI(tx *state.Tx) *api.Job {
+	out := &api.Job{
+		Id: api.JobID(j.number, j.Route), Queue: j.Queue, Payload: j.payload(tx), Attempt: j.Attempts, PushedAtMs: j.PushedAtMs,
+		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError, Undelivered: j.Undelivered,
+	}
+	if j.State == stateLeased {
+		out.Lease, out.FencingToken = api.Lease(j.Secret, out.Id), j.Token
+	}
+	return out
+}
+
+func (j *job) key(tx *state.Tx, table state.Table) state.Key {
+	return tx.Key(table).Uint(j.number).In(j.slot)
+}
+
+func (j *job) orderKey(tx *state.Tx) state.Key {
+	return tx.Key(orders).Name(j.Queue).Name(j.OrderKey).In(j.slot)
+}
+
+func countsKey(tx *state.Tx, queue string) state.Key {
+	return tx.Key(Counts).Name(queue).In(state.WholePartition)
+}
+
+func (j *job) delay(tx *state.Tx, ms int64) {
+	if ms != 0 {
+		j.DueMs, j.Doubt = tx.Delay(ms)
+	}
+}

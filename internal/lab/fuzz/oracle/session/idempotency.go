@@ -1,0 +1,67 @@
+package session
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// oncePerKey is Once for the caller's own idempotency key.
+func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
+	if cmd.IdempotencyKey == "" {
+		return run()
+	}
+	key := idempotencyKey(tx, cmd)
+	request := state.Borrow[api.Command](tx)
+	if request.RequestDigest = cmd.RequestDigest; len(cmd.RequestDigest) == 0 {
+		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
+	}
+	fingerprint := xxhash.Sum64(tx.Encode(request))
+	var record viewpb.IdempotencyRecord
+	if tx.Load(key, &record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), &record) {
+		if record.Fingerprint != fingerprint {
+			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
+				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
+		}
+		return record.Reply
+	}
+	reply := run()
+	if reply != nil {
+		tx.Create(key, &viewpb.IdempotencyRecord{Fingerprint: fingerprint, Reply: reply, AgingMs: tx.Aging()})
+		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
+	}
+	return reply
+}
+
+// ExpireKey forgets an idempotency key, unless the retention has been raised.
+func ExpireKey(tx *state.Tx, key state.Key, _ int64) int {
+	var record viewpb.IdempotencyRecord
+	tx.Load(key, &record)
+	if until := tx.KeptUntil(record.AgingMs, tx.Settings().IdempotencyRetentionMs); until != 0 {
+		tx.Reschedule(state.Chores, key, 0, until)
+	} else {
+		tx.Delete(key)
+	}
+	return 1
+}
+
+// idempotencyKey names a record by its route as well, since many routes share a slot.
+func idempotencyKey(tx *state.Tx, cmd *api.Command) state.Key {
+	var route string
+	if !api.SingleRoute(tx.Namespace) {
+		route, _ = cmd.Site() // The command has passed its check.
+	}
+	return recordKey(tx, cmd, route)
+}
+
+// hasRoutelessKeys tells whether records may be left whose routes are unknown. Each of those holds for its whole slot.
+func hasRoutelessKeys(tx *state.Tx) bool {
+	lastMs := tx.RoutelessKeysMs()
+	return lastMs != nil && tx.KeptUntil(*lastMs, tx.Settings().IdempotencyRetentionMs) != 0
+}
+
+func recordKey(tx *state.Tx, cmd *api.Command, route string) state.Key {
+	return tx.Key(state.IdempotencyKeys).Name(cmd.IdempotencyKey).Name(route).In(cmd.Slot)
+}

@@ -1,0 +1,183 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+)
+
+// An agenda is an index of rows by the time at which they need attention. A deadline gets no log
+// entry of its own: every entry handles a capped share of whatever is due, so a great many at once
+// are a backlog between live commands and not a flood.
+//
+// There are four. Deadlines holds what somebody waits for: timers, delays and jobs' leases. LeaseEnds
+// holds workers' leases, which must not wait behind a wave of those. The other two hold clean-up, which may
+// be late, and must never stand in front of a timer. Their times are on the aging clock, and not in log time.
+// Chores wait for the RetentionClock. LocalChores do not, so they are only for what no setting of the cluster could keep.
+// Deadlines are divided into flows that take turns: see flow.go. The others are handled in the order of their times.
+
+// Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
+// Handling another row may have moved or removed it since, so the handler compares at with the
+// time that the row itself remembers. It touches at most about StepRows rows, or fewer if ShouldYield says so,
+// schedules itself again if there is more to do, and returns how many it touched. Batch helps with that.
+type Due func(tx *Tx, row Key, at int64) (rows int)
+
+// StepRows bounds the work of one call of a Due.
+const StepRows = 128
+
+// Reschedule moves a row on an agenda. A time of 0 means that it is not on it.
+// A deadline is put in the one flow of its row's table and namespace.
+func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
+	if from == to {
+		return
+	}
+	if agenda == Deadlines {
+		tx.RescheduleIn(FlowOf(row.Table(), row.Namespace(), ""), row, from, to)
+		return
+	}
+	if from != 0 {
+		tx.Delete(tx.agendaKey(agenda, from).Bytes(row...))
+	}
+	if to != 0 {
+		tx.Insert(tx.agendaKey(agenda, to).Bytes(row...), nil)
+		start := tx.agendaStart(agenda)
+		*start = min(*start, to)
+	}
+}
+
+func (tx *Tx) agendaKey(agenda Table, at int64) Key {
+	return tx.BareKey(agenda).Uint(uint64(at))
+}
+
+// agendaStart is where an agenda's scan begins, so that it never walks over the rows it has deleted.
+func (tx *Tx) agendaStart(agenda Table) *int64 {
+	switch agenda {
+	case Deadlines:
+		return &tx.head.DeadlinesFromMs
+	case LeaseEnds:
+		return &tx.head.LeaseEndsFromMs
+	case LocalChores:
+		return &tx.head.LocalChoresFromMs
+	}
+	return &tx.head.ChoresFromMs
+}
+
+// agendaNow reads an agenda's clock.
+func (tx *Tx) agendaNow(agenda Table) int64 {
+	switch agenda {
+	case Chores:
+		return tx.RetentionClock()
+	case LocalChores:
+		return tx.Aging()
+	}
+	return tx.Now
+}
+
+// NextDue is a log time before which nothing on the agenda is due.
+func (tx *Tx) NextDue(agenda Table) int64 {
+	switch agenda {
+	case Deadlines:
+		return tx.nextDeadline()
+	case Chores, LocalChores: // Chores also wait until the settings are known to have been current at that time.
+		return *tx.agendaStart(agenda) + (tx.Now - tx.Aging())
+	}
+	return *tx.agendaStart(agenda)
+}
+
+// OverdueMs is for how long the first row of an agenda has been due.
+func (tx *Tx) OverdueMs(agenda Table) int64 {
+	overdue := max(tx.Now-tx.NextDue(agenda), 0)
+	if agenda != Chores || overdue == 0 {
+		return overdue
+	}
+	// While the RetentionClock stands still, so does the start of the scan, whether or not a row lies there.
+	for key := range tx.store.ScanNoFurther(tx.agendaKey(Chores, tx.head.ChoresFromMs), tx.agendaKey(Chores, tx.Aging())) {
+		return tx.Aging() - dueTime(key)
+	}
+	return 0
+}
+
+// RunDue handles due rows, oldest first, until they have touched budget rows. It is one phase of the entry.
+func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
+	tx.BeginPhase()
+	if agenda == Deadlines {
+		tx.runFlows(budget, handle)
+		return
+	}
+	start := tx.agendaStart(agenda)
+	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
+	for budget > 0 && !tx.PhaseSpent() && *start <= tx.agendaNow(agenda) {
+		var due []Key
+		due, *start = tx.collectDue(agenda, budget)
+		rows, _ := tx.handleDue(due, start, budget, handle)
+		budget -= rows
+	}
+}
+
+// handleDue takes keys off their agenda and handles their rows, while the budget lasts. It returns how many
+// rows were touched and the keys that it has left, and moves start back to the first of those.
+func (tx *Tx) handleDue(due []Key, start *int64, budget int, handle Due) (rows int, left []Key) {
+	for i, key := range due {
+		at, row := dueTime(key), dueRow(key)
+		if rows >= budget || tx.PhaseSpent() {
+			*start = min(*start, at)
+			return rows, due[i:]
+		}
+		tx.Enter(row.Namespace())
+		tx.Delete(key)
+		rows++
+		if !tx.foreign(row) {
+			rows += max(handle(tx, row, at)-1, 0)
+		}
+	}
+	return rows, nil
+}
+
+// The search for the next due row has a horizon, or it would walk over all the deleted rows of the
+// future, such as the timers that lost to a signal. A busy partition has many of those, and looks
+// only a little way ahead. An idle one looks far, since each look costs it an entry.
+const (
+	minLookAheadMs = 250
+	maxLookAheadMs = 10_000
+	// lookAheadGaps is the horizon in between, in times the gap since the last entry.
+	lookAheadGaps = maxLookAheadMs / minLookAheadMs
+	// Once the looks are all that it logs, they grow further apart by this factor, up to an hour.
+	idleLookAheadGaps = 8
+	idleLookAheadMs   = 3_600_000
+)
+
+func lookAheadMs(gapMs int64) int64 {
+	busy := max(min(gapMs, minLookAheadMs)*lookAheadGaps, minLookAheadMs)
+	idle := min(gapMs*idleLookAheadGaps, idleLookAheadMs)
+	return max(busy, idle)
+}
+
+// collectDue copies up to limit of the agenda's keys that are due. No other is due before next.
+func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
+	now := tx.agendaNow(agenda)
+	horizon := now + lookAheadMs(tx.gapMs)
+	switch agenda { // These have few deleted rows ahead, and so need not cost an idle partition any looks.
+	case LeaseEnds:
+		horizon = math.MaxInt64
+	case LocalChores:
+		horizon = math.MaxInt64 / 2 // NextDue adds to it.
+	}
+	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.agendaStart(agenda)), tx.agendaKey(agenda, horizon)) {
+		if at := dueTime(key); at > now || len(due) == limit {
+			return due, at
+		}
+		due = append(due, bytes.Clone(key))
+	}
+	return due, horizon
+}
+
+// An agenda's key is its table, a time, the flow if it is a deadline, and the key of a row.
+func dueTime(key Key) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
+func dueFlow(key Key) Flow  { return Flow(binary.BigEndian.Uint64(key[1+8:])) }
+
+func dueRow(key Key) Key {
+	if key.Table() == Deadlines {
+		return key[1+8+8:]
+	}
+	return key[1+8:]
+}

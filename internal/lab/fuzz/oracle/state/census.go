@@ -1,0 +1,162 @@
+package state
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"keelson.dev/keelson/api"
+)
+
+// Tally is what has happened to runs in one entry. It is for operators, and is not stored.
+type Tally struct {
+	Steps, Started uint32
+	Ended          [api.RunStatus_RUN_STATUS_TERMINATED + 1]uint32
+	// Undelivered counts, by their reasons, the messages that have become dead letters.
+	Undelivered [api.Undelivered_REASON_IN_DOUBT + 1]uint32
+}
+
+// Subject is a workflow or a queue, as the census knows it.
+type Subject struct {
+	// Table has the rows that are counted.
+	Table           Table
+	Namespace, Name string
+}
+
+// Columns is a set of a census row's columns, with a bit for each. Their meaning is up to the view.
+type Columns uint8
+
+// Counts are the columns of a census row.
+type Counts [8]int64
+
+// census has a row for each subject with anything to count, so that an operator can be told what a
+// partition holds without a look at the rows themselves. Every step moves a run from one column
+// to another, and most move it back. So moves are only noted, and an entry ends by writing their sums.
+type census struct {
+	moves []move
+	// sums are in the order of their subjects' first moves, and index finds them.
+	sums  []sum
+	index map[Subject]int
+}
+
+type move struct {
+	Subject
+	from, to Columns
+}
+
+type sum struct {
+	Subject
+	Counts
+}
+
+// Count notes that a row of a table has left some columns and entered others. The name must stay as it is until the entry ends.
+func (tx *Tx) Count(table Table, name string, from, to Columns) {
+	if from != to {
+		tx.census.moves = append(tx.census.moves, move{Subject{table, tx.Namespace, name}, from, to})
+	}
+}
+
+func (tx *Tx) writeCensus() {
+	c := &tx.census
+	var s *sum
+	for _, m := range c.moves {
+		if s == nil || s.Subject != m.Subject {
+			s = c.sumOf(m.Subject)
+		}
+		for i := range s.Counts {
+			s.Counts[i] += int64(m.to>>i&1) - int64(m.from>>i&1)
+		}
+	}
+	for _, s := range c.sums {
+		if s.Counts != (Counts{}) {
+			tx.addCounts(s)
+		}
+	}
+	clear(c.moves)
+	clear(c.sums)
+	clear(c.index)
+	c.moves, c.sums = c.moves[:0], c.sums[:0]
+}
+
+func (c *census) sumOf(subject Subject) *sum {
+	i, ok := c.index[subject]
+	if !ok {
+		if c.index == nil {
+			c.index = map[Subject]int{}
+		}
+		i = len(c.sums)
+		c.sums = append(c.sums, sum{Subject: subject})
+		c.index[subject] = i
+	}
+	return &c.sums[i]
+}
+
+func (tx *Tx) addCounts(s sum) {
+	tx.Enter(s.Namespace)
+	key := tx.Key(Census).Uint(uint64(s.Table)).Name(s.Name).In(WholePartition)
+	old, existed := tx.Get(key)
+	counts := decodeCounts(old)
+	value := tx.Scratch(len(s.Counts) * binary.MaxVarintLen64)
+	for i := range counts {
+		counts[i] += s.Counts[i]
+		value = binary.AppendVarint(value, counts[i])
+	}
+	switch {
+	case counts == Counts{}:
+		tx.Delete(key)
+	case existed:
+		tx.Put(key, value)
+	default:
+		tx.Insert(key, value)
+	}
+}
+
+func decodeCounts(value []byte) (counts Counts) {
+	for i := range counts {
+		n, size := binary.Varint(value)
+		counts[i], value = n, value[size:]
+	}
+	return counts
+}
+
+// Counted yields the namespace's subjects of a table for a query's page, as Key.Named bounds them. Unlike
+// Browse, it lets its caller Scan, and it accounts for the page's room.
+func (tx *Tx) Counted(table Table, prefix, after string) iter.Seq2[string, Counts] {
+	return func(yield func(string, Counts) bool) {
+		for {
+			var name string
+			var counts Counts
+			for key, value := range tx.Browse(tx.Key(Census).Uint(uint64(table)).Named(prefix, after)) {
+				parts := key.Parts()
+				parts.Uint()
+				name, counts = parts.Name(), decodeCounts(value)
+				break
+			}
+			after = name
+			if name == "" || !tx.Room.Consider(true, len(name)) || !yield(name, counts) {
+				return
+			}
+		}
+	}
+}
+
+// NextCounted reads the first census row from a key on, or the very first for nil, and gives the key to go on
+// from, which is nil at the end. Its work is bounded, so it may find no row and yet not be at the end.
+func (tx *Tx) NextCounted(from Key) (subject Subject, counts Counts, next Key) {
+	if from == nil {
+		from = Key{byte(Census)}
+	}
+	if !tx.store.SortSome(from, unseenRows) {
+		return subject, counts, from
+	}
+	reached := tx.store.ScanSome(from, Key{byte(Census + 1)}, unseenRows, func(key, value []byte) bool {
+		parts := Key(key).Parts()
+		subject = Subject{Table: Table(parts.Uint()), Namespace: Key(key).Namespace(), Name: parts.Name()}
+		counts = decodeCounts(value)
+		next = Key(key).End()
+		return false
+	})
+	if reached != nil {
+		next = reached
+	}
+	return subject, counts, next
+}

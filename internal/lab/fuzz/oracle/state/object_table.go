@@ -1,0 +1,422 @@
+package state
+
+import (
+	"hash/maphash"
+	"slices"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/internal/base/invariant"
+)
+
+const (
+	// indexBytes is about what an object takes in its table's index.
+	indexBytes = 32
+	// maxSpareObjects bounds the evicted objects whose memory a table keeps for the next misses.
+	maxSpareObjects = 64
+	// maxVisitors bounds the visitors of a table in one item, since they are searched one by one.
+	maxVisitors = 8
+	// missesRemembered is about how many misses of a table may lie between the two that get an object cached.
+	missesRemembered = 1 << 13
+	// maxKeptEdits bounds the room for edits that is kept from one item to the next.
+	maxKeptEdits = 256
+)
+
+// A handle is an object's place in its table, and 0 is none. Unlike a pointer, it costs the garbage collector nothing.
+type handle uint32
+
+// objectState is the part of an Object that does not depend on its type.
+type objectState struct {
+	// encoded is the row as it was last saved, or nil.
+	encoded []byte
+	// names has the row's key, and then the ID's namespace and name.
+	names          []byte
+	keyLen, nameAt int
+	number         uint64
+	slot           uint32
+
+	// exists and size are those of the row as it was last saved. stored says that the store has some row under the key.
+	exists, stored bool
+	// dirty says that the store may have another row than was last saved. used spares the object one eviction.
+	dirty, used bool
+	// visitor says that it stays only until the next Enter.
+	visitor bool
+	size    int
+
+	// sameHash leads to the next object with this hash, and older and newer to its neighbours among the clean or the dirty.
+	self, sameHash, older, newer handle
+
+	open             openEdits
+	hash, generation uint64
+	// checksum is of the row as it was last saved, if invariant.Costly.
+	checksum uint64
+}
+
+// openEdits are the places, from 1, of an object's edits that no Save has ended. They are 0 if there are none.
+type openEdits struct{ first, last int }
+
+// edit is how an object was before an Edit.
+type edit[T any] struct {
+	object *Object[T]
+	value  T
+	open   openEdits
+	// number is its place, from 1, among the edits of all tables.
+	number        int
+	exists, saved bool
+}
+
+// objectTable has one Tx's objects of a Kind. Each is in the index and in one of the two queues, or is a visitor.
+//
+// To cache a row that is used only once costs more than it saves, and pushes out others. So the first miss of a row only makes
+// a visitor, which is written back and dropped at the end of its item.
+type objectTable[T any] struct {
+	Kind[T]
+	cache *objectCache
+
+	// The seed and the factor are secret, so that nobody can choose IDs that collide. No result depends on them.
+	seed   maphash.Seed
+	factor uint64
+	index  map[uint64]handle
+	// objects are by their handles, and those of vacant are nil.
+	objects []*Object[T]
+	vacant  []handle
+	// lastHit spares the hashing when one object is wanted again and again.
+	lastHit *Object[T]
+
+	clean, dirty objectQueue[T]
+	bytes        usage
+	// generation rises when rows are written directly. An object of an earlier one must be read again.
+	generation uint64
+	edits      []edit[T]
+	spares     []*Object[T]
+	visitors   []*Object[T]
+	// missed has parts of the hashes of the keys that were last missed.
+	missed *[missesRemembered]uint16
+}
+
+func newObjectTable[T any](k *Kind[T], c *objectCache) *objectTable[T] {
+	seed := maphash.MakeSeed()
+	return &objectTable[T]{
+		Kind: *k, cache: c, seed: seed, factor: maphash.String(seed, "factor") | 1, index: map[uint64]handle{}, objects: []*Object[T]{nil},
+	}
+}
+
+func (t *objectTable[T]) get(id *ID) *Object[T] {
+	if o := t.lastHit; o != nil && o.is(id) {
+		t.verify(o)
+		return o
+	}
+	hash := (maphash.Comparable(t.seed, id.Namespace)+id.Number)*t.factor + uint64(id.Slot)
+	if id.Name != "" {
+		hash += maphash.Comparable(t.seed, id.Name)
+	}
+	o := t.find(hash, id)
+	switch {
+	case o == nil:
+		o = t.newObject(id)
+		t.add(o, hash)
+		t.read(o)
+	case o.generation != t.generation:
+		t.dequeue(o)
+		o.Value = *new(T)
+		t.read(o)
+	default:
+		t.verify(o)
+		o.used, t.lastHit = true, o
+	}
+	return o
+}
+
+func (t *objectTable[T]) find(hash uint64, id *ID) *Object[T] {
+	for o := t.objects[t.index[hash]]; o != nil; o = t.objects[o.sameHash] {
+		if o.is(id) {
+			return o
+		}
+	}
+	for _, o := range t.visitors {
+		if o.hash == hash && o.is(id) {
+			return o
+		}
+	}
+	return nil
+}
+
+func (t *objectTable[T]) add(o *Object[T], hash uint64) {
+	o.hash, o.used, o.visitor = hash, false, !t.missedBefore(o.Key()) && len(t.visitors) < maxVisitors
+	if o.visitor {
+		t.visitors = append(t.visitors, o)
+		t.cache.visited = append(t.cache.visited, t.table)
+		return
+	}
+	if n := len(t.vacant) - 1; n >= 0 {
+		o.self, t.vacant = t.vacant[n], t.vacant[:n]
+		t.objects[o.self] = o
+	} else {
+		o.self, t.objects = handle(len(t.objects)), append(t.objects, o)
+	}
+	o.sameHash, t.index[hash] = t.index[hash], o.self
+}
+
+// missedBefore uses no secret hash, so that a simulation caches the same objects when it is replayed.
+func (t *objectTable[T]) missedBefore(key Key) bool {
+	if t.missed == nil {
+		t.missed = new([missesRemembered]uint16)
+	}
+	hash := xxhash.Sum64(key)
+	place, mark := &t.missed[hash%missesRemembered], uint16(hash>>48)
+	before := *place
+	*place = mark
+	return before == mark
+}
+
+func (o *objectState) is(id *ID) bool {
+	return o.number == id.Number && o.slot == id.Slot &&
+		string(o.names[o.nameAt:]) == id.Name && string(o.names[o.keyLen:o.nameAt]) == id.Namespace
+}
+
+func (t *objectTable[T]) newObject(id *ID) (o *Object[T]) {
+	if n := len(t.spares) - 1; n >= 0 {
+		o, t.spares[n], t.spares = t.spares[n], nil, t.spares[:n]
+	} else {
+		o = &Object[T]{table: t}
+	}
+	key := t.key(t.cache.tx.BareKey(t.table), *id)
+	o.keyLen, o.nameAt, o.number, o.slot = len(key), len(key)+len(id.Namespace), id.Number, id.Slot
+	names := slices.Grow(o.names[:0], o.nameAt+len(id.Name))
+	o.names = append(append(append(names, key...), id.Namespace...), id.Name...)
+	return o
+}
+
+// read fills an object that has a zero value and is in no queue.
+func (t *objectTable[T]) read(o *Object[T]) {
+	s := t.cache.tx.store
+	invariant.Assert(s.HasOverlay(t.cache), "only the last Tx that was opened on a store is used")
+	value, ok := s.GetUnder(o.Key())
+	if ok {
+		Decode(value, t.row(&o.Value))
+	}
+	o.exists, o.stored, o.size, o.generation = ok, ok, len(value), t.generation
+	t.seal(o)
+	t.enqueue(o, false)
+}
+
+// saved is an object's value as of its last Save.
+func (t *objectTable[T]) saved(o *Object[T]) *T {
+	if o.open.first != 0 {
+		return &t.edits[o.open.first-1].value
+	}
+	return &o.Value
+}
+
+func (t *objectTable[T]) commit(o *Object[T], exists bool, size int) {
+	t.edits[o.open.last-1].saved = true
+	o.exists, o.open = exists, openEdits{}
+	t.changed(o, size)
+}
+
+// changed notes that an object has another saved value. One that is dirty already keeps its place in the queue.
+func (t *objectTable[T]) changed(o *Object[T], size int) {
+	o.encoded = nil
+	switch {
+	case o.visitor:
+		o.size, o.dirty = size, true
+	case o.dirty:
+		t.account(true, size-o.size)
+		o.size = size
+	default:
+		t.dequeue(o)
+		o.size = size
+		t.enqueue(o, true)
+	}
+	t.seal(o)
+}
+
+// undo leaves an object dirty if it takes back a Save, since a scan may have had that written back.
+func (t *objectTable[T]) undo() {
+	last := len(t.edits) - 1
+	e := &t.edits[last]
+	o := e.object
+	o.Value, o.exists, o.open = e.value, e.exists, e.open
+	if e.saved {
+		size := 0
+		if o.exists {
+			size = t.row(t.saved(o)).SizeVT()
+		}
+		t.changed(o, size)
+	}
+	*e, t.edits = edit[T]{}, t.edits[:last]
+}
+
+func (t *objectTable[T]) endEdits() {
+	for i := range t.edits {
+		if o := t.edits[i].object; o.open.first != 0 {
+			o.Value = *t.saved(o)
+			o.open = openEdits{}
+		}
+	}
+	clear(t.edits)
+	if t.edits = t.edits[:0]; cap(t.edits) > maxKeptEdits {
+		t.edits = nil
+	}
+}
+
+func (t *objectTable[T]) writeBackOldest() {
+	t.writeBack(t.objects[t.dirty.oldest])
+}
+
+func (t *objectTable[T]) writeBackAll() {
+	for t.dirty.oldest != 0 {
+		t.writeBackOldest()
+	}
+	t.writeBackVisitors()
+}
+
+func (t *objectTable[T]) writeBackVisitors() {
+	for _, o := range t.visitors {
+		if o.dirty {
+			t.writeBack(o)
+		}
+	}
+}
+
+func (t *objectTable[T]) dropVisitors() {
+	t.writeBackVisitors()
+	for i, o := range t.visitors {
+		t.spare(o)
+		t.visitors[i] = nil
+	}
+	t.visitors = t.visitors[:0]
+}
+
+func (t *objectTable[T]) writeBack(o *Object[T]) {
+	t.verify(o)
+	value := o.encoded
+	if o.exists && value == nil {
+		value = t.cache.encode(t.row(t.saved(o)), o.size)
+	}
+	t.cache.tx.store.WriteBack(o.Key(), value, o.stored, o.exists)
+	o.stored, o.encoded = o.exists, nil
+	t.dequeue(o)
+	t.enqueue(o, false)
+}
+
+// evict gives a second chance to objects that were used, but only to so many that it takes no time to speak of.
+func (t *objectTable[T]) evict() {
+	const maxSpared = 16
+	o := t.objects[t.clean.oldest]
+	for spared := 0; o.used && spared < maxSpared; spared++ {
+		o.used = false
+		t.clean.remove(t.objects, o)
+		t.clean.add(t.objects, o)
+		o = t.objects[t.clean.oldest]
+	}
+	invariant.Assert(!o.dirty && o.open.first == 0, "an evicted object has no changes")
+	t.verify(o)
+	t.dequeue(o)
+	t.unindex(o)
+	t.spare(o)
+}
+
+func (t *objectTable[T]) spare(o *Object[T]) {
+	t.lastHit = nil
+	if len(t.spares) < maxSpareObjects {
+		o.Value = *new(T)
+		t.spares = append(t.spares, o)
+	}
+}
+
+func (t *objectTable[T]) unindex(o *Object[T]) {
+	switch before := t.objects[t.index[o.hash]]; {
+	case before != o:
+		for before.sameHash != o.self {
+			before = t.objects[before.sameHash]
+		}
+		before.sameHash = o.sameHash
+	case o.sameHash != 0:
+		t.index[o.hash] = o.sameHash
+	default:
+		delete(t.index, o.hash)
+	}
+	t.objects[o.self], t.vacant = nil, append(t.vacant, o.self)
+}
+
+func (t *objectTable[T]) invalidate() {
+	invariant.Assert(t.dirty.oldest == 0, "a table is written back before its rows are written directly")
+	t.generation++
+	t.lastHit = nil
+}
+
+func (t *objectTable[T]) usage() *usage { return &t.bytes }
+
+func (t *objectTable[T]) enqueue(o *Object[T], dirty bool) {
+	o.dirty = dirty
+	if !o.visitor {
+		t.queueOf(o).add(t.objects, o)
+		t.account(dirty, o.weight())
+	}
+}
+
+func (t *objectTable[T]) dequeue(o *Object[T]) {
+	if !o.visitor {
+		t.queueOf(o).remove(t.objects, o)
+		t.account(o.dirty, -o.weight())
+	}
+}
+
+func (t *objectTable[T]) queueOf(o *Object[T]) *objectQueue[T] {
+	if o.dirty {
+		return &t.dirty
+	}
+	return &t.clean
+}
+
+func (t *objectTable[T]) account(dirty bool, bytes int) {
+	*t.bytes.of(dirty) += bytes
+	*t.cache.bytes.of(dirty) += bytes
+}
+
+// weight is about the memory that an object takes. Its row's size stands for all that its value points to.
+func (o *Object[T]) weight() int { return int(unsafe.Sizeof(*o)) + indexBytes + cap(o.names) + o.size }
+
+func (t *objectTable[T]) seal(o *Object[T]) {
+	if invariant.Costly {
+		o.checksum = t.checksum(o)
+	}
+}
+
+func (t *objectTable[T]) verify(o *Object[T]) {
+	if invariant.Costly {
+		invariant.Assert(o.checksum == t.checksum(o), "an object changes only after an Edit, and what it points to never does")
+	}
+}
+
+func (t *objectTable[T]) checksum(o *Object[T]) uint64 {
+	row := t.row(t.saved(o))
+	return xxhash.Sum64(t.cache.encode(row, row.SizeVT()))
+}
+
+// objectQueue is linked through its objects, so that it allocates nothing.
+type objectQueue[T any] struct{ oldest, newest handle }
+
+func (q *objectQueue[T]) add(objects []*Object[T], o *Object[T]) {
+	if o.older, o.newer = q.newest, 0; o.older == 0 {
+		q.oldest = o.self
+	} else {
+		objects[o.older].newer = o.self
+	}
+	q.newest = o.self
+}
+
+func (q *objectQueue[T]) remove(objects []*Object[T], o *Object[T]) {
+	if o.older == 0 {
+		q.oldest = o.newer
+	} else {
+		objects[o.older].newer = o.newer
+	}
+	if o.newer == 0 {
+		q.newest = o.older
+	} else {
+		objects[o.newer].older = o.older
+	}
+}

@@ -1,0 +1,367 @@
+package workflow
+
+import (
+	"math/bits"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/limit"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/queue"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/ready"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// Each workflow has three lines of ready runs. So woken runs are never in front of a new one, and those that a wave
+// of timers or retries has woken are not in front of one that has just got a signal. blocked.go is about the fourth line.
+const (
+	freshLane   = "fresh"
+	wokenLane   = "woken"
+	backlogLane = "backlog"
+	blockedLane = "blocked"
+)
+
+func line(workflow, lane string) ready.Line {
+	return ready.Line{Base: readyRuns, Name: workflow, Lane: lane}
+}
+
+// lane is the line that the run belongs in, or empty if it cannot be claimed.
+func (r *run) lane() string {
+	switch {
+	case r.wantsOtherCode():
+		return blockedLane
+	case !r.claimable():
+		return ""
+	case r.FromBacklog:
+		return backlogLane
+	case r.Begun:
+		return wokenLane
+	}
+	return freshLane
+}
+
+// requeue has the run in a line exactly while it can be claimed.
+func (r *run) requeue(lane string) {
+	if len(r.Ticket) > 0 && lane != r.was.lane {
+		line(r.Workflow, r.was.lane).Remove(r.tx, r.Ticket)
+		r.Ticket = nil
+	}
+	if len(r.Ticket) == 0 && lane != "" {
+		fairnessKey := r.FairnessKey
+		if lane == blockedLane {
+			fairnessKey = ""
+		}
+		r.Ticket = line(r.Workflow, lane).Add(r.tx, 0, fairnessKey, ready.Item{Subject: []byte(r.id), Slot: r.slot})
+		r.tx.Wake(state.WorkTopic(r.tx.Namespace))
+	}
+}
+
+// Uncount takes a row that a split has given away out of its line, or out of the census and its cohort.
+func Uncount(tx *state.Tx, row state.Key) {
+	ready.Uncount(tx, readyRuns, row)
+	if row.Table() == Runs {
+		tx.Namespace = row.Namespace()
+		parts := row.Parts()
+		r := load(tx, parts.Name())
+		tx.Count(Runs, r.Workflow, r.was.columns, 0)
+		r.updateCohort(r.was.live(), false)
+	}
+}
+
+// supply is one of the places that a claim takes from: a source's queue, or one of its lines.
+type supply struct {
+	source *api.Claim_Source
+	// Empty for the queue.
+	lane string
+	size int
+}
+
+// supplies lists those that have work for any lease.
+func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
+	for _, source := range c.Sources {
+		for _, lane := range [...]string{freshLane, wokenLane, backlogLane} {
+			if size := line(source.Workflow, lane).Len(tx); size > 0 {
+				all = append(all, supply{source, lane, size})
+			}
+		}
+		if source.Queue == "" {
+			continue
+		}
+		if size := queue.Ready(tx, source.Queue, ""); size > 0 {
+			all = append(all, supply{source, "", size})
+		}
+	}
+	return all
+}
+
+// CountClaimable tells how many runs a claim could take, without blocked ones. It is 1 for a claim that would be refused.
+func CountClaimable(tx *state.Tx, c *api.Claim) (n int) {
+	if !leaseLives(tx, c.Lease) {
+		return 1
+	}
+	for _, s := range supplies(tx, c) {
+		n += s.size
+	}
+	return n
+}
+
+// claim is a Claim as it fills up.
+type claim struct {
+	tx     *state.Tx
+	lease  uint64
+	result api.ClaimResult
+	// skipped counts what it has taken that gave it no run.
+	skipped int
+	// began is Tx.Work at its beginning.
+	began int
+}
+
+// spent tells whether the claim has done enough work. The room in its reply is no bound on that, since
+// a run's row can be far larger than its activation, and a job may lead to a run that exists.
+func (c *claim) spent() bool { return c.tx.Work()-c.began > state.PhaseWork }
+
+// Claim gives a worker runs to hold. Its result has only the holds, and CompleteClaim adds the rest.
+//
+// Supplies share the limit equally, and what a small one leaves goes to the others. But a backlog gets only what all
+// of those leave, except in one of backlogTurn claims, so that it moves however much new work there is.
+func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
+	if !leaseLives(tx, req.Lease) {
+		return nil, errLeaseEnded(req.Lease)
+	}
+	c := &claim{tx: tx, lease: req.Lease, began: tx.Work()}
+	room := int(min(max(req.Limit, 1), api.MaxPage))
+	blocked, _ := blockedSupplies(tx, req)
+	all := append(supplies(tx, req), blocked...)
+	// A claim may have room for only one run, so each supply must sometimes be first. The counter
+	// moves with every run that is claimed, and scrambled it favours none.
+	first, rest := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
+	all = slices.Concat(all[first:], all[:first])
+	var backlogs []supply
+	if turn, _ := bits.Mul64(rest, backlogTurn); turn != 0 {
+		all = slices.DeleteFunc(all, func(s supply) bool {
+			if s.lane == backlogLane {
+				backlogs = append(backlogs, s)
+			}
+			return s.lane == backlogLane
+		})
+	}
+	c.share(all, room)
+	c.share(backlogs, room)
+	if len(c.result.Runs) > 0 {
+		endDoze(tx, req.Lease)
+	} else if c.skipped > 0 { // It is parked, and must look again.
+		tx.Wake(state.WorkTopic(tx.Namespace))
+	}
+	return &c.result, nil
+}
+
+const backlogTurn = 4
+
+// share fills the claim up to room runs, in equal parts from some supplies.
+func (c *claim) share(all []supply, room int) {
+	for ; len(all) > 0 && len(c.result.Runs) < room && c.skipped < state.StepRows && !c.spent(); all = all[1:] {
+		s, left := all[0], room-len(c.result.Runs)
+		share := min(s.size, (left+len(all)-1)/len(all))
+		taken := c.take(s, share)
+		s.size -= taken
+		if taken == share && s.size > 0 {
+			all = append(all, s)
+		}
+	}
+}
+
+// take takes up to n from a supply, and returns how many.
+func (c *claim) take(s supply, n int) int {
+	if s.lane == "" {
+		jobs := queue.Take(c.tx, s.source.Queue, n)
+		for _, job := range jobs {
+			c.startJob(job, s.source)
+		}
+		return len(jobs)
+	}
+	if s.lane == blockedLane {
+		return c.takeBlocked(s.source, n)
+	}
+	var taken []*run
+	line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
+		r := load(c.tx, string(item.Subject))
+		if len(taken) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
+			return false
+		}
+		taken = append(taken, r)
+		return true
+	})
+	for _, r := range taken {
+		r.Ticket = nil
+		c.give(r, s.source)
+	}
+	return len(taken)
+}
+
+// startJob turns a job into a held run. If its run id is taken, it is a repeat of that run or becomes a dead letter.
+func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
+	c.tx.Trace = job.Trace
+	start := state.Borrow[api.Start](c.tx)
+	*start = api.Start{RunId: job.RunID, Workflow: source.Workflow, Input: job.Payload, InputDigest: job.InputDigest, FairnessKey: job.FairnessKey}
+	if start.RunId == "" {
+		start.RunId = jobRunID(c.tx.Namespace, job)
+	}
+	notice := func() *pb.Notice {
+		return &pb.Notice{Permits: job.Permits, Queue: source.Queue, OrderPlace: job.Place, Repetition: job.Repetition}
+	}
+	if c.spent() || job.RunID == "" && !c.tx.Owns(api.NameSlot(c.tx.Namespace, start.RunId)) {
+		sendStart(c.tx, start, job.Origin, notice())
+		c.skipped++
+		return
+	}
+	r := load(c.tx, start.RunId)
+	if r.started() {
+		r.startFor(notice(), start, job.Origin) // which cannot create one
+		c.skipped++
+		return
+	}
+	r.start(start, job.Origin)
+	r.Permits, r.OrderPlace = job.Permits, job.Place
+	r.inheritDoubt(job.Repetition)
+	c.give(r, source)
+}
+
+// jobRunID names the run of a job that has no run id. One that keeps a place lives in the place's slot, so that neither can be lost alone.
+func jobRunID(namespace string, job queue.Taken) string {
+	rest := "}/job-" + strconv.FormatUint(job.Number, 10)
+	id := usableID("{"+job.Route+rest, job.Route)
+	if job.Place != nil && api.NameSlot(namespace, id) != job.Place.Slot {
+		return "{" + routeIn(namespace, job.Place.Slot) + rest
+	}
+	return id
+}
+
+// give adds a run to the claim, unless the worker is too old for it, or it has yet to begin and lacks a permit.
+func (c *claim) give(r *run, source *api.Claim_Source) {
+	if source.Version < r.NeedsVersion {
+		r.block(r.tooOld(source.Version))
+		r.save()
+		c.skipped++
+		return
+	}
+	r.settlePermits()
+	if limit.Asking(r.Permits) {
+		r.save()
+		c.skipped++
+		return
+	}
+	limit.Use(c.tx, r.Permits)
+	activation, hold := state.Borrow[api.Activation](c.tx), state.Borrow[api.Hold](c.tx)
+	activation.First, activation.Hold = !r.Begun, hold
+	if r.Trace != nil {
+		activation.Seen, r.Unseen = r.Steps-r.Unseen, 0
+	}
+	r.Lease, r.Epoch = c.lease, c.tx.Next()
+	r.Wanted, r.Begun, r.FromBacklog = false, true, false
+	r.adoptVersion(source.Version)
+	r.EarlierOverflowBytes = r.Overflow.GetChunkBytes()
+	r.forgetAnswers()
+	r.obeyRelease()
+	r.save()
+	hold.RunId, hold.Epoch = r.id, r.Epoch
+	c.result.Runs = append(c.result.Runs, activation)
+}
+
+// forgetAnswers drops what was meant for an earlier holder. The new one tries those places afresh,
+// and must meet no trace of them that its activation does not show. Only a final refusal is kept for it.
+func (r *run) forgetAnswers() {
+	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !isShown(o) })
+	for _, o := range r.Open {
+		if !isRefusedForGood(o) {
+			o.Refusal = nil
+		}
+	}
+	r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool {
+		return b.Next == 0 && r.openAt(&api.Place{Branch: b.Name}) == nil
+	})
+}
+
+// isRefusedForGood tells whether an open step's site has found its reads sound, and has still refused it. Behind a slow relay
+// that always comes after the holder has left, so the step would never fail unless the next holder heard of it.
+func isRefusedForGood(o *pb.Open) bool {
+	switch o.Refusal.GetCode() {
+	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_NOT_FOUND, api.Code_CODE_LEASE_LOST, api.Code_CODE_ALREADY_EXISTS,
+		api.Code_CODE_RUN_ENDED, api.Code_CODE_WRONG_STATUS:
+		return true
+	}
+	return false
+}
+
+// stepsToResume are the open steps for an activation. One that is refused for good is shown as still out, so that its holder asks for the outcome.
+func (r *run) stepsToResume() []*api.OpenStep {
+	steps := r.openSteps()
+	for i, step := range steps {
+		if isRefusedForGood(r.openAt(step.Place)) {
+			steps[i] = proto.CloneOf(step)
+			steps[i].Remote = true
+		}
+	}
+	return steps
+}
+
+// CompleteClaim fills in a claim's activations from the present state. It leaves out a run that has
+// moved on from its hold, as one may have before a retry gets the stored reply. One that has gone to
+// the other half of a split is still held there, and only the end of the lease can free it.
+func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
+	gone := func(a *api.Activation) bool { return !tx.Owns(api.NameSlot(tx.Namespace, a.Hold.RunId)) }
+	if slices.ContainsFunc(result.Runs, gone) {
+		return api.Errorf(api.Code_CODE_LEASE_LOST,
+			"the claim took runs that have since gone in a split: give the lease up, and open a new one")
+	}
+	size, began := 0, tx.Work()
+	tooLarge := func() bool { return size > maxClaimBytes || tx.Work()-began > maxClaimWork }
+	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
+		if tooLarge() {
+			return true
+		}
+		r, err := loadClaimed(tx, a.Hold)
+		if err != nil {
+			return true
+		}
+		size += r.activationBytes()
+		a.Workflow = r.Workflow
+		a.Incarnation = r.Incarnation
+		a.Input = r.readTape(r.Input)
+		a.OpenSteps = r.stepsToResume()
+		a.CancelRequested = r.Cancel != nil
+		a.News = r.News
+		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion
+		if !r.repeatsLostSteps() { // A claim that was lost may have seen more.
+			a.SeenByNewer = r.SeenByNewer
+		}
+		a.InputVersion = r.InputVersion
+		a.OpenCallsFirst = r.repeatsLostSteps() || r.CallInDoubt || r.Blocks > 0 || r.mustShowAttempts()
+		a.RefuseNewCalls = r.isFull() && r.isSettled() && !r.repeatsLostSteps() && !r.CallInDoubt
+		a.Settled = r.Steps > 0 && r.isSettled()
+		a.OpenCommitsFirst = r.mustShowAttempts()
+		a.CreatedAtMs = r.CreatedAtMs
+		a.Trace = r.Trace
+		a.Probation = r.probationTerms()
+		a.DueSinceMs = r.DueSinceMs
+		// Unknown fields are encoded as they are, and the worker decodes these as the history.
+		if history := r.readTape(r.History); len(history) > 0 {
+			a.ProtoReflect().SetUnknown(history)
+		}
+		return false
+	})
+	if tooLarge() {
+		return api.Errorf(api.Code_CODE_LEASE_LOST,
+			"the claim took runs that have since grown too large for one reply: give the lease up, and open a new one")
+	}
+	return nil
+}
+
+// A claim takes only what fits in a reply. But its runs can grow before the reply is made, or made again for a retry.
+// These bounds on a reply are well above what any claim takes.
+const (
+	maxClaimBytes = maxActivationBytes + api.MaxPageBytes
+	maxClaimWork  = 2 * api.MaxWorkBytes
+)

@@ -1,0 +1,66 @@
+package workflow
+
+import (
+	"cmp"
+	"math/bits"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// A child's start may use a run that exists, so runs could follow each other in a circle, and wait for ever. No
+// partition sees the whole circle, and two may each add a link of it at the same moment. So it is found by edge chasing:
+//
+//   - When a run that exists gets a follower, a search goes to that follower, on to its followers, and so on. A search that
+//     comes back to a run has gone round a cycle. It answers one link of it with a failure, as if the child had ended so.
+//   - A search raises each follower's height above that of the run it came from, and stops at one that is already so high.
+//     That keeps it from taking every path through runs that share children. It cannot stop in a cycle, since the runs of
+//     a cycle cannot all be higher than each other.
+//
+// A run that a start creates follows nobody and has the height 0, so an ordinary child needs no search.
+// journal/design/cycles-of-children.md has the simpler rules, and why they would not do.
+
+// searchMessage takes a search on to a follower. If from is nil, it begins one.
+func (r *run) searchMessage(follower *pb.Follower, from *pb.CycleSearch) *pb.Message {
+	link := &pb.Link{RunId: r.id, Follower: follower}
+	search := &pb.CycleSearch{Height: r.Height + 1, Hops: from.GetHops() + 1, First: cmp.Or(from.GetFirst(), link), Checkpoint: from.GetCheckpoint()}
+	// A search may run into a cycle that its first link is no part of. The checkpoint finds that one, by Brent's method.
+	if bits.OnesCount64(search.Hops) == 1 {
+		search.Checkpoint = link
+	}
+	return noticeMessage(&pb.Notice{RunId: r.id, Uid: r.uid(), Follower: follower, Kind: &pb.Notice_Search{Search: search}}, nil)
+}
+
+// takeSearch handles a search at the follower that it was sent to, and returns the messages that it leads to.
+func (r *run) takeSearch(notice *pb.Notice, search *pb.CycleSearch) (further []*pb.Message) {
+	named := notice.Follower.ChildUid
+	child := r.child(notice.RunId, named)
+	if child.GetTicket() != notice.Follower.Ticket || child.End != nil {
+		return nil // The run has continued as new, or already has its answer.
+	}
+	if named != "" && named != notice.Uid && child.Uid == "" { // Its start has used an existing run, which a fork must find again.
+		child.Uid = notice.Uid
+		r.tx.Save(r.childKey(notice.RunId, named), child)
+	}
+	if r.ended() {
+		return nil
+	}
+	height := search.Height
+	for _, link := range [...]*pb.Link{search.First, search.Checkpoint} {
+		if link.RunId == r.id {
+			err := api.Errorf(api.Code_CODE_INVALID, "run %q cannot be a child of run %q, which is its own descendant: "+
+				"they could wait for each other without end, so give the child another id", r.id, link.Follower.RunId)
+			// The heights must still be raised, which a new search does. It reaches that follower after the refusal, and stops there.
+			further, search = append(further, refusalMessage(r.id, link.Follower, err)), nil
+			break
+		}
+	}
+	if height > r.Height {
+		r.Height = height
+		r.save()
+		for _, follower := range r.Followers {
+			further = append(further, r.searchMessage(follower, search))
+		}
+	}
+	return further
+}

@@ -1,0 +1,138 @@
+package workflow
+
+import (
+	"fmt"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// eventWork is what it costs to decode and copy an event, however small it is.
+const eventWork = 4 * api.RowWorkBytes
+
+// Fork starts a new run from the beginning of a stopped run's history. Only one run may be able to
+// compensate a step, so a fork that copies effects becomes the source's only heir, and the source ends.
+func Fork(tx *state.Tx, f *api.Fork) *api.Error {
+	source, err := loadStarted(tx, f.RunId)
+	if err != nil {
+		return err
+	}
+	events, err := source.eventsToFork(f.FromStep)
+	if err != nil {
+		return err
+	}
+	r := load(tx, f.NewRunId)
+	if r.started() {
+		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the run id %q is taken: fork to another", r.id)
+	}
+	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Input: source.readTape(source.Input)}, tx.Origin)
+	r.inheritDoubt(tx.Repetition)
+	for _, event := range events {
+		r.extendHistory(event)
+	}
+	r.inheritVersion(source, events)
+	r.CallInDoubt = source.CallInDoubt || source.mayHaveUnrecordedCall()
+	r.Steps, r.Next = uint32(len(events)), f.FromStep
+	for _, kept := range source.KeptTimeouts {
+		if kept.Branch == "" && kept.Number <= f.FromStep {
+			r.KeptTimeouts = append(r.KeptTimeouts, kept)
+		}
+	}
+	takesOver := slices.ContainsFunc(events, couldBeUndone)
+	if takesOver {
+		r.Predecessors = append(slices.Clone(source.Predecessors), source.Incarnation)
+		r.OrderPlace, source.OrderPlace = source.OrderPlace, nil
+		r.takeOverScope(source)
+		if source.IsChild && !source.ended() {
+			r.standInFor(source)
+		}
+		r.SharesLimit = source.SharesLimit
+	}
+	if n := len(events); n > 0 && isSignal(events[n-1]) && (!takesOver || source.ended() || !source.isUnusedSignal(events[n-1])) {
+		r.AfterSourcesSignal = f.FromStep
+	}
+	if len(r.Predecessors) > api.MaxForkDepth {
+		return api.Errorf(api.Code_CODE_TOO_LARGE, "the effects of run %q have passed through %d forks, which is the limit: "+
+			"fork it from before its first step with effects", source.id, api.MaxForkDepth)
+	}
+	r.takeOverChildren(source, events)
+	// The source leaves its children first, so that a child with all the followers that it may have has room for the fork.
+	follows := r.outbox
+	r.outbox = nil
+	r.save()
+	if takesOver {
+		source.Heir = r.id
+		if !source.ended() {
+			source.terminateForGood("its fork "+r.id+" has taken over its effects", len(events))
+		}
+		source.save()
+	}
+	sendNotice(tx, follows...)
+	return nil
+}
+
+// eventsToFork gives the history before a step of the main line. A branch's events lie before its
+// join, so they come along with it.
+func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
+	if status := r.status(); status != api.RunStatus_RUN_STATUS_PAUSED && !status.Ended() {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q is still going: pause or terminate it, and wait until it says so", r.id)
+	}
+	if from > r.Next {
+		return nil, api.Errorf(api.Code_CODE_INVALID, "run %q cannot be forked from step %d, since it has come only to step %d",
+			r.id, from, r.Next)
+	}
+	all := r.events()
+	r.tx.Spend(len(all) * eventWork)
+	last := slices.IndexFunc(all, func(e *api.Event) bool { return e.Place.Branch == "" && e.Place.Number+1 == from })
+	events := all[:last+1] // none for a fork from step 0
+	if slices.ContainsFunc(events, func(e *api.Event) bool { return e.ResultApart != 0 }) {
+		return nil, api.Errorf(api.Code_CODE_TOO_LARGE, "the history of run %q had overflowed by step %d, and a fork cannot copy that: "+
+			"fork it from before the parallel step that has filled it", r.id, from)
+	}
+	inherits := slices.ContainsFunc(events, couldBeUndone)
+	if inherits && r.Heir != "" {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has passed its effects on to its fork %q, and two runs must not both "+
+			"compensate them: fork that one, or this one from before its first step with effects", r.id, r.Heir)
+	}
+	// The history does not say which step a compensation undid. If it was one of those copied, the
+	// fork would count on effects that are gone, and might undo them a second time.
+	compensates := (*api.Event).GetCompensating
+	if slices.ContainsFunc(events, compensates) || inherits && (r.Undoing || slices.ContainsFunc(all, compensates)) {
+		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, "+
+			"which a fork must neither copy nor repeat: fork it from before its first step with effects", r.id)
+	}
+	return events, nil
+}
+
+// mayHaveUnrecordedCall tells whether a call may have begun that has no event. An attempt that has failed may have had its effect.
+func (r *run) mayHaveUnrecordedCall() bool {
+	for _, o := range r.Open {
+		if o.Step.Kind == api.StepKind_STEP_KIND_CALL && (!pending(o) || o.Step.Attempts > 0) {
+			return true
+		}
+		if o.Step.Place.Branch == "" && !o.Step.Remote && pending(o) {
+			return false // The main line waits alone, and no holder has got past it.
+		}
+	}
+	return r.Unsettled || r.Lease != 0 && r.Blocks == 0
+}
+
+// pauseIfCallInDoubt holds a fork before its first call, once, if its source may have made one that no history shows. The fork
+// would make it again under a new key. It cannot take the source's key instead, since it may be there to make another call.
+// The caller answers as after pauseIfPastLostStep.
+func (r *run) pauseIfCallInDoubt(step *api.Step) (paused bool) {
+	if !r.CallInDoubt || step.Kind != api.StepKind_STEP_KIND_CALL || !onlyOpens(step) || step.Compensating || r.Cancel != nil {
+		return false
+	}
+	r.pause(failure(api.Failure_KIND_REFUSED, fmt.Sprintf("%s: the run that this one was forked from may have begun a call that its history "+
+		"does not show, and step %q and those after it have new keys: ask the outside service, and then resume this run or terminate it",
+		api.CallInDoubt, step.Name)))
+	r.CallInDoubt = false // Whoever resumes the run has decided.
+	r.save()
+	return true
+}
+
+func couldBeUndone(e *api.Event) bool {
+	return len(e.Effects) > 0 || e.Kind == api.StepKind_STEP_KIND_CALL || e.Kind == api.StepKind_STEP_KIND_CHILD
+}

@@ -1,0 +1,214 @@
+package workflow
+
+import (
+	"cmp"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// A worker has one lease on a partition, however many runs it holds there. The lease ends when its
+// row is deleted or a recovery voids it, and at that instant all of its holds are void. Its runs then become ready a batch
+// at a time. Both halves of a split inherit it, and from then on each must be told to renew it.
+//
+// A lease without runs may doze: it is kept past its end, so that an idle worker need not renew it. The
+// worker counts on none of that time, and a claim that takes a run ends it. So dozing touches no fence.
+
+// A lease whose doze is ended by a claim has this fraction of its length left. Its worker has begun
+// none of the runs, so an early end costs little, and a late one would keep them with a worker that has died.
+const afterDozeFraction = 3
+
+func leaseKey(tx *state.Tx, number uint64) state.Key {
+	return tx.Key(Leases).Uint(number).In(state.WholePartition)
+}
+
+func leaseLives(tx *state.Tx, number uint64) bool {
+	_, ok := tx.Get(leaseKey(tx, number))
+	return ok && number > tx.LastVoidLease()
+}
+
+func errLeaseEnded(number uint64) *api.Error {
+	return api.Errorf(api.Code_CODE_LEASE_LOST, "the worker's lease %d has ended: drop its runs, and open a new one", number)
+}
+
+// loadHeld is the fence that everything from a worker must pass.
+func loadHeld(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
+	r, err := loadClaimed(tx, hold)
+	if err == nil && r.Revoked {
+		return nil, errNotHeld(hold)
+	}
+	return r, err
+}
+
+// loadClaimed also passes a hold that was revoked, which its worker has yet to yield.
+func loadClaimed(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
+	r := load(tx, hold.RunId)
+	if r.Lease == 0 || r.Epoch != hold.Epoch || !leaseLives(tx, r.Lease) {
+		return nil, errNotHeld(hold)
+	}
+	return r, nil
+}
+
+func errNotHeld(hold *api.Hold) *api.Error {
+	return api.Errorf(api.Code_CODE_LEASE_LOST, "the worker no longer holds run %q", hold.RunId)
+}
+
+// Renew opens, renews or gives up a worker's lease.
+func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
+	number, lease := req.Lease, new(pb.Lease)
+	lives := number > tx.LastVoidLease() && tx.Load(leaseKey(tx, number), lease)
+	result := &api.RenewResult{Slot: tx.Config().Slot, SlotEnd: tx.Config().SlotEnd}
+	switch {
+	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
+		if lives {
+			tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, 0)
+			endLease(tx, number, givenUp)
+		}
+		return result, nil
+	case req.LeaseMs == 0:
+		return nil, api.Errorf(api.Code_CODE_INVALID, "a worker's lease needs a length: set lease_ms")
+	case number == 0:
+		result.ShortHanded = !fullCrewAfter(tx, 0, req.Crew)
+		if req.Spare && !result.ShortHanded {
+			return result, nil
+		}
+		number = tx.Next()
+		lease.Worker = req.Worker
+		lease.Workflows = req.Workflows
+		lease.Crew = req.Crew
+		lease.CodeId = cmp.Or(req.CodeId, number)
+	case !lives:
+		return nil, errLeaseEnded(number)
+	}
+	var dozeMs int64
+	if req.DozeMs != 0 && !holdsRuns(tx, number) {
+		dozeMs = req.DozeMs
+	}
+	lease.LengthMs = req.LeaseMs
+	prolong(tx, number, lease, req.LeaseMs, dozeMs)
+	result.Lease = number
+	return result, nil
+}
+
+// prolong saves a lease that is to last for at least so long.
+func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
+	// One that stays awake keeps its place on the agenda, which finds the later end when it calls.
+	moves := lease.ScheduledMs == 0 || lease.DozeMs != 0 || dozeMs != 0
+	lease.EndsMs = max(lease.EndsMs, tx.LeaseEnd(ms))
+	lease.DozeMs = dozeMs
+	if moves {
+		at := tx.FromSteady(lease.EndsMs + dozeMs)
+		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, at)
+		lease.ScheduledMs = at
+	}
+	tx.Save(leaseKey(tx, number), lease)
+}
+
+// endDoze is for a lease that has just been given runs.
+func endDoze(tx *state.Tx, number uint64) {
+	lease := state.Borrow[pb.Lease](tx)
+	tx.Load(leaseKey(tx, number), lease)
+	if lease.DozeMs != 0 {
+		prolong(tx, number, lease, lease.LengthMs/afterDozeFraction, 0)
+	}
+}
+
+// holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
+// So it is also true of one that holds too many runs in the other half of a split to tell.
+func holdsRuns(tx *state.Tx, number uint64) bool {
+	held := tx.Key(HeldRuns).Uint(number)
+	keys, gaveUpAt := tx.Keys(held, held.End(), 1)
+	return len(keys) > 0 || gaveUpAt != nil
+}
+
+// fullCrewAfter tells whether api.CrewSize leases of a crew are newer than the one with this number.
+func fullCrewAfter(tx *state.Tx, number, crew uint64) bool {
+	var read, found int
+	for key, value := range tx.Scan(tx.Key(Leases).Uint(max(number, tx.LastVoidLease())+1), tx.Key(Leases).End()) {
+		var lease pb.Lease
+		state.Decode(value, &lease)
+		if lease.Crew == crew && workerIsThere(tx, key, &lease) {
+			found++
+		}
+		read++
+		if found == api.CrewSize || read == maxWorkersRead || tx.ShouldYield() {
+			break
+		}
+	}
+	return found == api.CrewSize
+}
+
+// workerIsThere is false of a dozing lease whose worker may have died: only a waiting claim shows that it has not.
+func workerIsThere(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
+	parts := key.Parts()
+	_, claiming := slices.BinarySearch(tx.Claiming, parts.Uint())
+	return claiming || lease.DozeMs == 0 || tx.Steady < lease.EndsMs
+}
+
+func leaseDue(tx *state.Tx, number uint64, fromRun string, at int64) (rows int) {
+	key, lease := leaseKey(tx, number), new(pb.Lease)
+	if !tx.Load(key, lease) {
+		return releaseHeld(tx, number, fromRun, expired)
+	}
+	if lease.ScheduledMs != at {
+		return 1
+	}
+	// Nobody could renew while there was no leader, so a new one waits a full length.
+	ends := max(lease.EndsMs+lease.DozeMs, tx.TermBegan()+lease.LengthMs+1)
+	if ends <= tx.Steady {
+		return endLease(tx, number, expired)
+	}
+	lease.ScheduledMs = tx.FromSteady(ends)
+	tx.Reschedule(state.LeaseEnds, key, 0, lease.ScheduledMs)
+	tx.Save(key, lease)
+	return 1
+}
+
+// leaseEnd says how a lease has ended. Only one that has expired can mean that its worker crashed.
+type leaseEnd bool
+
+const (
+	givenUp leaseEnd = false
+	expired leaseEnd = true
+)
+
+// agendaRow stands on the agenda while an ended lease has runs left. Its table tells Due how the lease ended,
+// and it names the run to go on from.
+func (how leaseEnd) agendaRow(tx *state.Tx, number uint64, fromRun string) state.Key {
+	table := HeldRuns
+	if how == expired {
+		table = Leases
+	}
+	return tx.Key(table).Uint(number).Name(fromRun).In(state.WholePartition)
+}
+
+func endLease(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
+	tx.Delete(leaseKey(tx, number))
+	// The worker's own waiting claims must hear of it.
+	tx.Wake(state.WorkTopic(tx.Namespace))
+	return 1 + releaseHeld(tx, number, "", how)
+}
+
+func releaseHeld(tx *state.Tx, number uint64, fromRun string, how leaseEnd) (rows int) {
+	held := tx.Key(HeldRuns).Uint(number)
+	rows, next := tx.Batch(held.Prefix(fromRun), held.End(), func(key state.Key) {
+		r := load(tx, indexedRunID(key))
+		r.unsettle()
+		if how == expired {
+			r.loseLease()
+		} else {
+			r.release(true)
+		}
+		r.save()
+	})
+	if next != nil {
+		tx.Reschedule(state.LeaseEnds, how.agendaRow(tx, number, indexedRunID(next)), 0, tx.Now+1)
+	}
+	return rows
+}
+
+// maxWorkersRead bounds the work of describing a run, or counting a crew, and so does the budget.
+// Workers beyond either go unnoticed.
+const maxWorkersRead = 4096

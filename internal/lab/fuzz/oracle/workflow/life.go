@@ -1,0 +1,150 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+func (r *run) start(s *api.Start, origin []byte) {
+	r.Workflow = s.Workflow
+	r.FairnessKey = s.FairnessKey
+	r.Incarnation, r.InputDigest = incarnationOf(origin, r.id), s.InputDigest
+	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
+	r.Wanted, r.Trace = true, r.tx.Trace
+	_, r.NamedOrigins = state.CutNamed(origin)
+	r.endDoubt()
+	r.tx.Tally.Started++
+	r.extendTape(r.Input, s.Input)
+	if s.DelayMs > 0 {
+		r.WakeAtMs, r.WakeDoubt = r.tx.Delay(s.DelayMs)
+		r.DueSinceMs = r.WakeAtMs
+	}
+}
+
+// Yield lets go of a run.
+func Yield(tx *state.Tx, y *api.Yield) *api.Error {
+	r, err := loadClaimed(tx, y.Hold)
+	if err != nil {
+		return err
+	}
+	if r.Revoked {
+		y.Reason = nil // Whatever the worker has to say is out of date.
+	}
+	if !y.Settled {
+		r.unsettle()
+	}
+	if y.Reason != nil && !y.GetHandBack() {
+		r.Losses = nil // The worker has lived through all that the code had to do.
+	}
+	wanted := true
+	switch reason := y.Reason.(type) {
+	case *api.Yield_Waiting:
+		// With nothing pending, no news would ever come.
+		wanted = reason.Waiting < r.News || !slices.ContainsFunc(r.Open, pending)
+		if r.Trace != nil && reason.Waiting < r.News && len(r.Open)+len(r.Branches) == 0 {
+			r.Unseen = min(1, r.Steps) // The step that it last saw open has ended since.
+		}
+		r.Unsettled = false // Every branch has written the place that it stands at.
+		r.unblock()
+	case *api.Yield_Blocked:
+		r.noteTried()
+		r.block(reason.Blocked)
+	}
+	r.release(wanted)
+	r.save()
+	return nil
+}
+
+// Finish ends a run, or begins it again.
+func Finish(tx *state.Tx, f *api.Finish) *api.Error {
+	r, err := loadHeld(tx, f.Hold)
+	if err != nil {
+		return err
+	}
+	if o := r.lostStep(func(*pb.Open) bool { return true }); o != nil {
+		r.release(true)
+		r.pausePastLostStep(o)
+	} else {
+		r.finish(f)
+	}
+	r.save()
+	return nil
+}
+
+func (r *run) finish(f *api.Finish) {
+	switch outcome := f.Outcome.(type) {
+	case *api.Finish_Result:
+		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: outcome.Result})
+	case *api.Finish_Failure:
+		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_FAILED, Failure: outcome.Failure})
+		if outcome.Failure.GetKind() == api.Failure_KIND_CANCELED {
+			r.Ending.Status = api.RunStatus_RUN_STATUS_CANCELED
+		}
+	case *api.Finish_ContinueAsNew:
+		r.end(&pb.Ending{Result: outcome.ContinueAsNew, HasCompensations: f.HasCompensations})
+	}
+}
+
+// end decides how the run ends. Save concludes it, now or when its last remote step is back.
+func (r *run) end(ending *pb.Ending) {
+	r.release(false)
+	r.Ending, r.Losses = ending, nil
+	r.Paused, r.AwaitsChildren, r.WakeAtMs = false, false, 0
+	r.unblock()
+	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return !o.Step.Remote })
+	if r.endDecided() && r.Successor == nil { // Otherwise the mailbox is the successor's.
+		r.closeMailbox(&r.Signals)
+	}
+}
+
+// conclude carries out the end that was decided.
+func (r *run) conclude() {
+	if r.Ending.HasCompensations && r.Cancel != nil {
+		// The cancel would stop the next generation, which could not undo the steps of this one. The worker cannot
+		// always know of it in time, so the run is replayed instead, and its code then finds that it is canceled.
+		r.Ending, r.Wanted = nil, true
+		return
+	}
+	r.Open, r.Branches, r.RefusedPlaces = nil, nil, nil
+	if !r.endDecided() {
+		r.forgetChildren()
+		r.continueAsNew()
+		return
+	}
+	if status := r.Ending.Status; status == api.RunStatus_RUN_STATUS_FAILED || status == api.RunStatus_RUN_STATUS_CANCELED {
+		r.cancelChildrenOfFailure()
+	}
+	r.leaveChildren()
+	r.Wanted, r.ProbeAtMs = false, 0
+	r.EndedAtMs = r.tx.Now
+	r.beginRetention()
+	r.tx.Tally.Ended[r.Ending.Status]++
+	r.giveUpOnFirstSignal()
+	r.tellFollowers()
+	r.leaveParent()
+	r.tx.Wake(endTopic(r.tx, r.id))
+	r.beginNext()
+}
+
+// continueAsNew keeps all that others have said to the run: unread signals, their keys, and a cancel.
+// It drops the trace, which might otherwise never end.
+func (r *run) continueAsNew() {
+	r.rememberBeginning()
+	r.eraseHistory()
+	r.eraseTape(r.Input)
+	r.extendTape(r.Input, r.Ending.Result)
+	r.Incarnation = hash(r.Incarnation, r.id)
+	r.Generation++
+	r.Predecessors, r.KeptTimeouts = nil, nil
+	r.DueSinceMs = r.tx.Now
+	r.Trace, r.Unseen = nil, 0
+	r.Steps, r.Next, r.AfterSourcesSignal = 0, 0, 0
+	r.UnheldSteps, r.SeenByNewer = 0, nil
+	r.NeedsVersion, r.Unsettled, r.InputVersion = 0, false, new(r.HolderVersion)
+	r.Ending, r.Wanted = nil, true
+}
+
+func endTopic(tx *state.Tx, id string) state.Topic { return state.TopicOf(Runs, tx.Namespace, id) }

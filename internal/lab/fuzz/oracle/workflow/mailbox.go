@@ -1,0 +1,201 @@
+package workflow
+
+import (
+	"fmt"
+	"strings"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// A run has two mailboxes of unread signals, because its end treats them differently:
+//
+//   - That of the signals which came alone is closed, and its signals become dead letters.
+//   - That of the signals which came with a start passes to a new run, which the oldest of those starts begins.
+//
+// A signal's row is named by its mailbox's number and not by its run. So either takes a few rows however
+// many signals there are, and a later run with the same id never finds what was closed.
+//
+// A signal starts at most one run. If that run does not read it, it too becomes a dead letter. Otherwise
+// a workflow that never waits for it would be started for ever.
+
+// unreadSignal is a signal that was found in a mailbox.
+type unreadSignal struct {
+	*pb.Arrival
+	mailbox *pb.Mailbox
+	name    string
+	number  uint64
+}
+
+func signalKey(tx *state.Tx, mailbox uint64, name string, number uint64, slot uint32) state.Key {
+	return tx.Key(signals).Uint(mailbox).Name(name).Uint(number).In(slot)
+}
+
+// parseSignalKey undoes signalKey.
+func parseSignalKey(key state.Key) (name string, number uint64) {
+	parts := key.Parts()
+	parts.Uint()
+	return parts.Name(), parts.Uint()
+}
+
+func signalStartKey(tx *state.Tx, mailbox, number uint64, slot uint32) state.Key {
+	return tx.Key(signalStarts).Uint(mailbox).Uint(number).In(slot)
+}
+
+// mailboxes has nil for one that is empty.
+func (r *run) mailboxes() [2]*pb.Mailbox { return [...]*pb.Mailbox{r.Signals, r.SignalsWithStart} }
+
+// unread counts the signals in both mailboxes, and the bytes of their payloads and their starts' inputs.
+func (r *run) unread() (count uint32, size uint64) {
+	for _, m := range r.mailboxes() {
+		count, size = count+m.GetUnread(), size+m.GetUnreadBytes()
+	}
+	return count, size
+}
+
+// putSignal keeps a signal for a later wait, and returns its number.
+func (r *run) putSignal(s *api.Signal) uint64 {
+	tx, field := r.tx, &r.Signals
+	if s.Start != nil {
+		field = &r.SignalsWithStart
+	}
+	number := tx.Next()
+	if *field == nil {
+		*field = &pb.Mailbox{Number: number, Keys: new(pb.Tape)}
+	}
+	m := *field
+	arrival := &pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key}
+	if tx.Uncertain() {
+		arrival.UncertainUpToMs, arrival.AgingMs = tx.UncertainUpTo(), tx.Aging()
+		arrival.NearLogTime = tx.HasSmallLag()
+	}
+	tx.Create(signalKey(tx, m.Number, s.Name, number, r.slot), arrival)
+	if s.Start != nil {
+		start := r.pendingStart(s.Start)
+		start.Signal = s.Name
+		tx.Create(signalStartKey(tx, m.Number, number, r.slot), start)
+	}
+	m.Unread++
+	m.UnreadBytes += uint64(len(s.Payload) + len(s.Start.GetInput()))
+	r.rememberKey(m.Keys, s.Name, s.Key)
+	return number
+}
+
+// oldestSignal finds the first unread signal of a name. Its Arrival is nil if there is none.
+func (r *run) oldestSignal(name string) (oldest unreadSignal) {
+	for _, m := range r.mailboxes() {
+		if m == nil || name == "" {
+			continue
+		}
+		for _, key := range keysIn(r.tx, r.tx.Key(signals).Uint(m.Number).Name(name), 1) {
+			if _, number := parseSignalKey(key); oldest.Arrival == nil || number < oldest.number {
+				oldest = r.loadSignal(m, name, number)
+			}
+		}
+	}
+	return oldest
+}
+
+func (r *run) loadSignal(m *pb.Mailbox, name string, number uint64) unreadSignal {
+	s := unreadSignal{new(pb.Arrival), m, name, number}
+	if !r.tx.Load(signalKey(r.tx, m.Number, name, number, r.slot), s.Arrival) {
+		panic("workflow: a mailbox lacks one of its signals")
+	}
+	return s
+}
+
+// removeSignal takes a signal out of its mailbox, and drops the mailbox if that was the last.
+func (r *run) removeSignal(s unreadSignal) {
+	tx, m := r.tx, s.mailbox
+	tx.Delete(signalKey(tx, m.Number, s.name, s.number, r.slot))
+	m.Unread--
+	m.UnreadBytes -= uint64(len(s.Result))
+	field := &r.Signals
+	if m == r.SignalsWithStart {
+		field = &r.SignalsWithStart
+		key, start := signalStartKey(tx, m.Number, s.number, r.slot), new(pb.PendingStart)
+		tx.Load(key, start)
+		tx.Delete(key)
+		m.UnreadBytes -= uint64(len(start.Start.Input))
+	}
+	if m.Unread == 0 {
+		r.eraseTape(m.Keys)
+		*field = nil
+	}
+}
+
+// oldestSignalStart gives the start of the first unread signal that came with one, and the signal's number, or nil.
+func (r *run) oldestSignalStart() (*pb.PendingStart, uint64) {
+	if r.SignalsWithStart == nil {
+		return nil, 0
+	}
+	key, start := keysIn(r.tx, r.tx.Key(signalStarts).Uint(r.SignalsWithStart.Number), 1)[0], new(pb.PendingStart)
+	r.tx.Load(key, start)
+	parts := key.Parts()
+	parts.Uint()
+	return start, parts.Uint()
+}
+
+// giveUpOnFirstSignal is for a run that ends. If it has not read the signal that started it, no other run gets that.
+func (r *run) giveUpOnFirstSignal() {
+	start, number := r.oldestSignalStart()
+	if start == nil || number != r.StartedBySignal {
+		return
+	}
+	s := r.loadSignal(r.SignalsWithStart, start.Signal, number)
+	r.removeSignal(s)
+	r.forgetKey(s.name, s.Key)
+	r.UndeliveredSignals++
+	unreadToDeadLetter(r.tx, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.Status}, s.name, s.Arrival)
+}
+
+// closeMailbox takes a mailbox from the run. Its signals become dead letters as deadlines are handled, which is
+// in the same entry unless they are many, or the partition is behind.
+func (r *run) closeMailbox(field **pb.Mailbox) {
+	m := *field
+	if m == nil {
+		return
+	}
+	*field = nil
+	r.UndeliveredSignals += m.Unread
+	r.eraseTape(m.Keys)
+	key := r.tx.Key(ClosedMailboxes).Uint(m.Number).In(r.slot)
+	r.tx.Create(key, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.GetStatus()})
+	r.tx.Reschedule(state.Deadlines, key, 0, r.tx.Now)
+}
+
+// drainMailbox makes dead letters of a closed mailbox's next signals, and comes again if there are more.
+func drainMailbox(tx *state.Tx, row state.Key) int {
+	parts, closed := row.Parts(), new(pb.ClosedMailbox)
+	mailbox := parts.Uint()
+	tx.Load(row, closed)
+	prefix := tx.Key(signals).Uint(mailbox)
+	rows, next := tx.Batch(prefix, prefix.End(), func(key state.Key) {
+		name, number := parseSignalKey(key)
+		signal, start := new(pb.Arrival), signalStartKey(tx, mailbox, number, row.Slot())
+		tx.Load(key, signal)
+		unreadToDeadLetter(tx, closed, name, signal)
+		tx.Delete(key)
+		if _, ok := tx.Get(start); ok {
+			tx.Delete(start)
+		}
+	})
+	if next != nil {
+		tx.Reschedule(state.Deadlines, row, 0, tx.Now)
+	} else {
+		tx.Delete(row)
+	}
+	return rows + 1
+}
+
+func unreadToDeadLetter(tx *state.Tx, closed *pb.ClosedMailbox, name string, signal *pb.Arrival) {
+	reason := api.Undelivered_REASON_NEVER_STARTED
+	why := fmt.Sprintf("the signal %q came before run %q, which did not start within the retention of runs", name, closed.RunId)
+	if closed.Status.Ended() {
+		reason = api.Undelivered_REASON_UNREAD
+		status := strings.ToLower(strings.TrimPrefix(closed.Status.String(), "RUN_STATUS_"))
+		why = fmt.Sprintf("run %q ended as %s without reading the signal %q", closed.RunId, status, name)
+	}
+	undeliveredSignal(tx, &api.Signal{RunId: closed.RunId, Name: name, Key: signal.Key, Payload: signal.Result}, reason, why)
+}

@@ -1,0 +1,355 @@
+package workflow
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/limit"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// maxActivationBytes keeps every claim within one message. A history stays within its limit and its reserve, which
+// leaves room here for the input and the open steps. The check against it is only a last defence.
+const maxActivationBytes = api.MaxHistoryBytes + api.ReserveHistoryBytes + api.MaxValueBytes + api.MaxValueBytes/2
+
+// run is a run's row while one operation works on it: load, change, save.
+//
+// Operations change only the row. From it, save derives all the rest: whether the run ends now,
+// its permits, whether it is ready, its time on an agenda, its rows in the indexes, and whom to wake. Messages
+// go out after the row is written, since one for this partition is handled at once, and may load
+// this run again.
+type run struct {
+	pb.Run
+	tx     *state.Tx
+	id     string
+	slot   uint32
+	key    state.Key
+	was    indexState
+	outbox []*pb.Message
+	// predecessor is set if the run has no row yet, and waits in that one's.
+	predecessor *run
+	// lastApart is the outcome of a wait that this operation has last stored apart.
+	lastApart *pb.Arrival
+	// The row's tapes and its usual list of open steps lie here, so that loading it takes no allocation for them.
+	tapes [3]pb.Tape
+	opens [1]*pb.Open
+}
+
+// indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
+type indexState struct {
+	stored, started, troubled bool
+	agenda                    state.Table
+	byListing                 bool     // its row in the list stands on the agenda in place of its own
+	flow                      flowName // among the deadlines
+	lease, news               uint64
+	columns                   state.Columns
+	lane                      string
+}
+
+// live is true from a run's start to its end.
+func (s indexState) live() bool { return s.columns != 0 }
+
+// borrowRun gives an empty run, which cannot be saved.
+func borrowRun(tx *state.Tx, id string) *run {
+	r := state.Borrow[run](tx)
+	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
+	r.Input = &r.tapes[0]
+	r.History = &r.tapes[1]
+	r.SignalKeys = &r.tapes[2]
+	r.Open = r.opens[:0]
+	return r
+}
+
+// load gives an empty run if there is no row.
+func load(tx *state.Tx, id string) *run {
+	r := borrowRun(tx, id)
+	r.key = tx.Key(Runs).Name(id).In(r.slot)
+	if tx.LoadBriefly(r.key, &r.Run) {
+		r.was = r.indexState()
+	}
+	return r
+}
+
+func loadStarted(tx *state.Tx, id string) (*run, *api.Error) {
+	r := load(tx, id)
+	if !r.started() {
+		return nil, errNoRun(id)
+	}
+	return r, nil
+}
+
+func errNoRun(id string) *api.Error {
+	return api.Errorf(api.Code_CODE_NOT_FOUND, "there is no run %q: it has not started, or its retention is over", id)
+}
+
+func (r *run) started() bool { return r.Workflow != "" }
+
+func (r *run) ended() bool { return r.EndedAtMs != 0 }
+
+// endDecided tells whether the run has ended, or is only waiting for a remote step to do so.
+func (r *run) endDecided() bool { return r.Ending.GetStatus().Ended() }
+
+func (r *run) hasRemoteStep() bool {
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Remote })
+}
+
+func (r *run) claimable() bool { return r.needsWorker() && !limit.Asking(r.Permits) }
+
+func (r *run) needsWorker() bool { return r.WakeAtMs == 0 && r.wantsWorker() }
+
+// wantsWorker is needsWorker but for a delay or a back-off.
+func (r *run) wantsWorker() bool {
+	return r.Wanted && r.Lease == 0 && !r.Paused && !r.AwaitsChildren && r.Ending == nil && !r.hasRemoteStep()
+}
+
+// failing tells whether the run is blocked, repeating a step that has failed, or suspected of crashing its workers.
+func (r *run) failing() bool {
+	return r.Losses.GetCrashes() > 0 || r.Blocks > 0 || slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.Attempts > 0 })
+}
+
+func (r *run) status() api.RunStatus {
+	switch {
+	case r.ended():
+		return r.Ending.Status
+	case r.Paused && !r.hasRemoteStep():
+		return api.RunStatus_RUN_STATUS_PAUSED
+	case r.Lease != 0:
+		return api.RunStatus_RUN_STATUS_RUNNING
+	case r.claimable():
+		return api.RunStatus_RUN_STATUS_READY
+	}
+	return api.RunStatus_RUN_STATUS_WAITING
+}
+
+func (r *run) activationBytes() int {
+	size := len(r.id) + len(r.Workflow) + r.Trace.SizeVT() + tapeSize(r.Input) + tapeSize(r.History)
+	for _, o := range r.Open {
+		size += o.Step.SizeVT()
+	}
+	return size
+}
+
+// addNews notes that something has happened which the run's code must see.
+func (r *run) addNews() {
+	r.News++
+	r.Wanted = true
+}
+
+// release ends the hold, if there is one.
+func (r *run) release(wanted bool) {
+	r.Lease, r.Epoch, r.Revoked, r.Wanted = 0, 0, false, wanted
+	r.endProbation()
+}
+
+func (r *run) indexState() indexState {
+	s := indexState{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+	s.lane, s.flow = r.lane(), r.flowName()
+	failing := s.columns&(1<<failingColumn) != 0
+	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
+	// A run with a step out must be in HeldRuns or here, so that a recheck finds it.
+	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
+	if r.ExpiresAtMs != 0 {
+		s.agenda = state.Chores
+		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 && r.Scope == 0 &&
+			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartMarks.GetNumber() == 0
+	}
+	return s
+}
+
+func (r *run) save() {
+	if r.predecessor != nil {
+		r.saveAsSuccessor()
+		return
+	}
+	if r.key == nil {
+		panic("workflow: only the latest run of an id can be saved")
+	}
+	// The successor that begins with this end may have been terminated already.
+	for r.Ending != nil && !r.ended() && !r.hasRemoteStep() {
+		r.conclude()
+	}
+	if r.claimable() && r.activationBytes() > maxActivationBytes {
+		r.pause(failure(api.Failure_KIND_REFUSED, "the history has grown too large to replay: "+
+			"fork the run from an earlier step, or terminate it"))
+	}
+	r.settlePermits()
+	now := r.indexState()
+	r.reindex(now)
+	r.reschedule(now, r.nextDue())
+	r.requeue(now.lane)
+	if r.was.stored {
+		r.tx.Save(r.key, &r.Run)
+	} else {
+		r.tx.Create(r.key, &r.Run)
+	}
+	if !r.ended() {
+		r.tx.Keep(r.key)
+	}
+	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
+		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
+	}
+	if len(r.outbox) > 0 {
+		sendNotice(r.tx, r.outbox...)
+	}
+}
+
+func (r *run) reindex(now indexState) {
+	if r.was.lease != now.lease {
+		if r.was.lease != 0 {
+			r.tx.Delete(r.heldKey(r.was.lease))
+		}
+		if now.lease != 0 {
+			r.tx.Insert(r.heldKey(now.lease), nil)
+		}
+	}
+	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
+	r.updateCohort(r.was.live(), now.live())
+	r.relist(Listed, r.was.started, now.started)
+	r.relist(troubled, r.was.troubled, now.troubled)
+}
+
+func (r *run) heldKey(lease uint64) state.Key {
+	return r.tx.Key(HeldRuns).Uint(lease).Name(r.id).In(r.slot)
+}
+
+func (r *run) relist(table state.Table, was, is bool) {
+	switch {
+	case is && !was:
+		r.tx.Insert(r.listing(table), []byte(r.Workflow))
+	case was && !is:
+		r.tx.Delete(r.listing(table))
+	}
+}
+
+func (r *run) listing(table state.Table) state.Key {
+	return listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
+}
+
+// indexedRunID reads the key of a row in HeldRuns, Listed or troubled, which has a number and then the id.
+func indexedRunID(key state.Key) string {
+	parts := key.Parts()
+	parts.Uint()
+	return parts.Name()
+}
+
+// listKey sorts the newest first.
+func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
+	return tx.Key(table).Uint(uint64(math.MaxInt64 - createdAt))
+}
+
+// nextDue is the earliest of the run's times, or 0. So a run is on an agenda once, however many timers it has.
+func (r *run) nextDue() int64 {
+	due := max(r.ExpiresAtMs, r.WakeAtMs, r.ProbeAtMs)
+	for _, o := range r.Open {
+		if at := cmp.Or(o.UndecidedUntilMs, o.Step.WakeAtMs); at != 0 && (due == 0 || at < due) {
+			due = at
+		}
+	}
+	return due
+}
+
+func (r *run) reschedule(now indexState, at int64) {
+	if r.was.stored && (r.was.agenda != now.agenda || r.was.byListing != now.byListing || r.was.flow != now.flow) {
+		r.moveOnAgenda(r.was, 0)
+	}
+	r.moveOnAgenda(now, at)
+}
+
+func (r *run) moveOnAgenda(s indexState, to int64) {
+	switch {
+	case r.ScheduledMs == to:
+	case s.agenda == state.Deadlines:
+		r.tx.RescheduleIn(s.flow.in(r.tx), r.key, r.ScheduledMs, to)
+	default:
+		r.tx.Reschedule(s.agenda, r.dueRow(s), r.ScheduledMs, to)
+	}
+	r.ScheduledMs = to
+}
+
+func (r *run) dueRow(s indexState) state.Key {
+	if s.byListing {
+		return r.listing(Listed)
+	}
+	return r.key
+}
+
+func (r *run) due(at int64) (rows int) {
+	if r.ScheduledMs != at {
+		return 1
+	}
+	if r.ExpiresAtMs != 0 {
+		return r.expire()
+	}
+	r.ScheduledMs = 0
+	if r.ProbeAtMs != 0 {
+		r.ProbeAtMs = 0
+		r.probe(false)
+		return 1
+	}
+	waited := !r.claimable()
+	r.fireTimers()
+	if waited && r.claimable() {
+		r.FromBacklog = r.tx.HasLateFlows() && r.tx.IsLate(r.was.flow.in(r.tx))
+	}
+	r.save()
+	return 1
+}
+
+func (r *run) beginRetention() {
+	r.KeptSinceMs, r.ExpiresAtMs = r.tx.Aging(), r.tx.Aged(r.tx.Settings().RunRetentionMs)
+}
+
+// keptUntil gives 0 if a run whose chore has come may go. It may not if the retention has been raised, or while it is in a scope.
+// One that a fork stands in for goes with that fork.
+func (r *run) keptUntil() int64 {
+	const lookAgainMs = 60_000
+	if r = r.standIn(); r.started() && !r.ended() {
+		return r.tx.Aged(lookAgainMs)
+	}
+	until := r.tx.KeptUntil(r.KeptSinceMs, r.tx.Settings().RunRetentionMs)
+	if until == 0 && r.membership() != nil {
+		return r.tx.Aged(lookAgainMs)
+	}
+	return until
+}
+
+// expire removes a run whose chore has come, or puts that off.
+func (r *run) expire() (rows int) {
+	until := r.keptUntil()
+	if until == 0 {
+		return r.remove()
+	}
+	r.ScheduledMs, r.ExpiresAtMs = 0, until
+	r.save()
+	return 1
+}
+
+// remove deletes all that is left of a run that has ended, or that never started.
+func (r *run) remove() (rows int) {
+	r.reindex(indexState{})
+	r.tx.Delete(r.key)
+	r.closeMailbox(&r.Signals)
+	rows = 1 + r.eraseTape(r.Input) + r.eraseHistory() + r.eraseTape(r.SignalKeys) + r.forgetChildren()
+	sendNotice(r.tx, r.outbox...)
+	return rows
+}
+
+// expireListed is expire for the usual run, which has left only its own row and that in the list. The
+// key of the one gives that of the other, which spares a read from disk unless the retention has been raised.
+func expireListed(tx *state.Tx, listing state.Key, at int64) (rows int) {
+	if tx.MayBeEarlyRemoval(at) {
+		return load(tx, indexedRunID(listing)).expire()
+	}
+	parts := listing.Parts()
+	parts.Uint() // indexedRunID would allocate
+	tx.Delete(tx.Key(Runs).Name(parts.Name()).In(listing.Slot()))
+	tx.Delete(listing)
+	return 1
+}
+
+func failure(kind api.Failure_Kind, message string) *api.Failure {
+	return &api.Failure{Kind: kind, Message: message}
+}

@@ -1,0 +1,185 @@
+package workflow
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/cron"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/queue"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+func scheduleKey(tx *state.Tx, name string) state.Key {
+	return tx.Key(Schedules).Name(name).In(api.NameSlot(tx.Namespace, name))
+}
+
+// Schedule sets, replaces or removes a cron schedule.
+func Schedule(tx *state.Tx, s *api.Schedule) *api.Error {
+	key, old := scheduleKey(tx, s.Name), new(pb.Schedule)
+	tx.Load(key, old)
+	if s.Cron == "" {
+		tx.Reschedule(state.Deadlines, key, old.NextAtMs, 0)
+		tx.Delete(key)
+		return nil
+	}
+	// A program that sets its schedules each time it starts must not put off, skip or move their runs.
+	if s.Cron == old.Schedule.GetCron() {
+		old.Schedule = s
+		tx.Save(key, old)
+		return nil
+	}
+	row := &pb.Schedule{Schedule: s, Crontab: true, UncertainUpToMs: tx.UncertainUpTo(), SetAgingMs: tx.Aging()}
+	var err error
+	if row.NextAtMs, err = nextTime(tx, row, tx.Now); err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the cron expression %q: %v", s.Cron, err)
+	}
+	if twin := twinOf(s.Name); old.Schedule == nil && twin != "" && tx.Load(scheduleKey(tx, twin), new(pb.Schedule)) {
+		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the schedules %q and %q would give their runs the same ids: choose another name", s.Name, twin)
+	}
+	tx.Reschedule(state.Deadlines, key, old.NextAtMs, row.NextAtMs)
+	tx.Save(key, row)
+	return nil
+}
+
+// twinOf is the other name whose runs would have the same ids, or empty. Both have one route, and so lie in one slot.
+func twinOf(name string) string {
+	switch route := api.Route(name); {
+	case name == "{"+route+"}" && api.Route(route) == route:
+		return route
+	case name == route && api.Route("{"+name+"}") == route:
+		return "{" + name + "}"
+	}
+	return ""
+}
+
+// cronWork is about what it costs to parse the longest expression, and to search for a time that never comes.
+const cronWork = 64 << 10
+
+func nextTime(tx *state.Tx, row *pb.Schedule, afterMs int64) (int64, error) {
+	tx.Spend(cronWork)
+	dialect := cron.Format5
+	if row.Crontab {
+		dialect = cron.Crontab
+	}
+	expression, err := dialect.Parse(row.Schedule.Cron)
+	if err != nil {
+		return 0, err
+	}
+	next, ok := expression.Next(time.UnixMilli(afterMs))
+	if !ok {
+		return 0, errors.New("none of its months has any of its days")
+	}
+	return next.UnixMilli(), nil
+}
+
+// maxMadeUp bounds the starts that one outage leads to. That is over four days of an hourly schedule.
+const maxMadeUp uint32 = 100
+
+// scheduleDue counts the next time from this one, so the times in an outage come due in turn.
+func scheduleDue(tx *state.Tx, name string, at int64) {
+	key, row := scheduleKey(tx, name), new(pb.Schedule)
+	if !tx.Load(key, row) || row.NextAtMs != at {
+		return
+	}
+	if row.UncertainUpToMs != 0 {
+		settleFirstTime(tx, key, row)
+		return
+	}
+	s := row.Schedule
+	next, err := nextTime(tx, row, at)
+	if row.MadeUp++; err == nil && next <= tx.Now && row.MadeUp >= maxMadeUp {
+		reportSkipped(tx, s, next)
+		next, err = nextTime(tx, row, tx.Now)
+	}
+	if next > tx.Now {
+		row.MadeUp = 0
+	}
+	if err == nil {
+		row.NextAtMs = next
+		tx.Reschedule(state.Deadlines, key, 0, next)
+		tx.Save(key, row)
+	} else {
+		tx.Delete(key)
+	}
+	start := &api.Start{RunId: scheduledID(name, at), Workflow: s.Workflow, Input: s.Input}
+	sendStart(tx, start, scheduleOrigin(tx, row, at), &pb.Notice{Repetition: tx.RepetitionAt(at)})
+}
+
+// reportSkipped leaves one undelivered message for all of a schedule's times from one on, up to now.
+func reportSkipped(tx *state.Tx, s *api.Schedule, from int64) {
+	what := &api.Undelivered{Reason: api.Undelivered_REASON_FAILED, Kind: "start", Target: scheduledID(s.Name, from), Workflow: s.Workflow}
+	queue.PushUndelivered(tx, api.Route(s.Name), what, s.Input, fmt.Sprintf(
+		"the schedule %q has made up for %d missed starts, which is the limit, and has skipped those from %s to %s: start any that you need yourself",
+		s.Name, maxMadeUp, scheduleTime(from), scheduleTime(tx.Now)))
+}
+
+func scheduledID(name string, at int64) string {
+	carrier := name
+	if api.Route(name) == name {
+		carrier = "{" + name + "}"
+	}
+	return usableID(carrier+"@"+scheduleTime(at), api.Route(name))
+}
+
+func scheduleTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+// uncertainPauseMs is how often a schedule or a wait looks whether the clocks agree again.
+const uncertainPauseMs = 5000
+
+// settleFirstTime is for a schedule that was set while log time may have been far behind. What was then its next time may lie
+// before the moment at which it was really set. So it counts again from the latest that this can have been.
+func settleFirstTime(tx *state.Tx, key state.Key, row *pb.Schedule) {
+	first, err := nextTime(tx, row, tx.NoLaterThan(row.UncertainUpToMs, row.SetAgingMs))
+	switch {
+	case tx.Uncertain() && (err != nil || first > tx.Now):
+		row.NextAtMs = tx.Now + uncertainPauseMs
+	case err != nil:
+		tx.Delete(key)
+		return
+	default:
+		row.NextAtMs, row.UncertainUpToMs = first, 0
+	}
+	tx.Reschedule(state.Deadlines, key, 0, row.NextAtMs)
+	tx.Save(key, row)
+}
+
+// usableID takes a run id that was made to carry a route. For the odd route that no id can carry,
+// because it has a closing brace or is too long, it gives a hash, and the run may live anywhere.
+func usableID(id, route string) string {
+	if api.Route(id) != route || len(id) > api.MaxNameBytes {
+		return hex.EncodeToString(hash(nil, id))
+	}
+	return id
+}
+
+// sendStart puts a start into a notice, and sends that to whichever partition is the run's home.
+func sendStart(tx *state.Tx, start *api.Start, origin []byte, notice *pb.Notice) {
+	notice.RunId, notice.Kind = start.RunId, &pb.Notice_Start{Start: start}
+	sendNotice(tx, noticeMessage(notice, origin))
+}
+
+// ListSchedules lists the schedules of some slots by name.
+func ListSchedules(tx *state.Tx, slots state.Slots, q *api.ListSchedules) *api.ListSchedulesResult {
+	result := &api.ListSchedulesResult{After: q.After}
+	page := tx.Page(q.Limit)
+	for key, value := range tx.Browse(tx.Key(Schedules).Named("", q.After)) {
+		wanted := slots.Has(key.Slot())
+		if !page.Consider(wanted, len(value)) {
+			break
+		}
+		parts := key.Parts()
+		result.After = parts.Name()
+		if wanted {
+			row := new(pb.Schedule)
+			state.Decode(bytes.Clone(value), row)
+			result.Schedules = append(result.Schedules, &api.ListSchedulesResult_Entry{Schedule: row.Schedule, NextAtMs: row.NextAtMs})
+		}
+	}
+	result.More, result.After = page.End(result.After)
+	return result
+}

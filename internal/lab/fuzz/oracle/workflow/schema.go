@@ -1,0 +1,34 @@
+package workflow
+
+import (
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/ready"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// Schemas describes the view's tables.
+var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
+	Runs:      {Name: "runs", Parts: "nn", Value: new(pb.Run)},
+	chunks:    {Name: "chunks", Parts: "nuu"},
+	signals:   {Name: "signals", Parts: "nunu", Value: new(pb.Arrival)},
+	Children:  {Name: "children", Parts: "nnnn", Value: new(pb.Child)},
+	Leases:    {Name: "leases", Parts: "nu", Value: new(pb.Lease)},
+	HeldRuns:  {Name: "held", Parts: "nun"},
+	Listed:    {Name: "listed", Parts: "nun"},
+	troubled:  {Name: "troubled", Parts: "nun"},
+	Schedules: {Name: "schedules", Parts: "nn", Value: new(pb.Schedule)},
+	Visits:    {Name: "visits", Parts: "nnnu", Value: new(pb.Visit)},
+	Rechecks:  {Name: "recheck", Parts: "n", Value: new(pb.Recheck)},
+	cohorts:   {Name: "cohorts", Parts: "nu"},
+
+	signalStarts:    {Name: "signal-starts", Parts: "nuu", Value: new(pb.PendingStart)},
+	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},
+	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},
+	Endings:         {Name: "endings", Parts: "nnu", Value: new(pb.Run)},
+	releases:        {Name: "releases", Parts: "nn", Value: new(pb.Release)},
+	Scopes:          {Name: "scopes", Parts: "nu", Value: new(pb.Scope)},
+	members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
+	heirs:           {Name: "heirs", Parts: "nn"},
+	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
+	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},
+})

@@ -1,0 +1,70 @@
+package workflow
+
+import (
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
+)
+
+// A fork that ends an unfinished child stands in for it: it gets the child's membership and its followers.
+//
+// The parent is not told, since its orders could cross that message, and a recovery could lose it. It goes on addressing the
+// source, which has the fork's slot, and whose row is kept for as long as the fork's. The fork answers under the source's name.
+
+// standInFor is for a fork that has taken over its source's effects, and is about to end that.
+func (r *run) standInFor(source *run) {
+	source.StandInUid = r.uid()
+	r.IsChild, r.Detached, r.Height = true, source.Detached, source.Height
+	r.Membership, source.Membership = source.Membership, nil
+	for _, follower := range source.Followers {
+		source.beKnownTo(follower)
+	}
+	// The source keeps its parent only to be recognized as that one's child.
+	r.Followers, source.Followers = source.Followers, []*pb.Follower{source.parent()}
+	if source.Cancel != nil { // A parent sends its cancel only once.
+		r.cancel(source.Cancel)
+	}
+}
+
+func (r *run) beKnownTo(follower *pb.Follower) {
+	if follower.KnownId == "" {
+		follower.KnownId, follower.KnownUid = r.id, r.uid()
+	}
+}
+
+// standIn gives the last of the forks that have stood in for the run, or else the run itself.
+func (r *run) standIn() *run {
+	for depth := 0; r.StandInUid != "" && depth < api.MaxForkDepth; depth++ {
+		fork, err := loadByUID(r.tx, r.Heir, r.StandInUid)
+		if err != nil {
+			break
+		}
+		r = fork
+	}
+	return r
+}
+
+// leadOn gives the run that a new follower of this one is to follow.
+func (r *run) leadOn(follower *pb.Follower) *run {
+	if r.StandInUid != "" {
+		r.beKnownTo(follower)
+	}
+	return r.standIn()
+}
+
+// findAddressee gives the run that a notice is for, or nil. It looks at the run that has the id's row, at its successor, and at
+// the one with the uid if there is one, or at the forks that stand in for those.
+func findAddressee(tx *state.Tx, id, uid string, matches func(*run) bool) *run {
+	first := load(tx, id)
+	for _, r := range [...]*run{first, first.latest()} {
+		if r = r.standIn(); matches(r) {
+			return r
+		}
+	}
+	if past := borrowRun(tx, id); uid != "" && tx.Load(past.pastKey(uid), &past.Run) {
+		if r := past.standIn(); matches(r) {
+			return r
+		}
+	}
+	return nil
+}
