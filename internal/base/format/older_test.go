@@ -69,9 +69,9 @@ func TestDataOfAnOlderFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 			return inspect.States(io.Discard, vfs.Default, dir, inspect.Options{})
 		},
 	} {
-		for older := range uint32(format.OldestRows - 1) {
+		for older := range uint32(format.Newest - 1) {
 			isReleased := older+1 == format.First
-			if isReleased && (what == "verify" || what == "restore") {
+			if older+1 == format.Oldest || isReleased && (what == "verify" || what == "restore") {
 				continue
 			}
 			t.Run(fmt.Sprint(what, " ", older+1), func(t *testing.T) {

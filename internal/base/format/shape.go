@@ -10,14 +10,14 @@ import (
 // Since gives the format that brought in a field of a command or a value of one of its enums, by its full
 // name, unless that is Oldest. The test of the saved formats fails for a new one that is not listed.
 var Since = map[protoreflect.FullName]uint32{
-	"keelson.v1.Limit.keep_concurrency": 6,
-	"keelson.v1.Limit.keep_rate":        6,
-	"keelson.v1.Limit.keep_burst":       6,
-	"keelson.v1.Retain.keep_max_age":    6,
-	"keelson.v1.Retain.keep_max_bytes":  6,
+	"keelson.v1.Limit.keep_concurrency": 7,
+	"keelson.v1.Limit.keep_rate":        7,
+	"keelson.v1.Limit.keep_burst":       7,
+	"keelson.v1.Retain.keep_max_age":    7,
+	"keelson.v1.Retain.keep_max_bytes":  7,
 
-	"keelson.v1.Start.detached":              6,
-	"keelson.v1.Control.ACTION_STOP_WAITING": 6,
+	"keelson.v1.Start.detached":              7,
+	"keelson.v1.Control.ACTION_STOP_WAITING": 7,
 }
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one

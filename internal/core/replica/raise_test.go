@@ -13,7 +13,7 @@ import (
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
-const oldFormat, newFormat = format.Oldest, format.Oldest + 1
+const oldFormat, newFormat = format.Oldest, format.Newest
 
 // builds is a group whose nodes know the oldest format, or else the next too, from their next start.
 type builds struct {
