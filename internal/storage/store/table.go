@@ -23,7 +23,7 @@ type table struct {
 	files          files
 	gaps           gaps
 
-	overlaid bool // the store's Overlay may have newer rows
+	overlays []Overlay // they may have newer rows
 
 	cached bool // the row cache may hold some of its rows
 	// filter has every key in the files, once vainReads have made one worth having. builder makes it.

@@ -58,7 +58,8 @@ type Tx struct {
 
 	retentionClockBefore int64
 
-	objects objectCache
+	objects   objectCache
+	sequences sequenceCache
 }
 
 var (
@@ -70,6 +71,7 @@ var (
 func Open(s *store.Store) *Tx {
 	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
 	tx.objects.open(tx)
+	tx.sequences.open(tx)
 	tx.meter.beginItem()
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)
@@ -143,6 +145,7 @@ func (tx *Tx) End() []Topic {
 	tx.Save(headKey, &tx.head)
 	tx.objects.followLimit()
 	tx.objects.settle()
+	tx.sequences.settle()
 	tx.store.Recycle()
 	tx.applying = false
 	return tx.woken
@@ -157,6 +160,7 @@ func (tx *Tx) Enter(namespace string) {
 	tx.reclaim()
 	tx.store.Forget()
 	tx.objects.settle()
+	tx.sequences.settle()
 }
 
 // Config must not be changed.
@@ -372,6 +376,7 @@ func (tx *Tx) LastVoidLease() uint64 { return tx.head.LastVoidLease }
 func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
 	savepoint := tx.store.Savepoint()
 	moves := len(tx.census.moves)
+	changes := len(tx.sequences.changes)
 	tally, atomic := tx.Tally, tx.meter.atomic
 	floor, edits := tx.objects.floor, len(tx.objects.edits)
 	tx.meter.atomic, tx.objects.floor = true, edits
@@ -380,6 +385,7 @@ func (tx *Tx) Atomically(fn func() *api.Error) *api.Error {
 	if err != nil {
 		tx.store.RollBack(savepoint)
 		tx.objects.rollBack(edits)
+		tx.sequences.rollBack(changes)
 		tx.census.moves, tx.Tally = tx.census.moves[:moves], tally
 	}
 	return err

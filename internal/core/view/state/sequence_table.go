@@ -1,0 +1,386 @@
+package state
+
+import (
+	"bytes"
+	"hash/maphash"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"keelson.dev/keelson/internal/base/invariant"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+const (
+	// maxFreshRows bounds the rows of one table that wait to be written back, and so the time for which a flush holds up the loop.
+	// Each item ends by writing back the oldest of any more.
+	maxFreshRows = 1024
+	// A table's sequences may take the overlay's memory divided by sequenceShare, up to maxSequenceBytes.
+	sequenceShare    = 8
+	maxSequenceBytes = 1 << 20
+	// These bound the memory that is kept for the next rows and sequences.
+	maxSpareRowBytes  = 1 << 10
+	maxSpareRows      = 2 * maxFreshRows
+	maxSpareSequences = 16
+	maxSpareOrder     = 64
+)
+
+// A rowHandle is a row's place in its table, and 0 is none.
+type rowHandle uint32
+
+type rowState uint8
+
+const (
+	rowFresh  rowState = iota // the store lacks it
+	rowStored                 // the store has it too
+	rowUnread                 // it was deleted without a look, and the store may have it
+	rowAbsent                 // it was unread, and the store has turned out to lack it
+)
+
+// sequenceRow does not change its place or its value before its item ends, even if it is dropped.
+type sequenceRow struct {
+	Place
+	// data is the place's rest, and then the value.
+	data     []byte
+	sequence *Sequence
+	// older and newer make a ring of the fresh rows and row 0.
+	older, newer rowHandle
+	state        rowState
+}
+
+func (r *sequenceRow) value() []byte {
+	if len(r.data) == len(r.Rest) {
+		return nil
+	}
+	return r.data[len(r.Rest):len(r.data):len(r.data)]
+}
+
+func (r *sequenceRow) weight() int { return int(unsafe.Sizeof(*r)) + cap(r.data) }
+
+func (s *Sequence) weight() int { return 2*int(unsafe.Sizeof(*s)) + len(s.prefix) }
+
+// sequenceCache has all of a Tx's sequences. It is one of its store's overlays.
+type sequenceCache struct {
+	byTable [endOfViews]*sequenceTable
+	// changes are the present item's, and unsettled has the tables that it has changed or added to.
+	changes   []sequenceChange
+	unsettled []*sequenceTable
+}
+
+type sequenceChange struct {
+	row     rowHandle
+	table   Table
+	deleted bool
+}
+
+func (c *sequenceCache) open(tx *Tx) {
+	var tables []byte
+	for _, kind := range sequenceKinds {
+		invariant.Assert(c.byTable[kind.table] == nil, "a table has one kind of sequence")
+		c.byTable[kind.table] = &sequenceTable{
+			sequenceKind: kind, tx: tx, seed: maphash.MakeSeed(), index: map[uint64]*Sequence{}, rows: make([]sequenceRow, 1),
+		}
+		tables = append(tables, byte(kind.table))
+	}
+	tx.store.AddOverlay(c, tables)
+}
+
+// settle comes between items, when nobody holds a sequence or a row.
+func (c *sequenceCache) settle() {
+	for _, t := range c.unsettled {
+		t.settle()
+	}
+	c.changes, c.unsettled = c.changes[:0], c.unsettled[:0]
+}
+
+// rollBack leaves so many changes.
+func (c *sequenceCache) rollBack(changes int) {
+	for last := len(c.changes) - 1; last >= changes; last-- {
+		if change := c.changes[last]; change.deleted {
+			c.byTable[change.table].undoDelete(change.row)
+		} else {
+			c.byTable[change.table].undoInsert(change.row)
+		}
+		c.changes = c.changes[:last]
+	}
+}
+
+// WriteBack is part of store.Overlay.
+func (c *sequenceCache) WriteBack(table byte) {
+	t := c.byTable[table]
+	t.writeDeletes()
+	for t.fresh > 0 {
+		t.writeBack(t.rows[0].newer)
+	}
+}
+
+// Invalidate is part of store.Overlay.
+func (c *sequenceCache) Invalidate(table byte) {
+	t := c.byTable[table]
+	invariant.Assert(!t.tx.meter.atomic, "whatever can be undone writes a table of sequences only through them")
+	for len(t.sequences) > 0 {
+		t.evict(len(t.sequences) - 1)
+	}
+}
+
+// sequenceTable has the sequences of one table, and their rows.
+type sequenceTable struct {
+	sequenceKind
+	tx      *Tx
+	lastHit *Sequence
+
+	rows []sequenceRow
+	// spare rows still have their memory, and vacant ones do not. retired ones become either when the item ends.
+	spare, vacant, retired []rowHandle
+	// doomed are the rows that the present item has deleted, and that the store may still have.
+	doomed       []rowHandle
+	fresh, bytes int
+	unsettled    bool
+
+	// limit is as of limitAt, a log time.
+	limit   int
+	limitAt int64
+
+	// The seed is secret, so that nobody can choose prefixes that collide. No result depends on it.
+	seed  maphash.Seed
+	index map[uint64]*Sequence
+	// hand goes round the sequences to find one to evict.
+	sequences, spareSequences []*Sequence
+	hand                      int
+
+	// These are not Scratch, since a write-back can come while a row that is about to be written lies there.
+	key, bound Key
+}
+
+func (t *sequenceTable) store() *store.Store {
+	invariant.Assert(t.tx.store.HasOverlay(&t.tx.sequences), "only the last Tx that was opened on a store is used")
+	return t.tx.store
+}
+
+func (t *sequenceTable) find(prefix Key) *Sequence {
+	hash := maphash.Bytes(t.seed, prefix)
+	first := t.index[hash]
+	for s := first; s != nil; s = s.sameHash {
+		if bytes.Equal(s.prefix, prefix) {
+			s.used, t.lastHit = true, s
+			return s
+		}
+	}
+	s, ok := takeLast(&t.spareSequences)
+	if !ok {
+		s = new(Sequence)
+	}
+	s.table, s.prefix, s.keyLen, s.sum = t, append(s.prefix[:0], prefix...), len(prefix)+8*t.numbers, xxhash.Sum64(prefix)
+	s.hash, s.sameHash, s.used, s.loadRows = hash, first, false, firstLoadRows
+	t.index[hash], t.sequences, t.lastHit = s, append(t.sequences, s), s
+	t.bytes += s.weight()
+	t.unsettle()
+	return s
+}
+
+func takeLast[T any](stack *[]T) (last T, ok bool) {
+	n := len(*stack) - 1
+	if n < 0 {
+		return last, false
+	}
+	last, *stack = (*stack)[n], (*stack)[:n]
+	return last, true
+}
+
+// keyOf is valid until its next call.
+func (t *sequenceTable) keyOf(s *Sequence, at *Place) Key {
+	if at.is(&LastPlace) {
+		return s.prefix.End()
+	}
+	t.key = append(t.key[:0], s.prefix...).Uint(at.Major).Uint(at.Minor)[:s.keyLen].Bytes(at.Rest...)
+	return t.key
+}
+
+func (t *sequenceTable) newRow(s *Sequence, at *Place, value []byte) rowHandle {
+	h, ok := takeLast(&t.spare)
+	if !ok {
+		if h, ok = takeLast(&t.vacant); !ok {
+			h, t.rows = rowHandle(len(t.rows)), append(t.rows, sequenceRow{})
+		}
+	}
+	r := &t.rows[h]
+	if size := len(at.Rest) + len(value); size > cap(r.data) {
+		const step = 32 // so that the next row is likely to fit
+		r.data = make([]byte, 0, (size+step)&^(step-1))
+	}
+	r.data = append(append(r.data[:0], at.Rest...), value...)
+	r.Major, r.Minor, r.Rest = at.Major, at.Minor, r.data[:len(at.Rest):len(at.Rest)]
+	r.sequence, r.state = s, rowFresh
+	t.bytes += r.weight()
+	return h
+}
+
+func (t *sequenceTable) free(h rowHandle) {
+	r := &t.rows[h]
+	t.bytes -= r.weight()
+	if cap(r.data) <= maxSpareRowBytes && len(t.spare) < maxSpareRows {
+		t.spare = append(t.spare, h)
+		if invariant.Costly {
+			clear(r.data)
+		}
+		return
+	}
+	*r, t.vacant = sequenceRow{}, append(t.vacant, h)
+}
+
+func (t *sequenceTable) retire(h rowHandle) {
+	t.retired = append(t.retired, h)
+	t.unsettle()
+}
+
+func (t *sequenceTable) noteChange(h rowHandle, deleted bool) {
+	c := &t.tx.sequences
+	c.changes = append(c.changes, sequenceChange{h, t.table, deleted})
+	t.unsettle()
+}
+
+func (t *sequenceTable) unsettle() {
+	if c := &t.tx.sequences; !t.unsettled {
+		t.unsettled, c.unsettled = true, append(c.unsettled, t)
+	}
+}
+
+func (t *sequenceTable) addFresh(h rowHandle) {
+	r, ring := &t.rows[h], &t.rows[0]
+	r.older, r.newer = ring.older, 0
+	t.rows[ring.older].newer = h
+	ring.older = h
+	t.fresh++
+}
+
+func (t *sequenceTable) removeFresh(h rowHandle) {
+	r := &t.rows[h]
+	t.rows[r.older].newer, t.rows[r.newer].older = r.newer, r.older
+	t.fresh--
+}
+
+// writeDeletes comes before any other use of the store's table. A row that may have to come back is read first.
+func (t *sequenceTable) writeDeletes() {
+	for _, h := range t.doomed {
+		r := &t.rows[h]
+		key, state := t.keyOf(r.sequence, &r.Place), rowFresh
+		if r.state == rowUnread && t.tx.meter.atomic {
+			value, ok := t.store().GetUnder(key)
+			if !ok {
+				state = rowAbsent
+			}
+			t.bytes -= r.weight()
+			r.data = append(r.data, value...)
+			t.bytes += r.weight()
+		}
+		r.state = state
+		t.tx.store.WriteBack(key, nil, true, false)
+	}
+	t.doomed = t.doomed[:0]
+}
+
+// writeBack stores a fresh row, which stays in memory if it lies in its sequence's known range.
+func (t *sequenceTable) writeBack(h rowHandle) {
+	r := &t.rows[h]
+	s := r.sequence
+	t.tx.store.WriteBack(t.keyOf(s, &r.Place), r.value(), false, true)
+	if !s.knows(&r.Place) {
+		t.retire(s.unlink(s.search(&r.Place)))
+		return
+	}
+	t.removeFresh(h)
+	r.state = rowStored
+	if s.stored++; s.stored > 2*maxStoredRows {
+		s.forgetFrom(&t.rows[s.order[s.search(&s.knownFrom)+maxStoredRows]].Place)
+	}
+}
+
+// undoInsert goes by the row's place, since the row may have been written back, dropped and loaded again.
+func (t *sequenceTable) undoInsert(h rowHandle) {
+	s, at := t.rows[h].sequence, &t.rows[h].Place
+	if i := s.search(at); s.hasAt(i, at) {
+		h = s.unlink(i)
+		if t.retire(h); t.rows[h].state == rowFresh {
+			return
+		}
+	}
+	t.tx.store.WriteBack(t.keyOf(s, at), nil, true, false)
+}
+
+func (t *sequenceTable) undoDelete(h rowHandle) {
+	r := &t.rows[h]
+	s := r.sequence
+	if r.state == rowStored || r.state == rowUnread {
+		last, _ := takeLast(&t.doomed)
+		invariant.Assert(last == h, "deletions are undone from the last")
+	}
+	if r.state == rowFresh || r.state == rowStored && s.knows(&r.Place) {
+		s.link(s.search(&r.Place), h)
+	} else {
+		t.retire(h)
+	}
+}
+
+// settle makes the item's changes final, and brings the table within its bounds.
+func (t *sequenceTable) settle() {
+	if len(t.doomed) > 0 {
+		t.writeDeletes()
+	}
+	for _, change := range t.tx.sequences.changes {
+		if change.deleted && change.table == t.table {
+			t.free(change.row)
+		}
+	}
+	for t.fresh > maxFreshRows {
+		t.writeBack(t.rows[0].newer)
+	}
+	if t.limitAt != t.tx.Now {
+		t.limit, t.limitAt = min(t.tx.store.OverlayBytes()/sequenceShare, maxSequenceBytes), t.tx.Now
+	}
+	for t.freeRetired(); t.bytes > t.limit; t.freeRetired() {
+		t.hand = (t.hand + 1) % len(t.sequences)
+		if s := t.sequences[t.hand]; s.used || s == t.lastHit {
+			s.used, t.lastHit = false, nil
+		} else {
+			t.evict(t.hand)
+		}
+	}
+	t.unsettled = false
+}
+
+func (t *sequenceTable) freeRetired() {
+	for _, h := range t.retired {
+		t.free(h)
+	}
+	t.retired = t.retired[:0]
+}
+
+func (t *sequenceTable) evict(i int) {
+	s := t.sequences[i]
+	s.knowNothingAt(&Place{})
+	for len(s.order) > s.first {
+		t.writeBack(s.order[s.first])
+	}
+	last := len(t.sequences) - 1
+	t.sequences[i] = t.sequences[last]
+	t.sequences[last], t.sequences = nil, t.sequences[:last]
+	t.unindex(s)
+	t.bytes -= s.weight()
+	s.table, t.lastHit = nil, nil
+	if len(t.spareSequences) < maxSpareSequences && cap(s.order) <= maxSpareOrder {
+		t.spareSequences = append(t.spareSequences, s)
+	}
+}
+
+func (t *sequenceTable) unindex(s *Sequence) {
+	first := t.index[s.hash]
+	link := &first
+	for *link != s {
+		link = &(*link).sameHash
+	}
+	if *link = s.sameHash; first == nil {
+		delete(t.index, s.hash)
+	} else {
+		t.index[s.hash] = first
+	}
+}
