@@ -154,7 +154,8 @@ func (q Queue[T]) PopFrom(ctx context.Context, c *Client, opts PopOptions) (job 
 // returns ErrNoJob. If the commit's answer was so slow that the lease is lost, the transaction's other writes stand,
 // and Get returns ErrLeaseLost.
 //
-// In a workflow step the answer is the recorded one, whose lease may be over. [Lease.ExtendTx] in a later step checks it.
+// In a workflow step the answer is the recorded one, whose lease may be over. The next [Call] then fails with ErrLeaseLost
+// and is not made, unless a step between could have passed the lease on. During calls the worker extends the lease.
 func (q Queue[T]) PopTx(tx *Tx, options ...PopOptions) (Pending[Job[T]], error) {
 	return pendingOf[Job[T]](tx, q.popFrom(optionsOf(options)))
 }

@@ -148,12 +148,12 @@ func (l leases) doubtful() bool { return len(l.jobs) > 0 && Since(l.since) >= l.
 // extendAll leaves out the jobs whose leases are lost.
 func (d *Driver) extendAll(ctx context.Context, namespace string, l *leases) (err error) {
 	l.since, l.trustedFor = time.Now(), l.length
-	l.jobs, err = d.extend(ctx, namespace, l.jobs, l.length.Milliseconds())
+	l.jobs, err = d.Extend(ctx, namespace, l.jobs, l.length.Milliseconds())
 	return err
 }
 
-// extend returns the jobs whose leases are not known to be lost.
-func (d *Driver) extend(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) ([]*api.Job, error) {
+// Extend extends the leases of jobs, and keeps in the slice those that are not known to be lost.
+func (d *Driver) Extend(ctx context.Context, namespace string, jobs []*api.Job, leaseMs int64) ([]*api.Job, error) {
 	errs := make([]error, len(jobs))
 	var extending sync.WaitGroup
 	for i, job := range jobs {

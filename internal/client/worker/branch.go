@@ -37,6 +37,7 @@ type Branch struct {
 	// lastMs is the time of the latest event.
 	lastMs int64
 	used   usage
+	popped poppedJobs
 	// answeredBySite is the place of the last step, if the answer came from its site and nothing has come from home since.
 	answeredBySite *api.Place
 	// heard is when home last said that the run was held, and whether it was canceled.
@@ -158,6 +159,7 @@ func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
 	event := do()
 	b.lastMs = max(b.lastMs, event.TimeMs)
 	b.count(event)
+	b.popped.note(event)
 	b.swapBusy(free, true)
 	return outcomeOf(event)
 }

@@ -23,6 +23,9 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes)})
 		}
 		return s.attemptUntilRecorded(func(*api.Error) (*api.Command, *api.StepOutcome) {
+			if failure := s.confirmJobs(); failure != nil {
+				return s.failed(failure), nil
+			}
 			if cmd := s.openFirst(); cmd != nil {
 				return cmd, nil
 			}
@@ -31,6 +34,7 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 			}
 			defer b.run.worker.calls.give(name)
 			defer s.endCall()
+			defer s.keepJobs()()
 			if !s.called {
 				s.called = true
 				b.run.unrecordedCalls.Add(1)
@@ -50,7 +54,8 @@ func (s *step) mayHaveCalled() bool {
 // for it, or if the code has taken a new version's path that the partition has not heard of: an older worker could
 // otherwise take the run over, and never learn of the call. It must also if it is the first step of an arm of a nested
 // parallel step, which the next holder could refuse for lack of branches unless the history shows that it has begun.
-// And a compensation is opened, or a fork could count on what it has undone.
+// And a compensation is opened, or a fork could count on what it has undone. So is the first call for a popped job, whose
+// lease the call itself may end.
 func (s *step) openFirst() *api.Command {
 	v := &s.run.versions
 	if s.opening != nil { // The step is only tried again once that command has been accepted.
@@ -58,7 +63,8 @@ func (s *step) openFirst() *api.Command {
 		return nil
 	}
 	beginsNestedArm := s.place.Number == 0 && s.open == nil && strings.Count(s.path, "/") > 1
-	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm && !s.compensating {
+	if _, unrecorded := v.need(); !unrecorded && !s.run.OpenCallsFirst && !beginsNestedArm && !s.compensating &&
+		!s.popped.areNeeded() {
 		return nil
 	}
 	return s.commandToOpen()

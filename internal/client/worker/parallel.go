@@ -103,7 +103,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		path := armPath(&s.place, i)
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs, used: b.used,
-			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i),
+			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: b.popped,
 		}
 		all[i] = arm
 		go func() {
@@ -119,5 +119,6 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		b.used.steps += arm.used.steps - before.steps
 		b.used.bytes += arm.used.bytes - before.bytes
 		b.used.warned = b.used.warned || arm.used.warned
+		b.popped.join(&arm.popped)
 	}
 }

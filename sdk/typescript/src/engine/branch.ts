@@ -9,6 +9,7 @@ import { EventSchema, type Event } from "../gen/api/workers_pb.js";
 import { create } from "../protobuf.js";
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName, type Track } from "./history.js";
+import { PoppedJobs } from "./jobs.js";
 import type { FirstReads } from "./prefetch.js";
 import { Step } from "./step.js";
 import { Usage } from "./usage.js";
@@ -32,6 +33,7 @@ export class Branch {
   /** This activation has recorded a step before this point, so no former holder has come as far. */
   advanced: boolean;
   readonly used: Usage;
+  readonly popped: PoppedJobs;
   readonly #track: Track;
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
@@ -54,6 +56,7 @@ export class Branch {
     this.answeredBySite = parent?.answeredBySite;
     this.heardMs = parent?.heardMs ?? run.claimedMs;
     this.used = new Usage(parent?.used.steps, parent?.used.bytes, parent?.used.warned);
+    this.popped = new PoppedJobs(parent?.popped);
     this.advanced = parent?.advanced ?? false;
     this.lastMs = parent?.lastMs ?? (run.activation.dueSinceMs || run.activation.createdAtMs);
   }
@@ -137,7 +140,8 @@ export class Branch {
     };
     await Promise.all(arms.map(play));
     const { steps, bytes } = this.used;
-    for (const { used } of arms) {
+    for (const { used, popped } of arms) {
+      this.popped.join(popped);
       this.used.steps += used.steps - steps;
       this.used.bytes += used.bytes - bytes;
       this.used.warned ||= used.warned;
@@ -220,6 +224,7 @@ export class Branch {
     if (this.run.stopped) return never();
     if (event.timeMs > this.lastMs) this.lastMs = event.timeMs;
     this.#count(event);
+    this.popped.note(event);
     this.#busy = undefined;
     this.run.moved(1);
     return event;

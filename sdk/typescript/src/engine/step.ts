@@ -75,6 +75,8 @@ export class Step {
   #checkingHold = false;
   /** Set once a call's code has been run in this activation. */
   #called = false;
+  /** Set once an attempt has passed all checks, which comes after that. */
+  #begun = false;
 
   constructor(
     private readonly branch: Branch,
@@ -160,14 +162,18 @@ export class Step {
     const key = idempotencyKey(lease.config.driver.namespace, run.id, this.keyPath, run.activation.incarnation);
     let openedWith: number | undefined;
     return await this.#persist(async () => {
+      const failure = this.branch.popped.mustExtend && (await this.#extendJobs());
+      if (failure) return this.#failed(failure);
       // The call is opened before its code starts if the activation asks for that, or if the code has taken a new version's path
       // that the partition has not heard of: an older worker could otherwise take the run over, and never learn of the call. So is
       // the first step of an arm of a nested parallel step, which the next holder could otherwise refuse for lack of branches.
-      // And so is a compensation, or a fork could count on what it has undone.
+      // And so is a compensation, or a fork could count on what it has undone, and the first call for a popped job, whose lease the
+      // call itself may end.
       const { versions, activation } = run;
+      const mustOpen = activation.openCallsFirst || this.#beginsNestedArm || this.branch.compensating || this.branch.popped.areNeeded;
       if (openedWith !== undefined) {
         versions.recorded = Math.max(versions.recorded, openedWith); // The step is only tried again once that has been accepted.
-      } else if (versions.needed > versions.recorded || activation.openCallsFirst || this.#beginsNestedArm || this.branch.compensating) {
+      } else if (versions.needed > versions.recorded || mustOpen) {
         openedWith = versions.needed;
         return this.#command({ retry: { postponed: true } });
       }
@@ -175,11 +181,13 @@ export class Step {
       if (!this.#called) run.unrecordedCalls++;
       this.#called = true;
       const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
+      const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
       let product;
       try {
         product = await this.#try(policy, (attempt) => code(key, attempt));
       } finally {
         clearInterval(holdCheck);
+        stopKeepingJobs();
         lease.endCall(run, this.name);
       }
       return this.#judge(policy, product);
@@ -247,6 +255,7 @@ export class Step {
       // At the end of a long line, the news would be too old again.
       if (this.#mustCheckWithHome) return this.#checkWithHome().then(() => this.#try(policy, code, true, observed, "urgent"));
       if (this.#isCanceled) return Promise.resolve({ failure: canceledFailure(), permanent: true });
+      if (this.branch.popped.mustExtend) return this.#extendJobs().then((failure) => (failure ? { failure, permanent: true } : again()));
     }
     // This must settle, unlike standDown, or a call would keep its slot and its timer for ever.
     if (this.#run.mustMakeRoom) return Promise.resolve(void this.standDown());
@@ -254,7 +263,18 @@ export class Step {
       this.observe("starting");
       return this.#try(policy, code, true, true, piece); // The observer is the user's code, and may have taken long.
     }
+    this.#begun = true;
     return Attempt.make(this.#run, this.name, timeoutAfter(this.failures, this.branch.lastMs, policy), code);
+  }
+
+  /** Extends the leases of the branch's popped jobs, and gives the failure of a call that must not begin. */
+  async #extendJobs(): Promise<Failure | undefined> {
+    const { popped, compensating } = this.branch;
+    const needed = popped.areNeeded && !this.#begun && !this.open && !compensating;
+    const lost = await popped.extend(this.#lease.config.driver).catch(() => void this.#run.stop(HAND_BACK));
+    if (!lost || !needed) return undefined;
+    const why = `the lease of the job ${lost.id}, which the run has popped, has ended: another consumer may have that job`;
+    return refused({ code: Code.LEASE_LOST, message: `the call "${this.name}" was not made, since ${why}` });
   }
 
   /** Gives the command that records an attempt: as the step's outcome, or as one more failure. */

@@ -1,0 +1,112 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+// jobsTrust is for how long an extension of popped jobs' leases needs no other.
+const jobsTrust = api.DefaultJobLease / 3
+
+// poppedJobs are the jobs of a branch's last step that popped, but for those that a later step has acked or released.
+//
+// A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
+// and the first call fails if one is lost. journal/bugs/a-call-for-a-job-that-the-run-has-lost.md says why only the first.
+type poppedJobs struct {
+	// jobs is shared with other branches, and so is never changed in place.
+	jobs []*api.Job
+	// passedOn is set once a step may have given a lease to someone else, who may rightly have ended it.
+	passedOn bool
+	// extended is when the last extension before a call was sent.
+	extended time.Time
+}
+
+// note takes account of a step's event.
+func (p *poppedJobs) note(event *api.Event) {
+	if event.Kind == api.StepKind_STEP_KIND_CALL || event.Failure.GetKind() == api.Failure_KIND_REFUSED {
+		p.passedOn = true // After a refused ack or extension the code knows of the loss.
+	}
+	var popped *poppedJobs
+	for _, effect := range event.Effects {
+		switch effect.Kind {
+		case "pop":
+			if popped == nil {
+				popped = new(poppedJobs)
+			}
+			popped.jobs = append(popped.jobs, effect.Jobs...)
+		case "ack", "release":
+			p.jobs = slices.DeleteFunc(slices.Clone(p.jobs), func(job *api.Job) bool { return job.Lease == effect.Name })
+		case "extend", "add", "delete": // These carry no payload.
+		default:
+			p.passedOn = true
+		}
+	}
+	if popped != nil {
+		*p = *popped
+	}
+}
+
+// join takes account of an arm that has ended.
+func (p *poppedJobs) join(arm *poppedJobs) {
+	p.passedOn = p.passedOn || arm.passedOn || !slices.Equal(p.jobs, arm.jobs)
+}
+
+// areNeeded tells whether a call may begin only while the leases are live.
+func (p *poppedJobs) areNeeded() bool { return len(p.jobs) > 0 && !p.passedOn }
+
+// confirmJobs returns once a call could begin at once, and most of each lease is left. It gives the failure of a call that must not.
+func (s *step) confirmJobs() *api.Failure {
+	for len(s.popped.jobs) > 0 && s.awaitClearance() && (s.popped.extended.IsZero() || driver.Since(s.popped.extended) > jobsTrust) {
+		if failure := s.extendJobs(); failure != nil {
+			return failure
+		}
+	}
+	return nil
+}
+
+func (s *step) extendJobs() *api.Failure {
+	p, r := &s.popped, s.run
+	p.extended = time.Now()
+	kept, err := r.extend(r.ctx, p.jobs)
+	if err != nil {
+		r.leave(r.handBack())
+	}
+	defer func() { p.jobs = kept }()
+	lost := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) })
+	if begun := s.called || s.open != nil; lost < 0 || p.passedOn || begun || s.compensating {
+		return nil
+	}
+	return api.Errorf(api.Code_CODE_LEASE_LOST,
+		"the call %q was not made, since the lease of the job %s, which the run has popped, has ended: another consumer may have that job",
+		s.name, p.jobs[lost].Id).AsFailure()
+}
+
+// keepJobs extends the leases until stop is called, or the run stops.
+func (s *step) keepJobs() (stop func()) {
+	r, jobs := s.run, s.popped.jobs
+	if len(jobs) == 0 {
+		return func() {}
+	}
+	ctx, stop := context.WithCancel(r.ctx)
+	go r.keepExtending(ctx, jobs)
+	return stop
+}
+
+func (r *run) keepExtending(ctx context.Context, jobs []*api.Job) {
+	for len(jobs) > 0 {
+		select {
+		case <-time.After(jobsTrust):
+			jobs, _ = r.extend(ctx, jobs) // If this fails, the next may not.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *run) extend(ctx context.Context, jobs []*api.Job) ([]*api.Job, error) {
+	return r.worker.Driver.Extend(ctx, r.worker.Namespace, slices.Clone(jobs), api.DefaultJobLease.Milliseconds())
+}

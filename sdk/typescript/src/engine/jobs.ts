@@ -1,0 +1,87 @@
+import { ignore, leaseClock } from "../async.js";
+import type { Driver } from "../driver/driver.js";
+import { codeOf } from "../errors.js";
+import { Code } from "../gen/api/errors_pb.js";
+import { Failure_Kind, StepKind } from "../gen/api/runs_pb.js";
+import type { Event } from "../gen/api/workers_pb.js";
+import { JobLease } from "../job-lease.js";
+
+/** By how much the leases are extended, and for how long that needs no other extension. */
+const [EXTENSION_MS, TRUST_MS] = [30_000, 10_000];
+const WITHOUT_PAYLOAD = ["extend", "add", "delete"];
+
+type Job = Event["effects"][number]["jobs"][number];
+
+/**
+ * The jobs of a branch's last step that popped, but for those that a later step has acked or released.
+ *
+ * A replay must give the recorded jobs, whose leases may have ended. So their leases are extended before a call and while it runs,
+ * and the first call fails if one is lost. journal/bugs/a-call-for-a-job-that-the-run-has-lost.md says why only the first.
+ */
+export class PoppedJobs {
+  #jobs: readonly Job[];
+  /** A step may have given a lease to someone else, who may rightly have ended it. */
+  #passedOn: boolean;
+  /** When the last extension before a call was sent. */
+  #extendedMs = -Infinity;
+
+  constructor(parent?: PoppedJobs) {
+    this.#jobs = parent ? parent.#jobs : [];
+    this.#passedOn = !!parent && parent.#passedOn;
+  }
+
+  /** Whether a call may begin only while the leases are live. */
+  get areNeeded(): boolean {
+    return this.#jobs.length > 0 && !this.#passedOn;
+  }
+
+  get mustExtend(): boolean {
+    return this.#jobs.length > 0 && leaseClock() - this.#extendedMs > TRUST_MS;
+  }
+
+  /** Takes account of a step's event. After a refused ack or extension, the code knows of the loss. */
+  note({ kind, failure, effects }: Event): void {
+    this.#passedOn ||= kind === StepKind.CALL || failure?.kind === Failure_Kind.REFUSED;
+    let popped: Job[] | undefined;
+    for (const { kind, name, jobs } of effects) {
+      if (kind === "pop") (popped ??= []).push(...jobs);
+      else if (kind === "ack" || kind === "release") this.#jobs = this.#jobs.filter(({ lease }) => lease !== name);
+      else this.#passedOn ||= !WITHOUT_PAYLOAD.includes(kind);
+    }
+    if (popped) [this.#jobs, this.#passedOn, this.#extendedMs] = [popped, false, -Infinity];
+  }
+
+  /** Takes account of an arm that has ended. */
+  join(arm: PoppedJobs): void {
+    this.#passedOn ||= arm.#passedOn || this.#jobs.some((job) => !arm.#jobs.includes(job));
+  }
+
+  /** Extends the leases, and gives a job whose lease is lost, if there is one. */
+  async extend(driver: Driver): Promise<Job | undefined> {
+    const jobs = this.#jobs;
+    this.#extendedMs = leaseClock();
+    const kept = await extendAll(driver, jobs);
+    this.#jobs = jobs.filter((_, i) => kept[i]);
+    return jobs.find((_, i) => !kept[i]);
+  }
+
+  /** Extends the leases while `isWanted` holds, also if the event loop is blocked, until the function that it gives is called. */
+  keep(driver: Driver, isWanted: () => boolean): () => void {
+    const jobs = this.#jobs;
+    if (jobs.length === 0) return ignore;
+    const leases = jobs.map(({ lease }) => new JobLease(driver, lease, EXTENSION_MS, this.#extendedMs));
+    const timer = setInterval(() => (isWanted() ? extendAll(driver, jobs).catch(ignore) : stop()), TRUST_MS);
+    const stop = (): void => (clearInterval(timer), leases.forEach(({ renewer }) => renewer.stop()));
+    return stop;
+  }
+}
+
+/** Tells for each job whether its lease is live. */
+function extendAll(driver: Driver, jobs: readonly Job[]): Promise<boolean[]> {
+  const extend = ({ lease }: Job): Promise<boolean> =>
+    driver.applyOne({ case: "extend", value: { lease, leaseMs: BigInt(EXTENSION_MS) } }, {}).then(
+      () => true,
+      (error) => (codeOf(error) === Code.LEASE_LOST ? false : Promise.reject(error)),
+    );
+  return Promise.all(jobs.map(extend));
+}

@@ -1,0 +1,69 @@
+// A step's pop is replayed as it was recorded, so its lease may be over by the time of the next call.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { queue, runWorker, signal, workflow, type Client, type Failure, type Job, type Run } from "keelson";
+import { open, until } from "./fixture.js";
+
+const parcels = queue<number>("parcels");
+const setOff = signal<number>("set off");
+
+type Part = (run: Run, job: Job<Uint8Array>, client: Client) => Promise<unknown>;
+const nothing: Part = async () => {};
+const deliver: Part = (run) => run.call("deliver", () => "delivered").catch((failure: Failure) => failure.code);
+
+/** Gives what `after` does, which follows a wait. With the shortest lease, another consumer pops the job during that wait. */
+async function play(t: TestContext, leaseMs: number, before: Part, after: Part): Promise<unknown> {
+  const client = await open(t);
+  const courier = workflow("courier", async (run) => {
+    const job = (await run.commit("take", (tx) => parcels.popFrom(tx, { route: "depot", leaseMs })))!;
+    await before(run, job, client);
+    await run.wait(setOff);
+    return String(await after(run, job, client));
+  });
+  void runWorker(client, [courier]);
+  await parcels.push(client, 7, { route: "depot" });
+  await courier.start(client, "run", undefined);
+  await until(client, "run", (run) => run.status === "waiting");
+  if (leaseMs === 1) await parcels.pop(client);
+  await setOff.send(client, "run", 1);
+  return courier.result(client, "run");
+}
+
+test("no call begins for a popped job that another consumer has, and the run can report that", async (t) => {
+  const after: Part = async (run, ...rest) => [await deliver(run, ...rest), await run.call("report", () => "reported")];
+  assert.equal(await play(t, 1, nothing, after), "lease_lost,reported");
+});
+
+test("a call begins after a step has found the lease lost", async (t) => {
+  const after: Part = (run, job, client) =>
+    run.commit("check", (tx) => parcels.extend(tx, job, 1000)).catch(() => deliver(run, job, client));
+  assert.equal(await play(t, 1, nothing, after), "delivered");
+});
+
+const acks: Record<string, Part> = {
+  "a step": (run, job) => run.commit("ack", (tx) => parcels.ack(tx, job)),
+  "a call": (run, job, client) => run.call("ack", () => parcels.ack(client, job)),
+  "an attempt that then failed": (run, job, client) =>
+    run.call("ack", () => parcels.ack(client, job).then(() => Promise.reject(new Error("the rest has failed")), String)),
+};
+for (const [name, ack] of Object.entries(acks)) {
+  test(`a call begins after ${name} has acked the job`, async (t) => assert.equal(await play(t, 3_600_000, ack, deliver), "delivered"));
+}
+
+test("a popped job's lease is kept during a call", async (t) => {
+  const client = await open(t);
+  const courier = workflow("courier", async (run) => {
+    for (;;) {
+      const job = await run.commit("take", (tx) => parcels.popFrom(tx, { route: "depot", leaseMs: 2000 }));
+      if (job && (await run.call("deliver", () => sleep(2000, true)).catch(() => false)))
+        return run.commit("ack", (tx) => parcels.ack(tx, job));
+      await run.sleep("a slow machine has lost the lease before the call", 1000);
+    }
+  });
+  void runWorker(client, [courier]);
+  await parcels.push(client, 7, { route: "depot" });
+  await courier.start(client, "run", undefined);
+  await assert.doesNotReject(courier.result(client, "run"));
+});
