@@ -228,6 +228,14 @@ func (k *checker) syncGroup(s *SyncGroup) {
 	}
 }
 
+func (k *checker) wait(w *Wait) {
+	k.optionalName("signal's name", w.GetSignal())
+	k.optionalName("child's run id", w.GetChildRunId())
+	k.uid(w.GetChildUid())
+	k.time("the deadline", w.GetUntilMs())
+	k.duration("time-out", w.GetForMs())
+}
+
 func (k *checker) step(c *Command) {
 	s := c.Step
 	k.name("run id", s.Hold.GetRunId())
@@ -239,11 +247,13 @@ func (k *checker) step(c *Command) {
 	k.require(s.Kind != StepKind_STEP_KIND_UNSPECIFIED && StepKind_name[int32(s.Kind)] != "", "the step's kind is unknown")
 	k.require((s.Wait != nil) == (s.Kind == StepKind_STEP_KIND_WAIT), "a wait step, and no other, says what it waits for")
 	if s.Wait != nil {
-		k.optionalName("signal's name", s.Wait.Signal)
-		k.optionalName("child's run id", s.Wait.ChildRunId)
-		k.uid(s.Wait.ChildUid)
-		k.time("the deadline", s.Wait.GetUntilMs())
-		k.duration("time-out", s.Wait.GetForMs())
+		k.wait(s.Wait)
+	}
+	if s.ThenWait != nil || s.ThenName != "" {
+		k.require(s.ThenWait != nil && s.Kind == StepKind_STEP_KIND_CALL && s.Retry == nil && s.Finish == nil && s.Place.GetBranch() == "",
+			"only the outcome of a call in the main line can carry the wait that follows it, which has a name and says what it waits for")
+		k.name("next step's name", s.ThenName)
+		k.wait(s.ThenWait)
 	}
 	if s.Retry != nil {
 		k.require(s.Wait == nil && s.Kind != StepKind_STEP_KIND_JOIN, "a wait or a join cannot be retried")

@@ -1243,6 +1243,13 @@ type Step struct {
 	ReserveBytes uint32 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// With at_site: the command is no attempt. It closes the step at this route, with nothing applied.
 	CloseAt string `protobuf:"bytes,16,opt,name=close_at,json=closeAt,proto3" json:"close_at,omitempty"`
+	// Begins this wait at the next place, in the entry that records this step, which must be a call of the main line.
+	// then_name names that step, and yield and stay are about it. See StepOutcome.wait_began.
+	ThenWait *Wait  `protobuf:"bytes,17,opt,name=then_wait,json=thenWait,proto3" json:"then_wait,omitempty"`
+	ThenName string `protobuf:"bytes,18,opt,name=then_name,json=thenName,proto3" json:"then_name,omitempty"`
+	// If a wait of the main line stays open, the worker keeps the run in memory, and runs none of its code until the wait
+	// is over. Meanwhile the run counts as waiting, and the end of the lease neither wakes it nor puts it on probation.
+	Stay bool `protobuf:"varint,19,opt,name=stay,proto3" json:"stay,omitempty"`
 	// The code has taken a path that only this version and later ones have, so no older worker may get the run.
 	NeedsVersion  uint32 `protobuf:"varint,70,opt,name=needs_version,json=needsVersion,proto3" json:"needs_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1389,6 +1396,27 @@ func (x *Step) GetCloseAt() string {
 		return x.CloseAt
 	}
 	return ""
+}
+
+func (x *Step) GetThenWait() *Wait {
+	if x != nil {
+		return x.ThenWait
+	}
+	return nil
+}
+
+func (x *Step) GetThenName() string {
+	if x != nil {
+		return x.ThenName
+	}
+	return ""
+}
+
+func (x *Step) GetStay() bool {
+	if x != nil {
+		return x.Stay
+	}
+	return false
 }
 
 func (x *Step) GetNeedsVersion() uint32 {
@@ -2659,7 +2687,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\aredrive\x18\x12 \x01(\v2\x19.keelson.v1.RedriveResultH\x00R\aredrive\x129\n" +
 	"\tset_limit\x18\x16 \x01(\v2\x1a.keelson.v1.SetLimitResultH\x00R\bsetLimit\x12C\n" +
 	"\frelease_runs\x18\x96\x01 \x01(\v2\x1d.keelson.v1.ReleaseRunsResultH\x00R\vreleaseRunsB\x06\n" +
-	"\x04kind\"\xce\x04\n" +
+	"\x04kind\"\xae\x05\n" +
 	"\x04Step\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
@@ -2677,7 +2705,10 @@ const file_api_command_proto_rawDesc = "" +
 	"\aopen_at\x18\r \x01(\tR\x06openAt\x12*\n" +
 	"\x06finish\x18\x0e \x01(\v2\x12.keelson.v1.FinishR\x06finish\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\rR\freserveBytes\x12\x19\n" +
-	"\bclose_at\x18\x10 \x01(\tR\acloseAt\x12#\n" +
+	"\bclose_at\x18\x10 \x01(\tR\acloseAt\x12-\n" +
+	"\tthen_wait\x18\x11 \x01(\v2\x10.keelson.v1.WaitR\bthenWait\x12\x1b\n" +
+	"\tthen_name\x18\x12 \x01(\tR\bthenName\x12\x12\n" +
+	"\x04stay\x18\x13 \x01(\bR\x04stay\x12#\n" +
 	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\x92\v\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2971,58 +3002,59 @@ var file_api_command_proto_depIdxs = []int32{
 	60,  // 53: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
 	61,  // 54: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
 	30,  // 55: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	0,   // 56: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,   // 57: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	62,  // 58: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	63,  // 59: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	64,  // 60: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	65,  // 61: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	66,  // 62: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	67,  // 63: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	68,  // 64: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	69,  // 65: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	70,  // 66: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	71,  // 67: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	72,  // 68: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
-	73,  // 69: keelson.v1.Query.history:type_name -> keelson.v1.History
-	74,  // 70: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	75,  // 71: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	76,  // 72: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	77,  // 73: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	78,  // 74: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	79,  // 75: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	80,  // 76: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	81,  // 77: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	82,  // 78: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,   // 79: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	83,  // 80: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	84,  // 81: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	85,  // 82: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	86,  // 83: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	87,  // 84: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	88,  // 85: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	89,  // 86: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	90,  // 87: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	91,  // 88: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	92,  // 89: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	93,  // 90: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
-	94,  // 91: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	95,  // 92: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	96,  // 93: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	97,  // 94: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	98,  // 95: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	99,  // 96: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	100, // 97: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	101, // 98: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	102, // 99: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	103, // 100: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	104, // 101: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	103, // 102: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	60,  // 56: keelson.v1.Step.then_wait:type_name -> keelson.v1.Wait
+	0,   // 57: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,   // 58: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	62,  // 59: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	63,  // 60: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	64,  // 61: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	65,  // 62: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	66,  // 63: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	67,  // 64: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	68,  // 65: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	69,  // 66: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	70,  // 67: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	71,  // 68: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	72,  // 69: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
+	73,  // 70: keelson.v1.Query.history:type_name -> keelson.v1.History
+	74,  // 71: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	75,  // 72: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	76,  // 73: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	77,  // 74: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	78,  // 75: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	79,  // 76: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	80,  // 77: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	81,  // 78: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	82,  // 79: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,   // 80: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	83,  // 81: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	84,  // 82: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	85,  // 83: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	86,  // 84: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	87,  // 85: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	88,  // 86: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	89,  // 87: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	90,  // 88: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	91,  // 89: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	92,  // 90: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	93,  // 91: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
+	94,  // 92: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	95,  // 93: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	96,  // 94: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	97,  // 95: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	98,  // 96: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	99,  // 97: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	100, // 98: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	101, // 99: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	102, // 100: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	103, // 101: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	104, // 102: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	103, // 103: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }

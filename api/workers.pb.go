@@ -1514,7 +1514,11 @@ type StepOutcome struct {
 	// Nothing was done, since home has yet to record an earlier step's outcome. Send it again.
 	TooEarly bool `protobuf:"varint,8,opt,name=too_early,json=tooEarly,proto3" json:"too_early,omitempty"`
 	// The history has reached a limit, so the worker must refuse further calls before their code runs.
-	HistoryFull   bool `protobuf:"varint,9,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`
+	HistoryFull bool `protobuf:"varint,9,opt,name=history_full,json=historyFull,proto3" json:"history_full,omitempty"`
+	// Step.then_wait has begun, and "yielded" is about that. Otherwise it must be sent as a step of its own.
+	WaitBegan bool `protobuf:"varint,10,opt,name=wait_began,json=waitBegan,proto3" json:"wait_began,omitempty"`
+	// That wait's event, if it was over at once.
+	WaitEvent     *Event `protobuf:"bytes,11,opt,name=wait_event,json=waitEvent,proto3" json:"wait_event,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,6 +1614,20 @@ func (x *StepOutcome) GetHistoryFull() bool {
 		return x.HistoryFull
 	}
 	return false
+}
+
+func (x *StepOutcome) GetWaitBegan() bool {
+	if x != nil {
+		return x.WaitBegan
+	}
+	return false
+}
+
+func (x *StepOutcome) GetWaitEvent() *Event {
+	if x != nil {
+		return x.WaitEvent
+	}
+	return nil
 }
 
 // AwaitStep waits for an open step's outcome while the worker keeps the run.
@@ -2323,7 +2341,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x05Retry\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bafter_ms\x18\x02 \x01(\x03R\aafterMs\x12\x1c\n" +
-	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\xbb\x02\n" +
+	"\tpostponed\x18\x03 \x01(\bR\tpostponed\"\x8c\x03\n" +
 	"\vStepOutcome\x12'\n" +
 	"\x05event\x18\x01 \x01(\v2\x11.keelson.v1.EventR\x05event\x12+\n" +
 	"\arefusal\x18\x02 \x01(\v2\x11.keelson.v1.ErrorR\arefusal\x12\x1b\n" +
@@ -2334,7 +2352,12 @@ const file_api_workers_proto_rawDesc = "" +
 	"\fopen_at_site\x18\a \x01(\bR\n" +
 	"openAtSite\x12\x1b\n" +
 	"\ttoo_early\x18\b \x01(\bR\btooEarly\x12!\n" +
-	"\fhistory_full\x18\t \x01(\bR\vhistoryFull\"\xa6\x01\n" +
+	"\fhistory_full\x18\t \x01(\bR\vhistoryFull\x12\x1d\n" +
+	"\n" +
+	"wait_began\x18\n" +
+	" \x01(\bR\twaitBegan\x120\n" +
+	"\n" +
+	"wait_event\x18\v \x01(\v2\x11.keelson.v1.EventR\twaitEvent\"\xa6\x01\n" +
 	"\tAwaitStep\x12$\n" +
 	"\x04hold\x18\x01 \x01(\v2\x10.keelson.v1.HoldR\x04hold\x12'\n" +
 	"\x05place\x18\x02 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1b\n" +
@@ -2437,19 +2460,20 @@ var file_api_workers_proto_depIdxs = []int32{
 	30, // 18: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
 	12, // 19: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
 	31, // 20: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
-	7,  // 21: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
-	27, // 22: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
-	7,  // 23: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	29, // 24: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
-	7,  // 25: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	29, // 26: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	32, // 27: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	12, // 28: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 21: keelson.v1.StepOutcome.wait_event:type_name -> keelson.v1.Event
+	7,  // 22: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
+	27, // 23: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
+	7,  // 24: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
+	29, // 25: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
+	7,  // 26: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	29, // 27: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	32, // 28: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	12, // 29: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }

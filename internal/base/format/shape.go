@@ -18,6 +18,10 @@ var Since = map[protoreflect.FullName]uint32{
 
 	"keelson.v1.Start.detached":              7,
 	"keelson.v1.Control.ACTION_STOP_WAITING": 7,
+
+	"keelson.v1.Step.then_wait": 7,
+	"keelson.v1.Step.then_name": 7,
+	"keelson.v1.Step.stay":      7,
 }
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one

@@ -12,6 +12,14 @@ import (
 // Step handles a command with a step. It records the step, or leaves it open, or for a place that
 // is already written answers with what is there. The caller undoes a failure.
 func Step(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
+	outcome, err := oneStep(tx, cmd, execute)
+	if err == nil && cmd.Step.ThenWait != nil {
+		beginNextWait(tx, cmd.Step, outcome)
+	}
+	return outcome, err
+}
+
+func oneStep(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step := cmd.Step
 	if step.AtSite {
 		return attemptInVisit(tx, cmd, execute)
@@ -198,6 +206,8 @@ func (r *run) leaveOpen(step *api.Step) *api.StepOutcome {
 			r.Losses = nil
 		}
 		outcome.Yielded = true
+	} else if step.Stay {
+		r.noteStay(step)
 	}
 	r.save()
 	return outcome

@@ -1526,8 +1526,10 @@ type Open struct {
 	Relative bool `protobuf:"varint,50,opt,name=relative,proto3" json:"relative,omitempty"`
 	// Of a wait: a signal has come while the time was uncertain, perhaps after the deadline. This is when to look again.
 	UndecidedUntilMs int64 `protobuf:"varint,70,opt,name=undecided_until_ms,json=undecidedUntilMs,proto3" json:"undecided_until_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Of a wait with Step.stay: the epoch of the holder that sent it.
+	StayEpoch     uint64 `protobuf:"varint,13,opt,name=stay_epoch,json=stayEpoch,proto3" json:"stay_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Open) Reset() {
@@ -1675,6 +1677,13 @@ func (x *Open) GetRelative() bool {
 func (x *Open) GetUndecidedUntilMs() int64 {
 	if x != nil {
 		return x.UndecidedUntilMs
+	}
+	return 0
+}
+
+func (x *Open) GetStayEpoch() uint64 {
+	if x != nil {
+		return x.StayEpoch
 	}
 	return 0
 }
@@ -2801,7 +2810,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"chunkBytes\"0\n" +
 	"\x06Branch\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xb6\x04\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xd5\x04\n" +
 	"\x04Open\x12(\n" +
 	"\x04step\x18\x01 \x01(\v2\x14.keelson.v1.OpenStepR\x04step\x12\"\n" +
 	"\fcompensating\x18\x02 \x01(\bR\fcompensating\x12%\n" +
@@ -2821,7 +2830,9 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\trecovered\x18\x1e \x01(\x04R\trecovered\x12\x17\n" +
 	"\alost_at\x18| \x01(\x04R\x06lostAt\x12\x1a\n" +
 	"\brelative\x182 \x01(\bR\brelative\x12,\n" +
-	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\"\xab\x01\n" +
+	"\x12undecided_until_ms\x18F \x01(\x03R\x10undecidedUntilMs\x12\x1d\n" +
+	"\n" +
+	"stay_epoch\x18\r \x01(\x04R\tstayEpoch\"\xab\x01\n" +
 	"\x06Ending\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +

@@ -1731,6 +1731,11 @@ func (m *Open) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.StayEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StayEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.LostUnder != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostUnder))
 		i--
@@ -3454,6 +3459,9 @@ func (m *Open) SizeVT() (n int) {
 	}
 	if m.LostUnder != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostUnder))
+	}
+	if m.StayEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StayEpoch))
 	}
 	if m.Recovered != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Recovered))
@@ -8172,6 +8180,25 @@ func (m *Open) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StayEpoch", wireType)
+			}
+			m.StayEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StayEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14813,6 +14840,25 @@ func (m *Open) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StayEpoch", wireType)
+			}
+			m.StayEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StayEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

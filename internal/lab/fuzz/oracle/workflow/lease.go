@@ -195,10 +195,14 @@ func releaseHeld(tx *state.Tx, number uint64, fromRun string, how leaseEnd) (row
 	held := tx.Key(HeldRuns).Uint(number)
 	rows, next := tx.Batch(held.Prefix(fromRun), held.End(), func(key state.Key) {
 		r := load(tx, indexedRunID(key))
-		r.unsettle()
-		if how == expired {
+		switch {
+		case r.stays():
+			r.release(false)
+		case how == expired:
+			r.unsettle()
 			r.loseLease()
-		} else {
+		default:
+			r.unsettle()
 			r.release(true)
 		}
 		r.save()

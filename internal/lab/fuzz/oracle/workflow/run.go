@@ -116,7 +116,7 @@ func (r *run) status() api.RunStatus {
 		return r.Ending.Status
 	case r.Paused && !r.hasRemoteStep():
 		return api.RunStatus_RUN_STATUS_PAUSED
-	case r.Lease != 0:
+	case r.Lease != 0 && !r.stays():
 		return api.RunStatus_RUN_STATUS_RUNNING
 	case r.claimable():
 		return api.RunStatus_RUN_STATUS_READY
