@@ -36,6 +36,8 @@ func (m *machine) Apply(index uint64, at replica.Stamp, data []byte) {
 	}
 }
 
+func (m *machine) Foresee(data []byte) { m.views.Foresee(data) }
+
 func (m *machine) Lead(leading bool) {
 	m.leader = nil
 	if leading {

@@ -26,6 +26,8 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 	v.Machine.Leap(by, restoredMs, 0, nowMs)
 }
 
+func (frozenViews) Foresee([]byte) {}
+
 func (m *machine) openViews(format uint32) {
 	m.views, m.viewsFormat = OpenViews(format, m.store, &m.supervisor), format
 	m.reads.wakeAll()

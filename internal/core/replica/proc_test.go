@@ -246,6 +246,8 @@ func (p *proc) checkNew(e applied) {
 	p.require(e.at.Steady-last.at.Steady <= passed, "steady time gained %d µs in %d µs", e.at.Steady-last.at.Steady, passed)
 }
 
+func (p *proc) Foresee([]byte) {}
+
 func (p *proc) Leap(uint64) {}
 
 func (p *proc) Lead(leading bool) {

@@ -15,6 +15,8 @@ type StateMachine interface {
 	Apply(at state.Time, term uint64, data []byte) (*Applied, error)
 	Leap(by uint64, restoredMs, nowMs int64)
 
+	Foresee(data []byte)
+
 	// Reads for clients.
 	Query(*api.Query) (reply *api.Reply, wait state.Topic)
 	Browse(q *api.Query, earlier Draft, late func() bool) (*api.Reply, state.Topic, Draft)

@@ -13,7 +13,7 @@
 //	rows in memory        table.go, layer.go, row.go; hashed.go finds them, sorted.go and bounds.go order them
 //	reusing their memory  spares.go
 //	scans                 scan.go, table.go; files.go reads Pebble
-//	sparing the disk      gaps.go, filter.go, cache.go
+//	sparing the disk      gaps.go, filter.go, cache.go; ahead.go reads off the loop
 //	rows kept elsewhere   overlay.go
 //	a second store        clone.go
 //	undoing, comparing    savepoint.go, digest.go

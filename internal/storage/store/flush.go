@@ -115,6 +115,7 @@ func (s *Store) Finish(f *Flush) {
 		panic("store: Finish of a flush that is not written, or has finished")
 	}
 	s.closeIterators()
+	s.ahead.forget()
 	for _, p := range f.parts {
 		t := s.tables[p.table]
 		t.frozen = new(layer)

@@ -39,8 +39,12 @@ type table struct {
 func newTable(d *disk, timer *readTimer, id int) *table {
 	return &table{
 		active: new(layer), frozen: new(layer),
-		files: files{db: d.db, cache: d.fileCache, timer: timer, start: tableStart(id), end: tableStart(id + 1)},
+		files: newFiles(d, timer, id),
 	}
+}
+
+func newFiles(d *disk, timer *readTimer, id int) files {
+	return files{db: d.db, cache: d.fileCache, timer: timer, start: tableStart(id), end: tableStart(id + 1)}
 }
 
 // restore undoes a write, which may uncover a row of the base.

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestAFetchedRowCostsTheLoopNoRead(t *testing.T) {
+	s := memory(t)
+	for i := range 100 {
+		s.Put(numbered(2*i), make([]byte, 500))
+	}
+	mustFlush(t, s)
+	for i := range 200 {
+		s.Want(numbered(i))
+	}
+	f := s.StartFetch()
+	f.Read()
+	f.Finish()
+	before := s.ReadTime()
+	for i := range 200 {
+		if value, ok := s.Get(numbered(i)); ok != (i%2 == 0) || ok && len(value) != 500 {
+			t.Errorf("row %d has %d bytes, and exists: %v", i, len(value), ok)
+		}
+	}
+	if s.ReadTime() != before {
+		t.Error("the loop has read the files")
+	}
+}
+
+func TestAFetchMayOutliveItsStore(t *testing.T) {
+	s := NewMemory()
+	s.Want(numbered(1))
+	f := s.StartFetch()
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	f.Read()
+	f.Finish()
+	if f.rows[0].known {
+		t.Error("it has read a closed store")
+	}
+}
+
+func TestFetchesAmidWritesAndFlushesChangeNoAnswer(t *testing.T) {
+	s, want, dice := memory(t), map[int]string{}, rand.New(rand.NewPCG(1, 2))
+	// The first has the remaining stages of a flush, and the others those of a fetch.
+	var stages [4][]func()
+	for i := range 20_000 {
+		n, lane := dice.IntN(6), dice.IntN(len(stages))
+		switch op := dice.IntN(12); {
+		case op == 0:
+			want[n] = fmt.Sprintf("%300d", i) // too large for the row cache
+			s.Put(numbered(n), []byte(want[n]))
+		case op == 1:
+			delete(want, n)
+			s.Delete(numbered(n))
+		case op < 5:
+			s.Want(numbered(n))
+		case op < 8:
+			if got, _ := s.Get(numbered(n)); string(got) != want[n] {
+				t.Fatalf("at %d, row %d is %q, and not %q", i, n, got, want[n])
+			}
+		case len(stages[lane]) > 0:
+			stages[lane][0]()
+			stages[lane] = stages[lane][1:]
+		case lane == 0:
+			f := s.Freeze()
+			stages[lane] = []func(){func() { must(f.Write()) }, func() { s.Finish(f) }}
+		case s.Wants():
+			f := s.StartFetch()
+			stages[lane] = []func(){f.Read, f.Finish}
+		}
+	}
+}
