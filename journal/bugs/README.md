@@ -275,3 +275,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PU6-stop-makes-dead-letter](PU6-stop-makes-dead-letter.md) | An orderly stop made a dead letter of a sound job |
 | [PY3-slow-codec](PY3-slow-codec.md) | A slow payload codec made dead letters that no handler had seen |
 | [a-deploy-undid-a-parents-failure](a-deploy-undid-a-parents-failure.md) | A deploy could undo a failure that had canceled children |
+| [large-results-block-or-fail](large-results-block-or-fail.md) | A test of large results raced the rule for full histories |
