@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 
 	"keelson.dev/keelson/api"
 )
@@ -33,10 +34,13 @@ type Counts [8]int64
 // to another, and most move it back. So moves are only noted, and an entry ends by writing their sums.
 type census struct {
 	moves []move
-	// sums are in the order of their subjects' first moves, and index finds them.
+	// sums are in the order of their subjects' first moves, and index finds those beyond the first fewSums.
 	sums  []sum
 	index map[Subject]int
 }
+
+// fewSums are quicker to search one by one, and most entries have no more.
+const fewSums = 4
 
 type move struct {
 	Subject
@@ -57,56 +61,86 @@ func (tx *Tx) Count(table Table, name string, from, to Columns) {
 
 func (tx *Tx) writeCensus() {
 	c := &tx.census
-	var s *sum
-	for _, m := range c.moves {
-		if s == nil || s.Subject != m.Subject {
-			s = c.sumOf(m.Subject)
-		}
-		for i := range s.Counts {
-			s.Counts[i] += int64(m.to>>i&1) - int64(m.from>>i&1)
-		}
+	for i := range c.moves {
+		m := &c.moves[i]
+		s := c.sumOf(&m.Subject)
+		s.add(m.from, -1)
+		s.add(m.to, +1)
 	}
-	for _, s := range c.sums {
-		if s.Counts != (Counts{}) {
+	for i := range c.sums {
+		if s := &c.sums[i]; s.Counts != (Counts{}) {
 			tx.addCounts(s)
 		}
 	}
 	clear(c.moves)
 	clear(c.sums)
-	clear(c.index)
-	c.moves, c.sums = c.moves[:0], c.sums[:0]
+	c.moves, c.sums, c.index = c.moves[:0], c.sums[:0], nil
 }
 
-func (c *census) sumOf(subject Subject) *sum {
-	i, ok := c.index[subject]
-	if !ok {
-		if c.index == nil {
-			c.index = map[Subject]int{}
+func (c *Counts) add(columns Columns, n int64) {
+	for ; columns != 0; columns &= columns - 1 {
+		c[bits.TrailingZeros8(uint8(columns))] += n
+	}
+}
+
+func (c *census) sumOf(subject *Subject) *sum {
+	for i := range min(len(c.sums), fewSums) {
+		if s := &c.sums[i]; s.Subject == *subject {
+			return s
 		}
-		i = len(c.sums)
-		c.sums = append(c.sums, sum{Subject: subject})
-		c.index[subject] = i
+	}
+	i, ok := c.index[*subject]
+	if ok {
+		return &c.sums[i]
+	}
+	i, c.sums = len(c.sums), append(c.sums, sum{Subject: *subject})
+	if i == fewSums {
+		c.index = map[Subject]int{}
+	}
+	if i >= fewSums {
+		c.index[*subject] = i
 	}
 	return &c.sums[i]
 }
 
-func (tx *Tx) addCounts(s sum) {
-	tx.Enter(s.Namespace)
-	key := tx.Key(Census).Uint(uint64(s.Table)).Name(s.Name).In(WholePartition)
-	old, existed := tx.Get(key)
-	counts := decodeCounts(old)
-	value := tx.Scratch(len(s.Counts) * binary.MaxVarintLen64)
-	for i := range counts {
-		counts[i] += s.Counts[i]
-		value = binary.AppendVarint(value, counts[i])
+// censusRow is Counts as an object.
+type censusRow Counts
+
+var censusRows = NewKind(Census, func(table Key, id ID) Key {
+	return table.Name(id.Namespace).Uint(id.Number).Name(id.Name).In(WholePartition)
+}, func(now, _ *censusRow) (sum Sum) {
+	for _, n := range now {
+		sum = sum.Of(uint64(n))
 	}
-	switch {
-	case counts == Counts{}:
-		tx.Delete(key)
-	case existed:
-		tx.Put(key, value)
-	default:
-		tx.Insert(key, value)
+	return sum
+})
+
+func (r *censusRow) SizeVT() int { return len(r) * binary.MaxVarintLen64 }
+
+func (r *censusRow) MarshalToSizedBufferVT(data []byte) (int, error) {
+	value := data[:0]
+	for _, n := range r {
+		value = binary.AppendVarint(value, n)
+	}
+	return len(value), nil
+}
+
+func (r *censusRow) UnmarshalVTUnsafe(value []byte) error {
+	*r = censusRow(decodeCounts(value))
+	return nil
+}
+
+func (tx *Tx) addCounts(s *sum) {
+	tx.Enter(s.Namespace)
+	row := censusRows.Get(tx, ID{Namespace: s.Namespace, Number: uint64(s.Table), Name: s.Name})
+	row.Edit()
+	for i, n := range s.Counts {
+		row.Value[i] += n
+	}
+	if row.Value == (censusRow{}) {
+		row.Delete()
+	} else {
+		row.Save()
 	}
 }
 

@@ -1,6 +1,6 @@
 package state
 
-// Collide gives one hash to the IDs that differ only in their numbers. It must come before the first Get.
+// Collide gives one hash to all IDs. It must come before the first Get.
 func (k *Kind[T]) Collide(tx *Tx) { tx.objects.byTable[k.table].(*objectTable[T]).factor = 0 }
 
 // ForgetMisses makes visitors of the next misses.
@@ -9,4 +9,4 @@ func (k *Kind[T]) ForgetMisses(tx *Tx) { tx.objects.byTable[k.table].(*objectTab
 // ObjectBytes is the memory that objects take.
 func (tx *Tx) ObjectBytes() (clean, dirty int) { return tx.objects.bytes.clean, tx.objects.bytes.dirty }
 
-const MaxDirtyBytes = maxDirtyBytes
+const MaxDirtyBytes, MaxActiveBytes = maxDirtyBytes, maxActiveBytes

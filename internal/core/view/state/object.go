@@ -1,8 +1,8 @@
 package state
 
 import (
+	"bytes"
 	"math"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -31,6 +31,11 @@ func ByName(table Key, id ID) Key {
 	return table.Name(id.Namespace).Name(id.Name).In(api.NameSlot(id.Namespace, id.Name))
 }
 
+// ByNumber makes the keys of a table whose rows belong to no slot.
+func ByNumber(table Key, id ID) Key {
+	return table.Name(id.Namespace).Uint(id.Number).In(WholePartition)
+}
+
 // Sum is what a change of an object adds to the store's digest.
 type Sum uint64
 
@@ -52,13 +57,15 @@ type Kind[T any] struct {
 	key   func(table Key, id ID) Key
 	sum   func(now, before *T) Sum
 	row   func(*T) Row
+	life  Life[T]
 }
 
 // kinds makes the tables of a new Tx. It changes only while packages are initialized.
 var kinds [endOfViews]func(*objectCache) anyTable
 
 // NewKind declares a table of objects, and must initialize a package's variable. key completes a key that has only its table.
-// sum covers whatever a Save may have changed, and is given the value as of the last one too.
+// sum covers whatever a Save may have changed, and is given the value as of the last one too. A kind that uses only SaveSummed needs none.
+// A value's SizeVT may be more than its encoding takes, which then fills the beginning of the buffer.
 func NewKind[T any, P interface {
 	*T
 	Row
@@ -75,6 +82,16 @@ func (k *Kind[T]) Get(tx *Tx, id ID) *Object[T] {
 	o := tx.objects.byTable[k.table].(*objectTable[T]).get(&id)
 	tx.meter.countRow(o.keyLen + o.size)
 	return o
+}
+
+// Discard deletes the row of an ID without reading it, so that must be in no Index. It takes effect at the next Enter,
+// and so must be the item's last use of the table.
+func (k *Kind[T]) Discard(tx *Tx, id ID) {
+	t := tx.objects.byTable[k.table].(*objectTable[T])
+	o := t.newObject(&id, t.hash(&id))
+	tx.meter.countRow(o.keyLen)
+	tx.store.NoteChange(o.Key(), 0)
+	t.newEdit(o).discards = true
 }
 
 // Object is a row, or the lack of one.
@@ -100,28 +117,41 @@ func (o *Object[T]) Edit() {
 	t := o.table
 	invariant.Assert(o.generation == t.generation, "no object is held across a direct write to its table")
 	t.verify(o)
-	t.cache.edits = append(t.cache.edits, t.table)
-	t.edits = slices.Grow(t.edits, 1)[:len(t.edits)+1] // What lies beyond the end is zero.
-	e := &t.edits[len(t.edits)-1]
-	e.object, e.value, e.exists, e.open, e.number = o, o.Value, o.exists, o.open, len(t.cache.edits)
+	e := t.newEdit(o)
+	e.value = o.Value
+	e.exists, e.open = o.exists, o.open
 	if o.open.last = len(t.edits); o.open.first == 0 {
 		o.open.first = o.open.last
 	}
 }
 
 // Save ends the object's edits, of which the last must have begun within the innermost Atomically. It counts as a write of the row.
-func (o *Object[T]) Save() { o.save(o.table.row(&o.Value).SizeVT()) }
+func (o *Object[T]) Save() { o.SaveSummed(o.sum()) }
+
+// SaveSummed is Save for a caller that has summed up its changes while it made them.
+func (o *Object[T]) SaveSummed(sum Sum) { o.save(o.table.row(&o.Value).SizeVT(), sum) }
+
+func (o *Object[T]) sum() Sum { return o.table.sum(&o.Value, o.table.saved(o)) }
+
+// Replace is Edit and Save with a deep copy of a message. It is for an object that is read far more often than it is changed.
+func (o *Object[T]) Replace(m Message) {
+	row := bytes.Clone(o.table.cache.encode(m, m.SizeVT()))
+	o.Edit()
+	o.Value = *new(T)
+	Decode(row, o.table.row(&o.Value))
+	o.SaveSummed(Sum(0).Bytes(row))
+}
 
 // SaveEncoded is Save for a caller that has had to encode the value anyway. The bytes must never change.
 func (o *Object[T]) SaveEncoded(row []byte) {
-	o.save(len(row))
+	o.save(len(row), o.sum())
 	o.encoded = row
 	if invariant.Costly {
 		invariant.Assert(xxhash.Sum64(row) == o.checksum, "an object is saved with its own encoding")
 	}
 }
 
-func (o *Object[T]) save(size int) {
+func (o *Object[T]) save(size int, sum Sum) {
 	t, tx := o.table, o.table.cache.tx
 	invariant.Assert(o.open.last != 0 && t.edits[o.open.last-1].number > t.cache.floor, "a Save follows an Edit within the same Atomically")
 	t.verify(o)
@@ -131,7 +161,8 @@ func (o *Object[T]) save(size int) {
 	if !o.exists {
 		tx.inserted++
 	}
-	tx.store.NoteChange(o.Key(), uint64(t.sum(&o.Value, t.saved(o)).Of(uint64(size)+1)))
+	t.countListing(o, t.listedUnder(t.saved(o)), t.listedUnder(&o.Value))
+	tx.store.NoteChange(o.Key(), uint64(sum.Of(uint64(size)+1)))
 	t.commit(o, true, size)
 }
 
@@ -139,6 +170,7 @@ func (o *Object[T]) save(size int) {
 func (o *Object[T]) Delete() {
 	tx := o.table.cache.tx
 	tx.meter.countRow(o.keyLen)
+	o.table.countListing(o, o.table.listedUnder(o.table.saved(o)), 0)
 	tx.store.NoteChange(o.Key(), 0)
 	o.Edit()
 	o.Value = *new(T)

@@ -1,10 +1,18 @@
 package state
 
-import "keelson.dev/keelson/internal/base/invariant"
+import (
+	"slices"
 
-// maxDirtyBytes bounds the objects that wait to be written back, and so the time for which a flush or a scan holds up the loop.
+	"keelson.dev/keelson/internal/base/invariant"
+)
+
+// These bound a table's objects that wait to be written back, and so the time for which a flush or a scan holds up the loop.
 // Each item ends by writing back the oldest of any more.
-const maxDirtyBytes = 512 << 10
+const (
+	maxDirtyBytes = 256 << 10
+	// maxActiveBytes is for a kind with a Life. It has room for about 2,000 runs.
+	maxActiveBytes = 3 << 20
+)
 
 // anyTable is an objectTable of any type.
 type anyTable interface {
@@ -14,10 +22,13 @@ type anyTable interface {
 	endEdits()
 	writeBackOldest()
 	writeBackAll()
-	dropVisitors()
+	// settle ends the edits, and drops or writes back what the table is not to keep.
+	settle()
 	evict()
 	invalidate()
 	usage() *usage
+	// indexTable is that of its kind's Index, or 0.
+	indexTable() Table
 }
 
 // usage is the memory that objects take.
@@ -43,8 +54,8 @@ type objectCache struct {
 	// edits has the table of each of the present item's edits. floor counts those from before the innermost Atomically.
 	edits []Table
 	floor int
-	// visited has the table of each visitor.
-	visited []Table
+	// unsettled are the tables that have something to do when the item ends.
+	unsettled []Table
 	// buffer is not Scratch, since a write-back can come while a row that is about to be written lies there.
 	buffer []byte
 }
@@ -57,24 +68,29 @@ func (c *objectCache) open(tx *Tx) {
 			c.byTable[table], c.tables, c.usages = t, append(c.tables, byte(table)), append(c.usages, t.usage())
 		}
 	}
-	tx.store.SetOverlay(c, c.tables)
+	overlaid := slices.Clone(c.tables)
+	for _, table := range c.tables {
+		if index := c.byTable[table].indexTable(); index != 0 {
+			c.byTable[index], overlaid = c.byTable[table], append(overlaid, byte(index))
+		}
+	}
+	tx.store.SetOverlay(c, overlaid)
 }
 
 // settle comes between items, when nobody holds an object. It brings the cache within its bounds.
 func (c *objectCache) settle() {
-	if len(c.edits)+len(c.visited) > 0 || c.bytes.clean+c.bytes.dirty > c.limit {
+	if len(c.unsettled) > 0 || c.bytes.clean+c.bytes.dirty > c.limit {
 		c.shrink()
 	}
 }
 
 // shrink takes from the table that has most, so that a flood of one kind leaves the others their share.
 func (c *objectCache) shrink() {
-	c.endEdits()
-	for _, table := range c.visited {
-		c.byTable[table].dropVisitors()
+	for _, table := range c.unsettled {
+		c.byTable[table].settle()
 	}
-	c.visited = c.visited[:0]
-	for c.bytes.dirty > min(maxDirtyBytes, c.limit/2) {
+	c.unsettled, c.edits, c.floor = c.unsettled[:0], c.edits[:0], 0
+	for c.bytes.dirty > c.limit/2 {
 		c.largest(true).writeBackOldest()
 	}
 	for c.bytes.clean+c.bytes.dirty > c.limit {
@@ -132,6 +148,6 @@ func (c *objectCache) encode(m Message, size int) []byte {
 		}
 	}
 	n, err := m.MarshalToSizedBufferVT(data[:size])
-	invariant.Assert(err == nil && n == size, "an object has the size with which it was saved")
-	return data[:size]
+	invariant.Assert(err == nil && n <= size, "an object fits in the size with which it was saved")
+	return data[:n]
 }

@@ -42,13 +42,18 @@ type objectState struct {
 	dirty, used bool
 	// visitor says that it stays only until the next Enter.
 	visitor bool
-	size    int
+	// inReview says that it is among its table's reviewed.
+	inReview bool
+	size     int
+	// listed is the number under which the store has it in its kind's Index.
+	listed uint64
 
-	// sameHash leads to the next object with this hash, and older and newer to its neighbours among the clean or the dirty.
-	self, sameHash, older, newer handle
+	// older and newer lead to its neighbours among the clean or the dirty.
+	self, older, newer handle
 
-	open             openEdits
-	hash, generation uint64
+	open       openEdits
+	hash       uint32
+	generation uint64
 	// checksum is of the row as it was last saved, if invariant.Costly.
 	checksum uint64
 }
@@ -64,12 +69,14 @@ type edit[T any] struct {
 	// number is its place, from 1, among the edits of all tables.
 	number        int
 	exists, saved bool
+	// discards says that this is a Discard, whose object only names the row.
+	discards bool
 }
 
 // objectTable has one Tx's objects of a Kind. Each is in the index and in one of the two queues, or is a visitor.
 //
 // To cache a row that is used only once costs more than it saves, and pushes out others. So the first miss of a row only makes
-// a visitor, which is written back and dropped at the end of its item.
+// a visitor, which is written back and dropped at the end of its item. A kind with a Life needs no such guess, and has no visitors.
 type objectTable[T any] struct {
 	Kind[T]
 	cache *objectCache
@@ -77,7 +84,7 @@ type objectTable[T any] struct {
 	// The seed and the factor are secret, so that nobody can choose IDs that collide. No result depends on them.
 	seed   maphash.Seed
 	factor uint64
-	index  map[uint64]handle
+	index  objectIndex
 	// objects are by their handles, and those of vacant are nil.
 	objects []*Object[T]
 	vacant  []handle
@@ -91,6 +98,9 @@ type objectTable[T any] struct {
 	edits      []edit[T]
 	spares     []*Object[T]
 	visitors   []*Object[T]
+	reviewed   []handle
+	// unsettled says that the cache will call settle.
+	unsettled bool
 	// missed has parts of the hashes of the keys that were last missed.
 	missed *[missesRemembered]uint16
 }
@@ -98,7 +108,7 @@ type objectTable[T any] struct {
 func newObjectTable[T any](k *Kind[T], c *objectCache) *objectTable[T] {
 	seed := maphash.MakeSeed()
 	return &objectTable[T]{
-		Kind: *k, cache: c, seed: seed, factor: maphash.String(seed, "factor") | 1, index: map[uint64]handle{}, objects: []*Object[T]{nil},
+		Kind: *k, cache: c, seed: seed, factor: maphash.String(seed, "factor") | 1, index: newObjectIndex(leastIndexSlots), objects: []*Object[T]{nil},
 	}
 }
 
@@ -107,15 +117,12 @@ func (t *objectTable[T]) get(id *ID) *Object[T] {
 		t.verify(o)
 		return o
 	}
-	hash := (maphash.Comparable(t.seed, id.Namespace)+id.Number)*t.factor + uint64(id.Slot)
-	if id.Name != "" {
-		hash += maphash.Comparable(t.seed, id.Name)
-	}
+	hash := t.hash(id)
 	o := t.find(hash, id)
 	switch {
 	case o == nil:
-		o = t.newObject(id)
-		t.add(o, hash)
+		o = t.newObject(id, hash)
+		t.add(o)
 		t.read(o)
 	case o.generation != t.generation:
 		t.dequeue(o)
@@ -128,10 +135,19 @@ func (t *objectTable[T]) get(id *ID) *Object[T] {
 	return o
 }
 
-func (t *objectTable[T]) find(hash uint64, id *ID) *Object[T] {
-	for o := t.objects[t.index[hash]]; o != nil; o = t.objects[o.sameHash] {
-		if o.is(id) {
-			return o
+func (t *objectTable[T]) hash(id *ID) uint32 {
+	hash := (maphash.Comparable(t.seed, id.Namespace)+id.Number)*t.factor + uint64(id.Slot)
+	if id.Name != "" {
+		hash += maphash.Comparable(t.seed, id.Name)
+	}
+	return uint32((hash ^ hash>>32) * t.factor >> 32)
+}
+
+func (t *objectTable[T]) find(hash uint32, id *ID) *Object[T] {
+	x := &t.index
+	for i := x.wrap(hash); x.slots[i].object != 0; i = x.wrap(i + 1) {
+		if slot := x.slots[i]; slot.hash == hash && t.objects[slot.object].is(id) {
+			return t.objects[slot.object]
 		}
 	}
 	for _, o := range t.visitors {
@@ -142,11 +158,11 @@ func (t *objectTable[T]) find(hash uint64, id *ID) *Object[T] {
 	return nil
 }
 
-func (t *objectTable[T]) add(o *Object[T], hash uint64) {
-	o.hash, o.used, o.visitor = hash, false, !t.missedBefore(o.Key()) && len(t.visitors) < maxVisitors
+func (t *objectTable[T]) add(o *Object[T]) {
+	o.used, o.visitor = false, t.life.Phase == nil && !t.missedBefore(o.Key()) && len(t.visitors) < maxVisitors
 	if o.visitor {
 		t.visitors = append(t.visitors, o)
-		t.cache.visited = append(t.cache.visited, t.table)
+		t.unsettle()
 		return
 	}
 	if n := len(t.vacant) - 1; n >= 0 {
@@ -155,7 +171,10 @@ func (t *objectTable[T]) add(o *Object[T], hash uint64) {
 	} else {
 		o.self, t.objects = handle(len(t.objects)), append(t.objects, o)
 	}
-	o.sameHash, t.index[hash] = t.index[hash], o.self
+	t.index.add(indexSlot{o.hash, o.self})
+	if t.life.Phase != nil {
+		t.review(o)
+	}
 }
 
 // missedBefore uses no secret hash, so that a simulation caches the same objects when it is replayed.
@@ -175,7 +194,7 @@ func (o *objectState) is(id *ID) bool {
 		string(o.names[o.nameAt:]) == id.Name && string(o.names[o.keyLen:o.nameAt]) == id.Namespace
 }
 
-func (t *objectTable[T]) newObject(id *ID) (o *Object[T]) {
+func (t *objectTable[T]) newObject(id *ID, hash uint32) (o *Object[T]) {
 	if n := len(t.spares) - 1; n >= 0 {
 		o, t.spares[n], t.spares = t.spares[n], nil, t.spares[:n]
 	} else {
@@ -183,6 +202,7 @@ func (t *objectTable[T]) newObject(id *ID) (o *Object[T]) {
 	}
 	key := t.key(t.cache.tx.BareKey(t.table), *id)
 	o.keyLen, o.nameAt, o.number, o.slot = len(key), len(key)+len(id.Namespace), id.Number, id.Slot
+	o.hash = hash
 	names := slices.Grow(o.names[:0], o.nameAt+len(id.Name))
 	o.names = append(append(append(names, key...), id.Namespace...), id.Name...)
 	return o
@@ -193,10 +213,12 @@ func (t *objectTable[T]) read(o *Object[T]) {
 	s := t.cache.tx.store
 	invariant.Assert(s.HasOverlay(t.cache), "only the last Tx that was opened on a store is used")
 	value, ok := s.GetUnder(o.Key())
+	o.exists, o.stored, o.size, o.listed, o.generation = ok, ok, 0, 0, t.generation
 	if ok {
-		Decode(value, t.row(&o.Value))
+		row := t.row(&o.Value)
+		Decode(value, row)
+		o.size, o.listed = row.SizeVT(), t.listedUnder(&o.Value)
 	}
-	o.exists, o.stored, o.size, o.generation = ok, ok, len(value), t.generation
 	t.seal(o)
 	t.enqueue(o, false)
 }
@@ -213,6 +235,9 @@ func (t *objectTable[T]) commit(o *Object[T], exists bool, size int) {
 	t.edits[o.open.last-1].saved = true
 	o.exists, o.open = exists, openEdits{}
 	t.changed(o, size)
+	if t.life.Phase != nil && !t.isActive(o) {
+		t.review(o)
+	}
 }
 
 // changed notes that an object has another saved value. One that is dirty already keeps its place in the queue.
@@ -230,6 +255,15 @@ func (t *objectTable[T]) changed(o *Object[T], size int) {
 		t.enqueue(o, true)
 	}
 	t.seal(o)
+}
+
+func (t *objectTable[T]) newEdit(o *Object[T]) *edit[T] {
+	t.unsettle()
+	t.cache.edits = append(t.cache.edits, t.table)
+	t.edits = slices.Grow(t.edits, 1)[:len(t.edits)+1] // What lies beyond the end is zero.
+	e := &t.edits[len(t.edits)-1]
+	e.object, e.number = o, len(t.cache.edits)
+	return e
 }
 
 // undo leaves an object dirty if it takes back a Save, since a scan may have had that written back.
@@ -253,6 +287,8 @@ func (t *objectTable[T]) endEdits() {
 		if o := t.edits[i].object; o.open.first != 0 {
 			o.Value = *t.saved(o)
 			o.open = openEdits{}
+		} else if t.edits[i].discards {
+			t.discard(o)
 		}
 	}
 	clear(t.edits)
@@ -261,13 +297,51 @@ func (t *objectTable[T]) endEdits() {
 	}
 }
 
+func (t *objectTable[T]) discard(name *Object[T]) {
+	names := unsafe.String(unsafe.SliceData(name.names), len(name.names))
+	id := ID{names[name.keyLen:name.nameAt], names[name.nameAt:], name.number, name.slot}
+	if o := t.find(name.hash, &id); o != nil && o.generation == t.generation {
+		o.Value, o.exists = *new(T), false
+		t.changed(o, 0)
+	} else {
+		t.cache.tx.store.WriteBack(name.Key(), nil, true, false)
+	}
+	t.spare(name)
+}
+
+func (t *objectTable[T]) unsettle() {
+	if !t.unsettled {
+		t.unsettled, t.cache.unsettled = true, append(t.cache.unsettled, t.table)
+	}
+}
+
+func (t *objectTable[T]) settle() {
+	t.unsettled = false
+	t.endEdits()
+	limit := maxDirtyBytes
+	if t.life.Phase != nil {
+		limit = maxActiveBytes
+		t.dropInactive()
+	} else if len(t.visitors) > 0 {
+		t.dropVisitors()
+	}
+	for t.bytes.dirty > limit {
+		t.writeBackOldest()
+	}
+}
+
+// writeBackOldest takes an active object for one whose burst is over.
 func (t *objectTable[T]) writeBackOldest() {
-	t.writeBack(t.objects[t.dirty.oldest])
+	if o := t.objects[t.dirty.oldest]; t.life.Phase != nil {
+		t.drop(o)
+	} else {
+		t.writeBack(o)
+	}
 }
 
 func (t *objectTable[T]) writeBackAll() {
 	for t.dirty.oldest != 0 {
-		t.writeBackOldest()
+		t.writeBack(t.objects[t.dirty.oldest])
 	}
 	t.writeBackVisitors()
 }
@@ -290,6 +364,12 @@ func (t *objectTable[T]) dropVisitors() {
 }
 
 func (t *objectTable[T]) writeBack(o *Object[T]) {
+	t.writeRow(o)
+	t.dequeue(o)
+	t.enqueue(o, false)
+}
+
+func (t *objectTable[T]) writeRow(o *Object[T]) {
 	t.verify(o)
 	value := o.encoded
 	if o.exists && value == nil {
@@ -297,8 +377,9 @@ func (t *objectTable[T]) writeBack(o *Object[T]) {
 	}
 	t.cache.tx.store.WriteBack(o.Key(), value, o.stored, o.exists)
 	o.stored, o.encoded = o.exists, nil
-	t.dequeue(o)
-	t.enqueue(o, false)
+	if t.life.Phase != nil {
+		t.followWriteBack(o)
+	}
 }
 
 // evict gives a second chance to objects that were used, but only to so many that it takes no time to speak of.
@@ -311,10 +392,17 @@ func (t *objectTable[T]) evict() {
 		t.clean.add(t.objects, o)
 		o = t.objects[t.clean.oldest]
 	}
-	invariant.Assert(!o.dirty && o.open.first == 0, "an evicted object has no changes")
-	t.verify(o)
+	t.drop(o)
+}
+
+func (t *objectTable[T]) drop(o *Object[T]) {
+	invariant.Assert(o.open.first == 0, "an object that is dropped has no edits")
+	if t.verify(o); o.dirty {
+		t.writeRow(o)
+	}
 	t.dequeue(o)
-	t.unindex(o)
+	t.index.remove(indexSlot{o.hash, o.self})
+	t.objects[o.self], t.vacant = nil, append(t.vacant, o.self)
 	t.spare(o)
 }
 
@@ -324,21 +412,6 @@ func (t *objectTable[T]) spare(o *Object[T]) {
 		o.Value = *new(T)
 		t.spares = append(t.spares, o)
 	}
-}
-
-func (t *objectTable[T]) unindex(o *Object[T]) {
-	switch before := t.objects[t.index[o.hash]]; {
-	case before != o:
-		for before.sameHash != o.self {
-			before = t.objects[before.sameHash]
-		}
-		before.sameHash = o.sameHash
-	case o.sameHash != 0:
-		t.index[o.hash] = o.sameHash
-	default:
-		delete(t.index, o.hash)
-	}
-	t.objects[o.self], t.vacant = nil, append(t.vacant, o.self)
 }
 
 func (t *objectTable[T]) invalidate() {

@@ -51,10 +51,31 @@ func sumOfDiary(now, before *diary) state.Sum {
 	return state.Sum(now.header).Bytes(now.body[len(before.body):])
 }
 
-const diaryTables state.Table = 0xF0
+const (
+	diaryTables state.Table = 0xF0
+	// The third kind has a Life and an Index, which both go by the header.
+	livingTable = diaryTables + 2
+	diaryIndex  = diaryTables + 3
+)
+
+func (d *diary) phase() state.Phase  { return state.Phase(d.header % 5 % 3) }
+func (d *diary) listedUnder() uint64 { return d.header / 5 % 3 }
+
+// indexKey is empty for a row that is not listed.
+func indexKey(key, row string) state.Key {
+	var d diary
+	if key[0] != byte(livingTable) || row == "" || d.UnmarshalVTUnsafe([]byte(row)) != nil || d.listedUnder() == 0 {
+		return nil
+	}
+	k := state.Key(key)
+	return state.Key{byte(diaryIndex)}.Name(k.Namespace()).Uint(d.listedUnder()).Bytes(k.Parts()...).In(k.Slot())
+}
 
 var diaries = []*state.Kind[diary]{
 	state.NewKind(diaryTables, diaryKey, sumOfDiary), state.NewKind(diaryTables+1, diaryKey, sumOfDiary),
+	state.NewKind(livingTable, diaryKey, sumOfDiary).Living(state.Life[diary]{
+		Phase: (*diary).phase, Index: state.Index[diary]{Table: diaryIndex, Number: (*diary).listedUnder},
+	}),
 }
 
 func write(o *state.Object[diary], header uint64, body string) {
@@ -85,14 +106,48 @@ func (w *objectTrial) use(s *store.Store, err error) {
 	w.store, w.tx = s, state.Open(s)
 	if w.local.IntN(2) == 0 {
 		diaries[0].Collide(w.tx)
+		diaries[2].Collide(w.tx)
 	}
 }
 
+func anyDiary(r *rand.Rand) (kind *state.Kind[diary], id state.ID, key string) {
+	table := r.IntN(len(diaries))
+	id = state.ID{Namespace: "ab"[:1+r.IntN(2)], Name: "bc"[r.IntN(2):], Number: r.Uint64N(3), Slot: r.Uint32N(2)}
+	return diaries[table], id, string(diaryKey(state.Key{byte(diaryTables) + byte(table)}, id))
+}
+
+// writeDirectly deletes the row if the new one is empty. Like a sweep, it has to see to the index itself.
+func (w *objectTrial) writeDirectly(key, row string) {
+	if old := indexKey(key, w.rows[key]); old != nil {
+		w.tx.Delete(old)
+	}
+	if listed := indexKey(key, row); listed != nil {
+		w.tx.Insert(listed, nil)
+	}
+	if row == "" {
+		w.tx.Delete(state.Key(key))
+		delete(w.rows, key)
+	} else {
+		w.tx.Put(state.Key(key), []byte(row))
+		w.rows[key] = row
+	}
+}
+
+func (w *objectTrial) discard() {
+	w.change(0)
+	kind, id, key := anyDiary(w.log)
+	_ = w.tx.Atomically(func() *api.Error {
+		if kind.Discard(w.tx, id); w.log.IntN(3) == 0 || indexKey(key, w.rows[key]) != nil {
+			return new(api.Error)
+		}
+		delete(w.rows, key)
+		return nil
+	})
+}
+
 func (w *objectTrial) get(r *rand.Rand) *state.Object[diary] {
-	table := r.IntN(2)
-	id := state.ID{Namespace: "ab"[:1+r.IntN(2)], Name: "bc"[r.IntN(2):], Number: r.Uint64N(3), Slot: r.Uint32N(2)}
-	o := diaries[table].Get(w.tx, id)
-	key := string(diaryKey(state.Key{byte(diaryTables) + byte(table)}, id))
+	kind, id, key := anyDiary(r)
+	o := kind.Get(w.tx, id)
 	want, exists := w.rows[key]
 	if !exists {
 		want = new(diary).row()
@@ -111,12 +166,18 @@ func (w *objectTrial) readRows(r *rand.Rand, key state.Key) {
 		return
 	}
 	got := map[string]string{}
-	for scanned, value := range w.tx.Scan(state.Key{byte(diaryTables)}, state.Key{byte(diaryTables + 2)}) {
+	for scanned, value := range w.tx.Scan(state.Key{byte(diaryTables)}, state.Key{byte(diaryIndex + 1)}) {
 		w.tx.Get(key) // This may write back the other table in the middle of the scan.
 		got[string(scanned)] = string(value)
 	}
-	if !maps.Equal(got, w.rows) {
-		w.Fatalf("a scan gave %q, and should give %q", got, w.rows)
+	want := maps.Clone(w.rows)
+	for key, row := range w.rows {
+		if listed := indexKey(key, row); listed != nil {
+			want[string(listed)] = ""
+		}
+	}
+	if !maps.Equal(got, want) {
+		w.Fatalf("a scan gave %q, and should give %q", got, want)
 	}
 }
 
@@ -194,15 +255,14 @@ func (w *objectTrial) item() {
 	w.tx.Enter("")
 	switch w.log.IntN(20) {
 	case 0:
-		key := w.get(w.log).Key()
-		w.tx.Delete(key)
-		delete(w.rows, string(key))
+		w.writeDirectly(string(w.get(w.log).Key()), "")
 	case 1:
 		key, d := w.get(w.log).Key(), &diary{header: w.log.Uint64()}
-		w.tx.Save(key, d)
-		w.rows[string(key)] = d.row()
+		w.writeDirectly(string(key), d.row())
 	case 2:
 		w.abandonEdit()
+	case 3:
+		w.discard()
 	default:
 		w.change(0)
 		w.change(0)
@@ -328,7 +388,34 @@ func TestLittleIsLeftForAFlushToWriteBack(t *testing.T) {
 		write(diaries[n%2].Get(tx, state.ID{Number: n / 4}), n, "body")
 		tx.Enter("")
 	}
-	if clean, dirty := tx.ObjectBytes(); dirty == 0 || dirty > state.MaxDirtyBytes || clean < dirty {
+	if clean, dirty := tx.ObjectBytes(); dirty == 0 || dirty > 2*state.MaxDirtyBytes || clean < dirty {
+		t.Errorf("%d bytes are dirty, and %d clean", dirty, clean)
+	}
+}
+
+func TestOnlyActiveObjectsOfALifeStayAndOnlySoMany(t *testing.T) {
+	t.Parallel()
+	s, err := store.Open(vfs.NewMem(), "state", store.Options{RowCache: store.NewRowCache(1 << 30)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	tx := state.Open(s)
+	writeAll := func(count uint64, phase state.Phase, body string) {
+		for n := range count {
+			write(diaries[2].Get(tx, state.ID{Number: n}), 5+uint64(phase), body)
+			tx.Enter("")
+		}
+	}
+	if writeAll(100, state.Active, ""); s.Dirty() != 0 {
+		t.Errorf("active objects have written %d bytes", s.Dirty())
+	}
+	writeAll(100, state.Resting, "")
+	if clean, dirty := tx.ObjectBytes(); clean+dirty != 0 {
+		t.Errorf("resting objects take %d bytes", clean+dirty)
+	}
+	writeAll(100, state.Active, strings.Repeat("x", state.MaxActiveBytes/90))
+	if clean, dirty := tx.ObjectBytes(); clean != 0 || dirty > state.MaxActiveBytes {
 		t.Errorf("%d bytes are dirty, and %d clean", dirty, clean)
 	}
 }

@@ -49,7 +49,7 @@ func (r *run) unblock() {
 
 // noteTried remembers that the holder's code has failed.
 func (r *run) noteTried() {
-	if id := loadLease(r.tx, r.Lease).CodeId; len(r.TriedBy) < maxTriedBy && !slices.Contains(r.TriedBy, id) {
+	if id := leaseOf(r.tx, r.Lease).Value.CodeId; len(r.TriedBy) < maxTriedBy && !slices.Contains(r.TriedBy, id) {
 		r.TriedBy = append(r.TriedBy, id)
 	}
 }
@@ -57,12 +57,6 @@ func (r *run) noteTried() {
 // wantsOtherCode tells whether the run belongs in the line of blocked runs.
 func (r *run) wantsOtherCode() bool {
 	return r.Blocks > 0 && r.WakeAtMs != 0 && len(r.TriedBy) < maxTriedBy && r.wantsWorker() && !limit.Asking(r.Permits)
-}
-
-func loadLease(tx *state.Tx, number uint64) *pb.Lease {
-	lease := new(pb.Lease)
-	tx.Load(leaseKey(tx, number), lease)
-	return lease
 }
 
 // cursorOf gives a lease's cursor for a workflow, and adds one if there is none.
@@ -125,7 +119,7 @@ func (c *claim) takeBlocked(source *api.Claim_Source, n int) (seen int) {
 		seen++
 		return true
 	})
-	c.tx.Save(leaseKey(c.tx, c.lease), lease)
+	leaseOf(c.tx, c.lease).Replace(lease)
 	for _, r := range taken {
 		c.give(r, source)
 	}

@@ -17,17 +17,25 @@ type cohort struct {
 
 const cohortMs = 1000
 
-func cohortKey(tx *state.Tx, createdAtMs int64) state.Key {
-	return tx.Key(cohorts).Uint(uint64(createdAtMs / cohortMs)).In(state.WholePartition)
+var cohortRows = state.NewKind(cohorts, state.ByNumber, func(now, _ *cohort) state.Sum {
+	return state.Sum(0).Of(now.live, uint64(now.liveAfterMs))
+})
+
+func cohortOf(tx *state.Tx, createdAtMs int64) *state.Object[cohort] {
+	return cohortRows.Get(tx, state.ID{Namespace: tx.Namespace, Number: uint64(createdAtMs / cohortMs)})
 }
 
-func loadCohort(tx *state.Tx, key state.Key) (c cohort) {
-	if value, ok := tx.Get(key); ok {
-		numbers := state.Parts(value)
-		c.live = numbers.Uint()
-		c.liveAfterMs = int64(numbers.Uint())
-	}
-	return c
+func (*cohort) SizeVT() int { return 8 + 8 }
+
+func (c *cohort) MarshalToSizedBufferVT(data []byte) (int, error) {
+	return len(state.Key(data[:0]).Uint(c.live).Uint(uint64(c.liveAfterMs))), nil
+}
+
+func (c *cohort) UnmarshalVTUnsafe(value []byte) error {
+	numbers := state.Parts(value)
+	c.live = numbers.Uint()
+	c.liveAfterMs = int64(numbers.Uint())
+	return nil
 }
 
 // updateCohort follows a run's start or its end.
@@ -35,22 +43,20 @@ func (r *run) updateCohort(wasLive, isLive bool) {
 	if wasLive == isLive {
 		return
 	}
-	key := cohortKey(r.tx, r.CreatedAtMs)
-	c := loadCohort(r.tx, key)
-	write := r.tx.Put
-	switch {
+	o := cohortOf(r.tx, r.CreatedAtMs)
+	o.Edit()
+	switch c := &o.Value; {
 	case c.live == 0: // Earlier runs of this second may have come and gone.
-		c, write = cohort{1, r.CreatedAtMs}, r.tx.Insert
+		*c = cohort{1, r.CreatedAtMs}
 	case isLive:
 		c.live++
 	case c.live == 1:
-		r.tx.Delete(key)
+		o.Delete()
 		return
 	default:
-		c = cohort{c.live - 1, max(c.liveAfterMs, r.CreatedAtMs)}
+		*c = cohort{c.live - 1, max(c.liveAfterMs, r.CreatedAtMs)}
 	}
-	write(key, state.Key(r.tx.Scratch(16)).Uint(c.live).Uint(uint64(c.liveAfterMs)))
-	r.tx.Keep(key)
+	o.Save()
 }
 
 // mayHave tells whether a run of the cohort that was created at this time could be live, or could have ended.

@@ -24,9 +24,24 @@ func leaseKey(tx *state.Tx, number uint64) state.Key {
 	return tx.Key(Leases).Uint(number).In(state.WholePartition)
 }
 
+// Every step looks at its lease, and only a renewal changes it.
+var leases = state.NewKind[pb.Lease](Leases, state.ByNumber, nil)
+
+func leaseOf(tx *state.Tx, number uint64) *state.Object[pb.Lease] {
+	return leases.Get(tx, state.ID{Namespace: tx.Namespace, Number: number})
+}
+
+// loadLease gives a copy that may be changed. It is empty if there is no such lease.
+func loadLease(tx *state.Tx, number uint64) *pb.Lease { return copyLease(tx, leaseOf(tx, number)) }
+
+func copyLease(tx *state.Tx, o *state.Object[pb.Lease]) *pb.Lease {
+	lease := state.Borrow[pb.Lease](tx)
+	state.Decode(tx.Encode(&o.Value), lease)
+	return lease
+}
+
 func leaseLives(tx *state.Tx, number uint64) bool {
-	_, ok := tx.Get(leaseKey(tx, number))
-	return ok && number > tx.LastVoidLease()
+	return leaseOf(tx, number).Exists() && number > tx.LastVoidLease()
 }
 
 func errLeaseEnded(number uint64) *api.Error {
@@ -58,7 +73,11 @@ func errNotHeld(hold *api.Hold) *api.Error {
 // Renew opens, renews or gives up a worker's lease.
 func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	number, lease := req.Lease, new(pb.Lease)
-	lives := number > tx.LastVoidLease() && tx.Load(leaseKey(tx, number), lease)
+	stored := leaseOf(tx, number)
+	lives := number > tx.LastVoidLease() && stored.Exists()
+	if lives {
+		lease = copyLease(tx, stored)
+	}
 	result := &api.RenewResult{Slot: tx.Config().Slot, SlotEnd: tx.Config().SlotEnd}
 	switch {
 	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
@@ -103,14 +122,13 @@ func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
 		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, at)
 		lease.ScheduledMs = at
 	}
-	tx.Save(leaseKey(tx, number), lease)
+	leaseOf(tx, number).Replace(lease)
 }
 
 // endDoze is for a lease that has just been given runs.
 func endDoze(tx *state.Tx, number uint64) {
-	lease := state.Borrow[pb.Lease](tx)
-	tx.Load(leaseKey(tx, number), lease)
-	if lease.DozeMs != 0 {
+	if stored := leaseOf(tx, number); stored.Value.DozeMs != 0 {
+		lease := copyLease(tx, stored)
 		prolong(tx, number, lease, lease.LengthMs/afterDozeFraction, 0)
 	}
 }
@@ -148,10 +166,11 @@ func workerIsThere(tx *state.Tx, key state.Key, lease *pb.Lease) bool {
 }
 
 func leaseDue(tx *state.Tx, number uint64, fromRun string, at int64) (rows int) {
-	key, lease := leaseKey(tx, number), new(pb.Lease)
-	if !tx.Load(key, lease) {
+	stored := leaseOf(tx, number)
+	if !stored.Exists() {
 		return releaseHeld(tx, number, fromRun, expired)
 	}
+	lease := copyLease(tx, stored)
 	if lease.ScheduledMs != at {
 		return 1
 	}
@@ -161,8 +180,8 @@ func leaseDue(tx *state.Tx, number uint64, fromRun string, at int64) (rows int) 
 		return endLease(tx, number, expired)
 	}
 	lease.ScheduledMs = tx.FromSteady(ends)
-	tx.Reschedule(state.LeaseEnds, key, 0, lease.ScheduledMs)
-	tx.Save(key, lease)
+	tx.Reschedule(state.LeaseEnds, stored.Key(), 0, lease.ScheduledMs)
+	stored.Replace(lease)
 	return 1
 }
 
@@ -185,7 +204,7 @@ func (how leaseEnd) agendaRow(tx *state.Tx, number uint64, fromRun string) state
 }
 
 func endLease(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
-	tx.Delete(leaseKey(tx, number))
+	leaseOf(tx, number).Delete()
 	// The worker's own waiting claims must hear of it.
 	tx.Wake(state.WorkTopic(tx.Namespace))
 	return 1 + releaseHeld(tx, number, "", how)

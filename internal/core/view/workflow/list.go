@@ -78,7 +78,7 @@ func prefilter(tx *state.Tx, q *api.ListRuns) func(createdAtMs int64, id, workfl
 			return true
 		}
 		if createdAtMs/cohortMs != second {
-			c = loadCohort(tx, cohortKey(tx, createdAtMs))
+			c = cohortOf(tx, createdAtMs).Value
 			second = createdAtMs / cohortMs
 		}
 		return c.mayHave(live, createdAtMs)

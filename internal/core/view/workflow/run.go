@@ -15,17 +15,18 @@ import (
 // leaves room here for the input and the open steps. The check against it is only a last defence.
 const maxActivationBytes = api.MaxHistoryBytes + api.ReserveHistoryBytes + api.MaxValueBytes + api.MaxValueBytes/2
 
-// run is a run's row while one operation works on it: load, change, save.
+// run is one operation's draft of a run: load, change, save.
 //
 // Operations change only the row. From it, save derives all the rest: whether the run ends now,
 // its permits, whether it is ready, its time on an agenda, its rows in the indexes, and whom to wake. Messages
 // go out after the row is written, since one for this partition is handled at once, and may load
 // this run again.
 type run struct {
-	pb.Run
+	draft
 	tx     *state.Tx
 	id     string
 	slot   uint32
+	object *state.Object[runObject]
 	key    state.Key
 	was    indexState
 	outbox []*pb.Message
@@ -33,9 +34,6 @@ type run struct {
 	predecessor *run
 	// lastApart is the outcome of a wait that this operation has last stored apart.
 	lastApart *pb.Arrival
-	// The row's tapes and its usual list of open steps lie here, so that loading it takes no allocation for them.
-	tapes [3]pb.Tape
-	opens [1]*pb.Open
 }
 
 // indexState is what rows other than its own say about a run. save compares it before and after, and writes the difference.
@@ -54,20 +52,23 @@ func (s indexState) live() bool { return s.columns != 0 }
 
 // borrowRun gives an empty run, which cannot be saved.
 func borrowRun(tx *state.Tx, id string) *run {
+	return borrowRunIn(tx, id, api.NameSlot(tx.Namespace, id))
+}
+
+func borrowRunIn(tx *state.Tx, id string, slot uint32) *run {
 	r := state.Borrow[run](tx)
-	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
-	r.Input = &r.tapes[0]
-	r.History = &r.tapes[1]
-	r.SignalKeys = &r.tapes[2]
-	r.Open = r.opens[:0]
+	r.tx, r.id, r.slot = tx, id, slot
+	r.prepare()
 	return r
 }
 
 // load gives an empty run if there is no row.
 func load(tx *state.Tx, id string) *run {
-	r := borrowRun(tx, id)
-	r.key = tx.Key(Runs).Name(id).In(r.slot)
-	if tx.LoadBriefly(r.key, &r.Run) {
+	object := runs.Get(tx, tx.ID(id))
+	r := borrowRunIn(tx, id, object.Key().Slot())
+	r.object, r.key = object, object.Key()
+	if object.Exists() {
+		object.Value.open(&r.draft)
 		r.was = r.indexState()
 	}
 	return r
@@ -180,14 +181,9 @@ func (r *run) save() {
 	r.reindex(now)
 	r.reschedule(now, r.nextDue())
 	r.requeue(now.lane)
-	if r.was.stored {
-		r.tx.Save(r.key, &r.Run)
-	} else {
-		r.tx.Create(r.key, &r.Run)
-	}
-	if !r.ended() {
-		r.tx.Keep(r.key)
-	}
+	r.object.Edit()
+	r.object.SaveSummed(r.object.Value.keep(&r.Run))
+
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
 	}
@@ -197,22 +193,10 @@ func (r *run) save() {
 }
 
 func (r *run) reindex(now indexState) {
-	if r.was.lease != now.lease {
-		if r.was.lease != 0 {
-			r.tx.Delete(r.heldKey(r.was.lease))
-		}
-		if now.lease != 0 {
-			r.tx.Insert(r.heldKey(now.lease), nil)
-		}
-	}
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
 	r.updateCohort(r.was.live(), now.live())
 	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
-}
-
-func (r *run) heldKey(lease uint64) state.Key {
-	return r.tx.Key(HeldRuns).Uint(lease).Name(r.id).In(r.slot)
 }
 
 func (r *run) relist(table state.Table, was, is bool) {
@@ -330,7 +314,7 @@ func (r *run) expire() (rows int) {
 // remove deletes all that is left of a run that has ended, or that never started.
 func (r *run) remove() (rows int) {
 	r.reindex(indexState{})
-	r.tx.Delete(r.key)
+	r.object.Delete()
 	r.closeMailbox(&r.Signals)
 	rows = 1 + r.eraseTape(r.Input) + r.eraseHistory() + r.eraseTape(r.SignalKeys) + r.forgetChildren()
 	sendNotice(r.tx, r.outbox...)
@@ -343,9 +327,7 @@ func expireListed(tx *state.Tx, listing state.Key, at int64) (rows int) {
 	if tx.MayBeEarlyRemoval(at) {
 		return load(tx, indexedRunID(listing)).expire()
 	}
-	parts := listing.Parts()
-	parts.Uint() // indexedRunID would allocate
-	tx.Delete(tx.Key(Runs).Name(parts.Name()).In(listing.Slot()))
+	runs.Discard(tx, tx.ID(indexedRunID(listing)))
 	tx.Delete(listing)
 	return 1
 }
