@@ -6,45 +6,86 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
 )
 
 // firstReadPatience is how long output that has an end waits for a pipe's reader to begin.
 const firstReadPatience = 3 * time.Second
 
-// pipeReader is the other end of a pipe. A write to one succeeds whether or not it will be read.
+// pipeReader is the other end of a pipe that a group's records go into. A write to one succeeds whether or not it will be read.
+//
+// So each line is waited for. But a reader may read only once the command has exited. It then gets all lines, and the group is
+// kept before them until the pipe is empty: by amend while the command runs, and after that by its successor.
 type pipeReader struct {
 	// pipe is nil if there is nobody to wait for.
 	pipe *os.File
-	// mayAwaitExit holds while the reader could be one that reads only once the command has exited.
+	// mayAwaitExit holds while the reader could be one that waits for the exit, and awaitingExit is its process once it seems to be.
 	mayAwaitExit bool
+	awaitingExit int
+
+	mu sync.Mutex
+	// unread has each stream's first record that may still be in the pipe.
+	unread map[string]*api.Position
+	// stay is what the member has sent in place of leave, if it has.
+	stay, leave *api.SyncGroup
 }
 
 // readerOf is told whether the output ends by itself. Nobody waits for the exit of a command that never ends.
 func readerOf(out io.Writer, ends bool) *pipeReader {
 	if file, ok := out.(*os.File); ok && isKind(file, fs.ModeNamedPipe) {
-		return &pipeReader{pipe: file, mayAwaitExit: ends}
+		return &pipeReader{pipe: file, mayAwaitExit: ends, unread: map[string]*api.Position{}}
 	}
 	return new(pipeReader)
 }
 
-// await returns once what was printed has left the pipe, or is left there for a reader that waits for the exit.
-func (r *pipeReader) await(ctx context.Context) error {
+// await returns once a record that was printed has left the pipe, or is left there for a reader that waits for the exit.
+func (r *pipeReader) await(ctx context.Context, record *api.Position) error {
 	if r.pipe == nil {
 		return nil
 	}
-	if !r.mayAwaitExit {
+	if r.mayAwaitExit {
+		r.mayAwaitExit = false
+		patience, cancel := context.WithTimeout(ctx, firstReadPatience)
+		defer cancel()
+		if err := awaitDrained(patience, r.pipe); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+		r.awaitingExit = readingAncestor(r.pipe) // The next command of a pipeline is only slow to start.
+	}
+	if r.awaitingExit == 0 {
 		return awaitDrained(ctx, r.pipe)
 	}
-	r.mayAwaitExit = false
-	patience, cancel := context.WithTimeout(ctx, firstReadPatience)
-	defer cancel()
-	if err := awaitDrained(patience, r.pipe); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-		return err
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unread[record.Stream] == nil {
+		r.unread[record.Stream] = record
 	}
-	if !isReadByAncestor(r.pipe) {
-		return awaitDrained(ctx, r.pipe) // The next command of a pipeline is only slow to start, and may yet die.
-	}
-	r.pipe = nil
 	return nil
+}
+
+// amend keeps a sync from moving the group past unread records, and from giving up their streams at the end.
+func (r *pipeReader) amend(request *api.SyncGroup) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.unread) == 0 || isDrained(r.pipe) {
+		clear(r.unread)
+		return
+	}
+	if request.Leave {
+		r.stay, r.leave = request, proto.CloneOf(request)
+		request.Leave, request.Stopping = false, true
+		request.Holding, request.Releasing = append(request.Holding, request.Releasing...), nil
+	}
+	for _, positions := range [][]*api.Position{request.Holding, request.Releasing} {
+		for i, position := range positions {
+			if first := r.unread[position.Stream]; first != nil {
+				positions[i] = first
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -42,21 +43,34 @@ func awaitDrained(ctx context.Context, pipe *os.File) error {
 	}
 }
 
-// isReadByAncestor tells whether a process that could be waiting for this one's exit is known to hold the pipe's reading end.
-func isReadByAncestor(pipe *os.File) bool {
-	own, err := pipe.Stat()
+// isDrained tells whether a pipe is known to be empty.
+func isDrained(pipe *os.File) bool {
+	unread, err := unix.IoctlGetUint32(int(pipe.Fd()), unix.TIOCINQ)
+	return err == nil && unread == 0
+}
+
+// readingAncestor gives a process that could be waiting for this one's exit and holds the pipe's reading end, or 0.
+func readingAncestor(pipe *os.File) int {
+	var err error
 	for pid := os.Getppid(); err == nil && pid > 0; pid, err = parentOf(pid) {
-		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
-		for _, path := range links {
-			if file, err := os.Stat(path); err != nil || !os.SameFile(file, own) {
-				continue
-			}
-			if link, err := os.Lstat(path); err == nil && link.Mode()&unix.S_IRUSR != 0 { // A link's mode is that of its descriptor.
-				return true
-			}
+		if isReadBy(pid, pipe) {
+			return pid
 		}
 	}
-	return false
+	return 0
+}
+
+// isReadBy tells whether a process is known to hold the pipe's reading end.
+func isReadBy(pid int, pipe *os.File) bool {
+	own, err := pipe.Stat()
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // The pattern is sound.
+	return err == nil && slices.ContainsFunc(links, func(path string) bool {
+		if file, err := os.Stat(path); err != nil || !os.SameFile(file, own) {
+			return false
+		}
+		link, err := os.Lstat(path)
+		return err == nil && link.Mode()&unix.S_IRUSR != 0 // A link's mode is that of its descriptor.
+	})
 }
 
 func parentOf(pid int) (int, error) {

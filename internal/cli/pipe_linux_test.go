@@ -51,7 +51,7 @@ func TestAProgramMayReadItsRecordsAfterTheExit(t *testing.T) {
 	defer out.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	consume := exec.CommandContext(ctx, "keelson", "stream", "consume", "billing", "events", "--limit", "3", "--addr", addr)
+	consume := exec.CommandContext(ctx, "keelson", "stream", "consume", "billing", "events", "--limit", "3", "--lease", "1h", "--addr", addr)
 	consume.Stdout = in
 	if err := errors.Join(consume.Run(), in.Close()); err != nil {
 		t.Fatal(err)
@@ -73,6 +73,25 @@ func TestAReaderThatIsSlowToStartAndThenDiesSkipsNoRecord(t *testing.T) {
 		addr, firstReadPatience.Seconds()+1)
 	if out, err := exec.CommandContext(t.Context(), "bash", "-c", script).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
+	}
+	if next := piped(t, addr, "", "stream", "consume", "billing", "--limit", "1"); !strings.HasSuffix(next, "\tfirst\n") {
+		t.Errorf("the group goes on with %q", next)
+	}
+}
+
+func TestAProgramThatWaitsForTheExitAndNeverReadsSkipsNoRecord(t *testing.T) {
+	t.Parallel()
+	addr := nodetest.Start(t, nodetest.Options{}).Addrs[0]
+	piped(t, addr, "", "stream", "append", "north", "first", "second")
+	piped(t, addr, "", "stream", "append", "south", "first", "second")
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	consume := exec.CommandContext(t.Context(), "keelson", "stream", "consume", "billing", "north", "south", "--limit", "3", "--lease", "1h", "--addr", addr)
+	consume.Stdout, consume.Stderr = in, new(strings.Builder) // Run also waits for whoever holds the latter.
+	if err := errors.Join(consume.Run(), in.Close(), out.Close()); err != nil {
+		t.Fatal(err, consume.Stderr)
 	}
 	if next := piped(t, addr, "", "stream", "consume", "billing", "--limit", "1"); !strings.HasSuffix(next, "\tfirst\n") {
 		t.Errorf("the group goes on with %q", next)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"sync"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 func (g *globals) streamCommand() *cobra.Command {
@@ -117,6 +119,9 @@ func (g *globals) streamConsume() *cobra.Command {
 	cmd := g.verb("consume GROUP [STREAM...]", cobra.MinimumNArgs(1), "Join a consumer group, and print its share of the records until Ctrl-C",
 		"  keelson stream consume billing events/north events/south\n  keelson stream consume billing --limit 10",
 		func(s *session, args []string) error {
+			if os.Getenv(successorVariable) != "" {
+				return s.succeed()
+			}
 			opts.Streams = args[1:]
 			return s.consume(args[0], opts, limit)
 		})
@@ -125,8 +130,8 @@ func (g *globals) streamConsume() *cobra.Command {
 Each line has a stream, an offset, a time and the data. The streams are added to the group if it
 lacks them. The group remembers what was printed, so the next member goes on after it.
 On Linux, a line that goes into a pipe counts only once the other end has read it.
-With --limit, a program that starts this command may also read after the exit: if it has not
-begun within ` + firstReadPatience.String() + `, all lines count.`
+With --limit, a program that starts this command may also read after the exit. If it has not
+begun within ` + firstReadPatience.String() + `, it gets all lines, and a process stays behind until they are read.`
 	cmd.Flags().IntVar(&limit, "limit", 0, "stop after this many records")
 	cmd.Flags().DurationVar(&opts.Lease, "lease", api.DefaultGroupLease, "how long streams stay with this member if it dies")
 	cmd.Flags().BoolVar(&opts.SkipTruncated, "skip-truncated", false, "go on at the first record kept if retention has overtaken the group")
@@ -145,7 +150,8 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 	signal.Ignore(syscall.SIGPIPE) // It would end the process before the group has heard how far this member got.
 	var printing sync.Mutex
 	reader := readerOf(s.cmd.OutOrStdout(), limit > 0)
-	return keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(_ context.Context, r keelson.Record[[]byte]) error {
+	ctx = driver.WithAmendedSyncs(ctx, reader.amend)
+	err = keelson.NewStreams[[]byte]("").Consume(ctx, client, group, opts, func(_ context.Context, r keelson.Record[[]byte]) error {
 		printing.Lock()
 		defer printing.Unlock()
 		if err := ctx.Err(); err != nil {
@@ -153,7 +159,7 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		}
 		err := s.printConsumed(r)
 		if err == nil {
-			err = reader.await(ctx)
+			err = reader.await(ctx, &api.Position{Stream: r.Stream, Offset: r.Offset, Begun: true, Epoch: &r.Epoch, Provenance: r.Provenance})
 		}
 		if errors.Is(err, syscall.EPIPE) {
 			stop() // The reader has had enough.
@@ -168,6 +174,10 @@ func (s *session) consume(group string, opts keelson.GroupOptions, limit int) er
 		}
 		return nil
 	})
+	if failed := reader.startSuccessor(); failed != nil {
+		return fmt.Errorf("the group has not moved, since nothing can wait for the lines to be read: read them before the exit: %w", failed)
+	}
+	return err
 }
 
 func (s *session) printConsumed(r keelson.Record[[]byte]) error {

@@ -1,0 +1,15 @@
+# `stream consume --limit` passed records that its reader never read
+
+A program that held the pipe and had not read for 3 s was taken to wait for the exit, and all lines counted. If it then died, the group had skipped them.
+
+| option | verdict |
+|---|---|
+| Always wait for the read. | A program that waits for the exit first hangs, and it worked with format 5. |
+| Exit without moving the group. | That program gets the same records for ever. |
+| Move the group, and have a process move it back if the reader dies. | A kill of both loses the records. |
+| Keep the group back, and leave a process that moves it once the pipe is empty. | Chosen. Every failure repeats lines, and none skips one. |
+
+The successor keeps the membership, so the program's next `consume` waits for it and sees no line twice. It holds a reading end, opened through `/proc`, since a writing end would keep the reader from seeing the end.
+A reader that takes only some of the lines gets all of them again. So does one whose container ends within moments of the read.
+
+`TestAProgramThatWaitsForTheExitAndNeverReadsSkipsNoRecord` failed before. `TestAProgramMayReadItsRecordsAfterTheExit` now has a lease of an hour, so that only the successor can free the stream.
