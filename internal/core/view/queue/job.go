@@ -3,6 +3,7 @@ package queue
 import (
 	"cmp"
 	"encoding/binary"
+	"unique"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
@@ -40,12 +41,23 @@ type job struct {
 	viewpb.JobRow
 	number uint64
 	slot   uint32
+	// rest is room for the end of its key.
+	rest [2]byte
+}
+
+var _ = state.Sequenced(Jobs, 1)
+
+// jobs are the namespace's, by their numbers. What is loaded from them is valid until the next Enter.
+func jobs(tx *state.Tx) *state.Sequence { return tx.Sequence(tx.Key(Jobs)) }
+
+func (j *job) place() state.Place {
+	return state.Place{Major: j.number, Rest: state.Key(j.rest[:0]).In(j.slot)}
 }
 
 func load(tx *state.Tx, number uint64, slot uint32) (*job, bool) {
 	j := state.Borrow[job](tx)
 	j.number, j.slot = number, slot
-	return j, tx.LoadBriefly(j.key(tx, Jobs), &j.JobRow)
+	return j, jobs(tx).Load(j.place(), &j.JobRow)
 }
 
 // mustLoad is for a job that an index points to.
@@ -58,17 +70,11 @@ func mustLoad(tx *state.Tx, number uint64, slot uint32) *job {
 }
 
 func (j *job) create(tx *state.Tx) {
-	key := j.key(tx, Jobs)
-	tx.Create(key, &j.JobRow)
-	tx.Keep(key)
+	jobs(tx).Create(j.place(), &j.JobRow)
 	tx.Count(Jobs, j.Queue, 0, existsColumn)
 }
 
-func (j *job) save(tx *state.Tx) {
-	key := j.key(tx, Jobs)
-	tx.Save(key, &j.JobRow)
-	tx.Keep(key)
-}
+func (j *job) save(tx *state.Tx) { jobs(tx).Save(j.place(), &j.JobRow) }
 
 func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 	j.State = s
@@ -77,9 +83,9 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		// With the size in the line, a pop knows what fits in its answer before it takes anything.
 		subject := state.Key(tx.Scratch(16)).Uint(j.number).Uint(uint64(j.size()))
 		item := ready.Item{Subject: subject, Slot: j.slot}
-		j.Ticket = j.line("").Add(tx, uint8(j.Priority), j.FairnessKey, item)
+		j.Ticket = j.line("").AddBriefly(tx, uint8(j.Priority), j.FairnessKey, item)
 		if j.ByRoute {
-			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
+			j.RouteTicket = j.line(j.Route).AddBriefly(tx, uint8(j.Priority), j.FairnessKey, item)
 		}
 		if len(j.Permits) > 0 {
 			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
@@ -128,7 +134,7 @@ func (j *job) line(route string) ready.Line {
 }
 
 // flow keeps the delays and leases of one queue from waiting behind those of another.
-func (j *job) flow(tx *state.Tx) state.Flow { return state.FlowOf(Jobs, tx.Namespace, j.Queue) }
+func (j *job) flow(tx *state.Tx) state.Flow { return tx.FlowOf(Jobs, j.Queue) }
 
 func (j *job) count(tx *state.Tx, delta int64) {
 	key := countsKey(tx, j.Queue)
@@ -241,23 +247,27 @@ func (j *job) giveBack(tx *state.Tx) {
 // finish removes a job that has left its last state.
 func (j *job) finish(tx *state.Tx) {
 	j.unblockNext(tx)
-	tx.Delete(j.key(tx, Jobs))
+	jobs(tx).Delete(j.place())
 	j.forget(tx)
 }
 
 // keepPlace is finish for a job whose work goes on as a run. All that is left of it is its place in the list of its order key.
 func (j *job) keepPlace(tx *state.Tx) *viewpb.OrderPlace {
 	j.forget(tx)
-	tx.Save(j.key(tx, Jobs), &viewpb.JobRow{State: stateTaken, Queue: j.Queue, OrderKey: j.OrderKey, Next: j.Next})
+	jobs(tx).Save(j.place(), &viewpb.JobRow{State: stateTaken, Queue: j.Queue, OrderKey: j.OrderKey, Next: j.Next})
 	return &viewpb.OrderPlace{Job: j.number, Slot: j.slot}
 }
 
 // forget removes what a job has besides its row.
 func (j *job) forget(tx *state.Tx) {
-	tx.Count(Jobs, j.Queue, existsColumn, 0)
+	j.leaveCensus(tx)
 	if j.PayloadBytes > inlineBytes {
 		tx.Delete(j.key(tx, payloads))
 	}
+}
+
+func (j *job) leaveCensus(tx *state.Tx) {
+	tx.Count(Jobs, unique.Make(j.Queue).Value(), existsColumn, 0) // The name must outlive the row.
 }
 
 func (j *job) payload(tx *state.Tx) []byte {

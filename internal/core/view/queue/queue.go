@@ -151,7 +151,7 @@ func Vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 	// After a recovery, the place may be gone already.
 	if j, _ := load(tx, place.Job, place.Slot); j.State == stateTaken {
 		j.unblockNext(tx)
-		tx.Delete(j.key(tx, Jobs))
+		jobs(tx).Delete(j.place())
 	}
 }
 
@@ -274,7 +274,7 @@ func Uncount(tx *state.Tx, row state.Key) {
 	if j.State == stateTaken {
 		return
 	}
-	tx.Count(Jobs, j.Queue, existsColumn, 0)
+	j.leaveCensus(tx)
 	if j.State != stateReady {
 		j.count(tx, -1)
 	}

@@ -2,7 +2,10 @@ package ready
 
 import (
 	"encoding/binary"
-	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"keelson.dev/keelson/internal/core/view/state"
 )
 
 // place orders the items of one level: by turn, and within a turn by arrival.
@@ -19,9 +22,9 @@ type share struct {
 	gapped bool
 }
 
-func (s share) encode(data []byte) []byte {
-	return pack(data, s.count<<2|bit(s.opening)<<1|bit(s.gapped), s.lastTurn, s.from)
-}
+func (s *share) countAndFlags() uint64 { return s.count<<2 | bit(s.opening)<<1 | bit(s.gapped) }
+
+func (s *share) encode(data []byte) []byte { return pack(data, s.countAndFlags(), s.lastTurn, s.from) }
 
 func (r *numbers) share() share {
 	count, lastTurn := r.next(), r.next()
@@ -46,31 +49,76 @@ type level struct {
 	removed uint64
 }
 
-// head is a line's levels, highest priority first. It is read and written for every item, so it is
-// packed by hand, which needs no allocation to decode.
+// head is a line's levels, highest priority first.
 type head []level
 
-const (
-	// usualLevels fit on the stack.
-	usualLevels    = 4
-	usualHeadBytes = 64
-)
+// usualLevels lie in a head's object, and fit on the stack.
+const usualLevels = 2
 
-func (h head) decode(data []byte) head {
+// headRow is a head as an object. It has no empty level.
+type headRow struct {
+	n   int
+	few [usualLevels]level
+	// many has all of the levels, if few has no room for them.
+	many head
+}
+
+func (r *headRow) levels() head {
+	if r.many != nil {
+		return r.many
+	}
+	return r.few[:r.n]
+}
+
+func (r *headRow) set(h head) {
+	if r.n, r.many = copy(r.few[:], h), nil; r.n < len(h) {
+		r.many = append(make(head, 0, len(h)), h...)
+	}
+}
+
+// numbers are what a head's row has of a level.
+func (l *level) numbers() [8]uint64 {
+	return [...]uint64{l.priority, l.count, l.served.turn, l.served.arrival, l.unkeyed.countAndFlags(), l.unkeyed.lastTurn, l.unkeyed.from, l.removed}
+}
+
+func (r *headRow) SizeVT() (size int) {
+	for i, h := 0, r.levels(); i < len(h); i++ {
+		for _, n := range h[i].numbers() {
+			size += protowire.SizeVarint(n)
+		}
+	}
+	return size
+}
+
+func (r *headRow) MarshalToSizedBufferVT(data []byte) (int, error) {
+	data = data[:0]
+	for _, l := range r.levels() {
+		numbers := l.numbers()
+		data = pack(data, numbers[:]...)
+	}
+	return len(data), nil
+}
+
+func (r *headRow) UnmarshalVTUnsafe(data []byte) error {
+	h := make(head, 0, usualLevels)
 	for r := numbers(data); len(r) > 0; {
 		h = append(h, level{r.next(), r.next(), place{r.next(), r.next()}, r.share(), r.next()})
 	}
-	return h
+	r.set(h)
+	return nil
 }
 
-// encode leaves out empty levels.
-func (h head) encode(data []byte) []byte {
-	for _, l := range h {
-		if l.count > 0 {
-			data = pack(l.unkeyed.encode(pack(data, l.priority, l.count, l.served.turn, l.served.arrival)), l.removed)
-		}
+func sumOfHead(now, _ *headRow) (sum state.Sum) {
+	for i, h := 0, now.levels(); i < len(h); i++ {
+		numbers := h[i].numbers()
+		sum = sum.Of(numbers[:]...)
 	}
-	return data
+	return sum
+}
+
+// headKey is for an ID whose name has the line's name and lane, as they are in a key.
+func headKey(table state.Key, id state.ID) state.Key {
+	return table.Name(id.Namespace).Prefix(id.Name).In(state.WholePartition)
 }
 
 // find gives the index at which a priority's level is, or would be.
@@ -83,7 +131,6 @@ func (h head) find(priority uint64) (int, bool) {
 }
 
 func pack(data []byte, ns ...uint64) []byte {
-	data = slices.Grow(data, 4*len(ns))
 	for _, n := range ns {
 		data = binary.AppendUvarint(data, n)
 	}

@@ -12,17 +12,18 @@ const turnsSeen = 3
 // It misses items that stand behind very many of the other half of a split.
 func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 	var first uint64
-	for _, level := range l.load(tx, nil) {
-		for range min(turnsSeen, 1+level.count-level.unkeyed.count) {
-			rows, _, _ := l.front(tx, &level, 1, func(Item) bool { return true })
-			if len(rows) == 0 {
+	line := l.open(tx)
+	for _, level := range line.levels(nil) {
+		v := line.open(&level)
+		for range min(turnsSeen, 1+v.count-v.unkeyed.count) {
+			item, at, found := v.first()
+			if !found {
 				break
 			}
-			at := ticketOf(rows[0].key).place()
 			if !ok || at.arrival < first {
-				oldest, ok, first = rows[0].item(), true, at.arrival
+				oldest, ok, first = item, true, at.arrival
 			}
-			level.served = place{turn: at.turn + 1}
+			v.served = place{turn: at.turn + 1}
 		}
 	}
 	return oldest, ok
@@ -33,7 +34,7 @@ func (l Line) Oldest(tx *state.Tx) (oldest Item, ok bool) {
 
 // End gives the number of items, and the turn of the last one to be added.
 func (l Line) End(tx *state.Tx) (n int, lastTurn uint64) {
-	h := l.load(tx, make(head, 0, usualLevels))
+	h := l.open(tx).head.Value.levels()
 	if len(h) == 0 {
 		return 0, 0
 	}
@@ -43,25 +44,31 @@ func (l Line) End(tx *state.Tx) (n int, lastTurn uint64) {
 // Visit shows accept the items after a turn, up to limit or to the first that it refuses, and gives the turn to go on
 // from. accept is bound as for TakeWhile.
 func (l Line) Visit(tx *state.Tx, after uint64, limit int, accept func(Item) bool) uint64 {
-	h := l.load(tx, make(head, 0, usualLevels))
-	if len(h) == 0 {
+	line := l.open(tx)
+	h := line.head.Value.levels()
+	if len(h) == 0 || limit <= 0 {
 		return after
 	}
-	level := h[0]
-	level.served = place{turn: max(after, level.served.turn) + 1}
-	rows, all, gaveUpAt := l.front(tx, &level, limit, accept)
+	v := line.open(&h[0])
+	v.served = place{turn: max(after, v.served.turn) + 1}
+	seen, stopped := 0, false
+	gaveUpAt, gaveUp := v.items.Scan(v.front(), state.LastPlace, func(at state.Place, value []byte) bool {
+		if stopped = !accept(rowOf(at, value).Item); !stopped {
+			seen, after = seen+1, at.Major
+			stopped = seen == min(limit, int(v.count))
+		}
+		return !stopped
+	})
 	switch {
-	case all || uint64(len(rows)) == level.count:
-		return level.unkeyed.lastTurn
-	case gaveUpAt != nil:
-		return ticketOf(gaveUpAt).place().turn
-	case len(rows) > 0:
-		return ticketOf(rows[len(rows)-1].key).place().turn
+	case gaveUp:
+		return gaveUpAt.Major
+	case !stopped || uint64(seen) == v.count:
+		return v.unkeyed.lastTurn
 	}
 	return after
 }
 
 // ScanFew is Tx.ScanFew for what waits in all the lines of some tables.
 func ScanFew(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all bool) {
-	return tx.ScanFew(base+items, limit, func(key state.Key, value []byte) { visit(row{key, value}.item()) })
+	return tx.ScanFew(base+items, limit, func(key state.Key, value []byte) { visit(rowOf(ticketOf(key).place(), value).Item) })
 }

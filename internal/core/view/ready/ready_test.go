@@ -17,6 +17,8 @@ import (
 
 var line = ready.Line{Base: state.QueueTables, Name: "line"}
 
+var _ = ready.WithLines(line.Base, "test", state.Schemas{})
+
 func all(ready.Item) bool { return true }
 
 // add uses a subject's first letter as its fairness key.

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 )
 
@@ -15,8 +14,18 @@ import (
 // be late, and must never stand in front of a timer. Their times are on the aging clock, and not in log time.
 // Chores wait for the RetentionClock. LocalChores do not, so they are only for what no setting of the cluster could keep.
 // Deadlines are divided into flows that take turns: see flow.go. The others are handled in the order of their times.
+//
+// Each agenda is one sequence. A place in it has a time, the flow if it is a deadline, and the key of a row.
+var _ = [...]Table{Sequenced(Deadlines, 2), Sequenced(LeaseEnds, 1), Sequenced(Chores, 1), Sequenced(LocalChores, 1)}
 
-// Due handles a row whose time has come, in that row's namespace. The row is already off the agenda.
+func (tx *Tx) agenda(agenda Table) *Sequence { return tx.Sequence(Key{byte(agenda)}) }
+
+func timePlace(at int64) Place { return Place{Major: uint64(at)} }
+
+func (p *Place) time() int64 { return int64(p.Major) }
+func (p *Place) flow() Flow  { return Flow(p.Minor) }
+
+// Due handles a row whose time has come, in that row's namespace. The row is already off the agenda, and its key is valid until the next Enter.
 // Handling another row may have moved or removed it since, so the handler compares at with the
 // time that the row itself remembers. It touches at most about StepRows rows, or fewer if ShouldYield says so,
 // schedules itself again if there is more to do, and returns how many it touched. Batch helps with that.
@@ -32,21 +41,25 @@ func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 		return
 	}
 	if agenda == Deadlines {
-		tx.RescheduleIn(FlowOf(row.Table(), row.Namespace(), ""), row, from, to)
+		tx.RescheduleIn(tx.Within(tx.Within(Flow(row.Table()), tx.namespaceOf(row)), ""), row, from, to)
 		return
 	}
 	if from != 0 {
-		tx.Delete(tx.agendaKey(agenda, from).Bytes(row...))
+		tx.agenda(agenda).Delete(Place{Major: uint64(from), Rest: row})
 	}
 	if to != 0 {
-		tx.Insert(tx.agendaKey(agenda, to).Bytes(row...), nil)
+		tx.agenda(agenda).Insert(Place{Major: uint64(to), Rest: row}, nil)
 		start := tx.agendaStart(agenda)
 		*start = min(*start, to)
 	}
 }
 
-func (tx *Tx) agendaKey(agenda Table, at int64) Key {
-	return tx.BareKey(agenda).Uint(uint64(at))
+// namespaceOf is Key.Namespace, but allocates only if that differs from the last one.
+func (tx *Tx) namespaceOf(row Key) string {
+	if name := row[1:bytes.IndexByte(row, 0)]; string(name) != tx.sequences.due.namespace {
+		tx.sequences.due.namespace = string(name)
+	}
+	return tx.sequences.due.namespace
 }
 
 // agendaStart is where an agenda's scan begins, so that it never walks over the rows it has deleted.
@@ -91,8 +104,9 @@ func (tx *Tx) OverdueMs(agenda Table) int64 {
 		return overdue
 	}
 	// While the RetentionClock stands still, so does the start of the scan, whether or not a row lies there.
-	for key := range tx.store.ScanNoFurther(tx.agendaKey(Chores, tx.head.ChoresFromMs), tx.agendaKey(Chores, tx.Aging())) {
-		return tx.Aging() - dueTime(key)
+	from, to := timePlace(tx.head.ChoresFromMs), timePlace(tx.Aging())
+	if first := tx.agenda(Chores).seek(&from, &to).row; first != nil {
+		return tx.Aging() - first.time()
 	}
 	return 0
 }
@@ -107,24 +121,24 @@ func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 	start := tx.agendaStart(agenda)
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
 	for budget > 0 && !tx.PhaseSpent() && *start <= tx.agendaNow(agenda) {
-		var due []Key
+		var due []Place
 		due, *start = tx.collectDue(agenda, budget)
-		rows, _ := tx.handleDue(due, start, budget, handle)
+		rows, _ := tx.handleDue(agenda, due, start, budget, handle)
 		budget -= rows
 	}
 }
 
-// handleDue takes keys off their agenda and handles their rows, while the budget lasts. It returns how many
-// rows were touched and the keys that it has left, and moves start back to the first of those.
-func (tx *Tx) handleDue(due []Key, start *int64, budget int, handle Due) (rows int, left []Key) {
-	for i, key := range due {
-		at, row := dueTime(key), dueRow(key)
+// handleDue takes places off their agenda and handles their rows, while the budget lasts. It returns how many
+// rows were touched and the places that it has left, and moves start back to the first of those.
+func (tx *Tx) handleDue(agenda Table, due []Place, start *int64, budget int, handle Due) (rows int, left []Place) {
+	for i, place := range due {
+		at, row := place.time(), place.Rest
 		if rows >= budget || tx.PhaseSpent() {
 			*start = min(*start, at)
 			return rows, due[i:]
 		}
-		tx.Enter(row.Namespace())
-		tx.Delete(key)
+		tx.Enter(tx.namespaceOf(row))
+		tx.agenda(agenda).Delete(place)
 		rows++
 		if !tx.foreign(row) {
 			rows += max(handle(tx, row, at)-1, 0)
@@ -152,8 +166,8 @@ func lookAheadMs(gapMs int64) int64 {
 	return max(busy, idle)
 }
 
-// collectDue copies up to limit of the agenda's keys that are due. No other is due before next.
-func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
+// collectDue copies up to limit of the agenda's places that are due. No other is due before next.
+func (tx *Tx) collectDue(agenda Table, limit int) (due []Place, next int64) {
 	now := tx.agendaNow(agenda)
 	horizon := now + lookAheadMs(tx.gapMs)
 	switch agenda { // These have few deleted rows ahead, and so need not cost an idle partition any looks.
@@ -162,22 +176,30 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Key, next int64) {
 	case LocalChores:
 		horizon = math.MaxInt64 / 2 // NextDue adds to it.
 	}
-	for key := range tx.store.ScanNoFurther(tx.agendaKey(agenda, *tx.agendaStart(agenda)), tx.agendaKey(agenda, horizon)) {
-		if at := dueTime(key); at > now || len(due) == limit {
+	from, to := timePlace(*tx.agendaStart(agenda)), timePlace(horizon)
+	tx.sequences.due.reset()
+	for c := tx.agenda(agenda).seek(&from, &to); c.row != nil; c.next(&to) {
+		if at := c.row.time(); at > now || len(due) == limit {
 			return due, at
 		}
-		due = append(due, bytes.Clone(key))
+		due = tx.sequences.due.add(c.row.Place)
 	}
 	return due, horizon
 }
 
-// An agenda's key is its table, a time, the flow if it is a deadline, and the key of a row.
-func dueTime(key Key) int64 { return int64(binary.BigEndian.Uint64(key[1:])) }
-func dueFlow(key Key) Flow  { return Flow(binary.BigEndian.Uint64(key[1+8:])) }
+// dueList has copies of the places that were last collected, since those must outlive several items.
+type dueList struct {
+	places    []Place
+	rows      Key
+	namespace string
+}
 
-func dueRow(key Key) Key {
-	if key.Table() == Deadlines {
-		return key[1+8+8:]
-	}
-	return key[1+8:]
+func (l *dueList) reset() { l.places, l.rows = l.places[:0], l.rows[:0] }
+
+func (l *dueList) add(at Place) (all []Place) {
+	from := len(l.rows)
+	l.rows = append(l.rows, at.Rest...)
+	at.Rest = l.rows[from:len(l.rows):len(l.rows)]
+	l.places = append(l.places, at)
+	return l.places
 }

@@ -1,10 +1,13 @@
 package state
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"keelson.dev/keelson/internal/core/view/viewpb"
 )
@@ -32,6 +35,26 @@ func (f Flow) Within(name string) Flow {
 	var buffer [128]byte
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(buffer[:0], uint64(f)), name...))
 	return Flow(binary.BigEndian.Uint64(sum[:])) &^ 1
+}
+
+// flowNames remembers some results of Flow.Within, since a few flows are named again and again.
+type flowNames [64]struct {
+	outer, flow Flow
+	name        string
+}
+
+// FlowOf is the function of that name, for the present namespace.
+func (tx *Tx) FlowOf(table Table, name string) Flow {
+	return tx.Within(tx.Within(Flow(table), tx.Namespace), name)
+}
+
+// Within is Flow.Within, but seldom has to hash.
+func (tx *Tx) Within(outer Flow, name string) Flow {
+	known := &tx.sequences.flowNames[(xxhash.Sum64String(name)+uint64(outer))%uint64(len(tx.sequences.flowNames))]
+	if known.flow == 0 || known.outer != outer || known.name != name {
+		known.outer, known.name, known.flow = outer, strings.Clone(name), outer.Within(name)
+	}
+	return known.flow
 }
 
 // WithRetryBudget gives a flow for the retries of outside calls. Such a flow has a budget, which is a token
@@ -63,21 +86,17 @@ func (tx *Tx) RescheduleIn(flow Flow, row Key, from, to int64) {
 		return
 	}
 	if from != 0 {
-		tx.Delete(tx.deadlineKey(from, flow).Bytes(row...))
+		tx.agenda(Deadlines).Delete(Place{uint64(from), uint64(flow), row})
 	}
 	if to == 0 {
 		return
 	}
-	tx.Insert(tx.deadlineKey(to, flow).Bytes(row...), nil)
+	tx.agenda(Deadlines).Insert(Place{uint64(to), uint64(flow), row}, nil)
 	start := &tx.head.DeadlinesFromMs
 	if late := tx.lateFlow(flow); late != nil && to <= tx.Now {
 		start = &late.FromMs
 	}
 	*start = min(*start, to)
-}
-
-func (tx *Tx) deadlineKey(at int64, flow Flow) Key {
-	return tx.agendaKey(Deadlines, at).Uint(uint64(flow))
 }
 
 // lateFlow is nil for a flow that the main scan handles.
@@ -126,10 +145,10 @@ func (tx *Tx) WaitingRetries(visit func(row Key, at int64)) {
 		if !Flow(late.Flow).hasRetryBudget() {
 			continue
 		}
-		if due, _ := tx.collectLate(late, 1); len(due) > 0 && !tx.foreign(dueRow(due[0])) {
-			row := dueRow(due[0])
+		if due, _ := tx.collectLate(late, 1); len(due) > 0 && !tx.foreign(due[0].Rest) {
+			row := due[0].Rest
 			tx.Enter(row.Namespace())
-			visit(row, dueTime(due[0]))
+			visit(row, due[0].time())
 		}
 	}
 }
@@ -140,10 +159,10 @@ func (tx *Tx) NextDueIn(flow Flow) int64 {
 	if late := tx.lateFlow(flow); late != nil {
 		start = min(start, late.FromMs)
 	}
-	from := binary.BigEndian.AppendUint64([]byte{byte(Deadlines)}, uint64(start))
-	for key := range tx.store.Scan(from, []byte{byte(Deadlines) + 1}) {
-		if dueFlow(key) == flow {
-			return dueTime(key)
+	from := timePlace(start)
+	for c := tx.agenda(Deadlines).seek(&from, &LastPlace); c.row != nil; c.next(&LastPlace) {
+		if c.row.flow() == flow {
+			return c.row.time()
 		}
 	}
 	return 0
@@ -210,19 +229,19 @@ func (tx *Tx) runMainScan(budget int, handle Due) (rows int) {
 	if *start > tx.Now || tx.PhaseSpent() {
 		return 0
 	}
-	var due []Key
+	var due []Place
 	// It collects one more than it can handle, to learn which flow is in the way.
-	due, *start = tx.collectDeadlines(*start, tx.Now+lookAheadMs(tx.gapMs), budget+1, func(at int64, flow Flow) Key {
+	due, *start = tx.collectDeadlines(*start, tx.Now+lookAheadMs(tx.gapMs), budget+1, func(at int64, flow Flow) (Place, bool) {
 		// A retry budget is kept with a late flow, so retries are always handled as late.
 		if tx.lateFlow(flow) != nil || flow.hasRetryBudget() && tx.setAside(flow, at) {
-			return tx.deadlineKey(at, flow).End()
+			return afterFlow(at, flow), true
 		}
-		return nil
+		return Place{}, false
 	})
-	rows, left := tx.handleDue(due, start, budget, handle)
+	rows, left := tx.handleDue(Deadlines, due, start, budget, handle)
 	if len(left) > 0 {
 		// Nothing of that flow lies before start, although a handler may have added a row before the one that was left.
-		tx.setAside(dueFlow(left[0]), *start)
+		tx.setAside(left[0].flow(), *start)
 	}
 	return rows
 }
@@ -236,9 +255,9 @@ func (tx *Tx) runLateFlow(late *viewpb.LateFlow, budget int, handle Due) (rows i
 	if late.FromMs > tx.Now || budget == 0 || tx.PhaseSpent() {
 		return 0
 	}
-	var due []Key
+	var due []Place
 	due, late.FromMs = tx.collectLate(late, budget)
-	rows, _ = tx.handleDue(due, &late.FromMs, budget, handle)
+	rows, _ = tx.handleDue(Deadlines, due, &late.FromMs, budget, handle)
 	if own.hasRetryBudget() && rows > 0 {
 		late.RefilledAtMs = max(late.RefilledAtMs, tx.Now) + int64(rows)*retryCostMs
 	}
@@ -246,39 +265,44 @@ func (tx *Tx) runLateFlow(late *viewpb.LateFlow, budget int, handle Due) (rows i
 }
 
 // collectLate is collectDue for one late flow.
-func (tx *Tx) collectLate(late *viewpb.LateFlow, limit int) (due []Key, next int64) {
+func (tx *Tx) collectLate(late *viewpb.LateFlow, limit int) (due []Place, next int64) {
 	own := Flow(late.Flow)
-	return tx.collectDeadlines(late.FromMs, tx.Now+1, limit, func(at int64, flow Flow) Key {
+	return tx.collectDeadlines(late.FromMs, tx.Now+1, limit, func(at int64, flow Flow) (Place, bool) {
 		switch {
 		case flow < own:
-			return tx.deadlineKey(at, own)
+			return Place{Major: uint64(at), Minor: uint64(own)}, true
 		case flow > own:
-			return tx.deadlineKey(at+1, own)
+			return Place{Major: uint64(at + 1), Minor: uint64(own)}, true
 		}
-		return nil
+		return Place{}, false
 	})
 }
 
-// collectDeadlines copies up to limit of the keys that are due, between two times. skipTo gives nil for a row that is
-// wanted, and otherwise the key to go on from. No other row that is wanted is due before next.
-func (tx *Tx) collectDeadlines(start, horizon int64, limit int, skipTo func(at int64, flow Flow) Key) (due []Key, next int64) {
-	from, to := tx.agendaKey(Deadlines, start), tx.agendaKey(Deadlines, horizon)
-	for seeks := 0; from != nil; seeks++ {
-		var skip Key
-		for key := range tx.store.ScanNoFurther(from, to) {
-			at := dueTime(key)
-			if at > tx.Now || seeks == maxSeeks {
-				return due, at
-			}
-			if skip = skipTo(at, dueFlow(key)); skip != nil {
-				break
-			}
-			if len(due) == limit {
-				return due, at
-			}
-			due = append(due, bytes.Clone(key))
+// afterFlow lies just beyond a flow's deadlines of one millisecond.
+func afterFlow(at int64, flow Flow) Place {
+	next, carry := bits.Add64(uint64(flow), 1, 0)
+	return Place{Major: uint64(at) + carry, Minor: next}
+}
+
+// collectDeadlines copies up to limit of the places that are due, between two times. skipTo gives false for a row that is
+// wanted, and otherwise the place to go on from. No other row that is wanted is due before next.
+func (tx *Tx) collectDeadlines(start, horizon int64, limit int, skipTo func(at int64, flow Flow) (Place, bool)) (due []Place, next int64) {
+	s, from, to := tx.agenda(Deadlines), timePlace(start), timePlace(horizon)
+	tx.sequences.due.reset()
+	for c, seeks := s.seek(&from, &to), 0; c.row != nil; {
+		at := c.row.time()
+		if at > tx.Now || seeks == maxSeeks {
+			return due, at
 		}
-		from = skip
+		if beyond, skip := skipTo(at, c.row.flow()); skip {
+			c, seeks = s.seek(&beyond, &to), seeks+1
+			continue
+		}
+		if len(due) == limit {
+			return due, at
+		}
+		due = tx.sequences.due.add(c.row.Place)
+		c.next(&to)
 	}
 	return due, horizon
 }

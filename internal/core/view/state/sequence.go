@@ -120,6 +120,24 @@ func (s *Sequence) Get(at Place) (value []byte, ok bool) {
 	return value, ok
 }
 
+// Load is Get for a row that is decoded into an empty message, as by Tx.Load. What a query loads may be kept.
+func (s *Sequence) Load(at Place, row Row) bool {
+	value, ok := s.Get(at)
+	if !s.table.tx.applying {
+		value = bytes.Clone(value)
+	}
+	if ok {
+		Decode(value, row)
+	}
+	return ok
+}
+
+// Save is Put for a message.
+func (s *Sequence) Save(at Place, row Message) { s.Put(at, s.table.tx.encodeForCopy(row)) }
+
+// Create is Insert for a message.
+func (s *Sequence) Create(at Place, row Message) { s.Insert(at, s.table.tx.encodeForCopy(row)) }
+
 // Scan visits the rows of [from, to) in order. What is not in memory is loaded in batches, and stays for the next scan.
 // visit may read and write, also this sequence. Like ScanAcross, it passes over foreign rows, and may give up at one.
 func (s *Sequence) Scan(from, to Place, visit func(at Place, value []byte) (more bool)) (gaveUpAt Place, gaveUp bool) {

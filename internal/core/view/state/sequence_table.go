@@ -65,6 +65,10 @@ type sequenceCache struct {
 	// changes are the present item's, and unsettled has the tables that it has changed or added to.
 	changes   []sequenceChange
 	unsettled []*sequenceTable
+
+	// These are the agendas'.
+	due       dueList
+	flowNames flowNames
 }
 
 type sequenceChange struct {
