@@ -1,47 +1,86 @@
 package partition
 
 import (
+	"slices"
+
 	"keelson.dev/keelson/api"
 )
 
 // Caller is where calls come from, usually one connection.
 type Caller interface {
-	// Answer gets all the answers to one entry, or to one round of reads, at once. It must not block or keep the slice.
+	// Answer gets all the answers to one entry, or to one round of reads, at once. It must not block, or keep the slice or its answers.
 	Answer([]*api.Answer)
 }
 
 // answers gathers answers, so that each caller gets them in one write.
 type answers struct {
 	partition uint32
-	callers   []Caller
-	byCaller  map[Caller][]*api.Answer
+	callers   []callerAnswers
+	// places finds each in callers, and last is the place of the latest answer.
+	places map[Caller]int
+	last   int
+	// spare answers have been sent.
+	spare []*api.Answer
 }
 
+type callerAnswers struct {
+	caller Caller
+	list   []*api.Answer
+}
+
+// Between flushes, a partition keeps so many answers, and the lists of so many callers.
+const keptAnswers, keptLists = 512, 4
+
+// add copies the answer.
 func (a *answers) add(r *Request, answer *api.Answer) {
 	a.addFor(callerTag{r.caller, r.tag}, answer)
 	for _, twin := range r.twins {
-		a.addFor(twin, &api.Answer{Reply: answer.Reply, Index: answer.Index})
+		a.addFor(twin, answer)
 	}
 }
 
 func (a *answers) addFor(r callerTag, answer *api.Answer) {
-	if a.byCaller == nil {
-		a.byCaller = map[Caller][]*api.Answer{}
+	if len(a.spare) == 0 {
+		a.spare = append(a.spare, new(api.Answer))
 	}
-	answer.Tag, answer.Partition = r.tag, a.partition
-	earlier := a.byCaller[r.caller]
-	if earlier == nil {
-		a.callers = append(a.callers, r.caller)
+	own := a.spare[len(a.spare)-1]
+	a.spare = a.spare[:len(a.spare)-1]
+	own.Tag, own.Partition = r.tag, a.partition
+	own.Reply, own.Index, own.Term, own.Behind = answer.Reply, answer.Index, answer.Term, answer.Behind
+	to := a.of(r.caller)
+	to.list = append(to.list, own)
+}
+
+func (a *answers) of(caller Caller) *callerAnswers {
+	if a.last < len(a.callers) && a.callers[a.last].caller == caller {
+		return &a.callers[a.last]
 	}
-	a.byCaller[r.caller] = append(earlier, answer)
+	if a.places == nil {
+		a.places = map[Caller]int{}
+	}
+	var known bool
+	if a.last, known = a.places[caller]; !known {
+		a.last = len(a.callers)
+		a.callers = slices.Grow(a.callers, 1)[:a.last+1]
+		a.places[caller], a.callers[a.last].caller = a.last, caller
+	}
+	return &a.callers[a.last]
 }
 
 func (a *answers) flush() {
-	for _, caller := range a.callers {
-		caller.Answer(a.byCaller[caller])
+	for i, to := range a.callers {
+		to.caller.Answer(to.list)
+		for _, answer := range to.list[:min(len(to.list), keptAnswers-len(a.spare))] {
+			*answer = api.Answer{}
+			a.spare = append(a.spare, answer)
+		}
+		a.callers[i] = callerAnswers{}
+		if i < keptLists && len(to.list) <= keptAnswers {
+			clear(to.list)
+			a.callers[i].list = to.list[:0]
+		}
 	}
-	clear(a.byCaller)
-	clear(a.callers)
+	clear(a.places)
 	a.callers = a.callers[:0]
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/partition"
@@ -78,7 +80,7 @@ func (d *desk) Relay(_ uint32, batch []byte, done func(*api.Error)) {
 
 func (d *desk) Answer(answers []*api.Answer) {
 	for _, answer := range answers {
-		d.answers[answer.Tag] = answer
+		d.answers[answer.Tag] = proto.CloneOf(answer)
 	}
 }
 

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"container/heap"
-	"container/list"
 	"slices"
 	"time"
 
@@ -14,7 +13,8 @@ import (
 // parkingLot parks requests until their topic is woken or their deadline comes. Each topic's line is
 // first come, first served.
 type parkingLot struct {
-	lines      map[state.Topic]*list.List
+	lines map[state.Topic]*parkedLine
+	// byTag lacks the replies that are held back, which leave too soon to be worth withdrawing.
 	byTag      map[callerTag]*Request
 	byDeadline deadlines
 	// shares is nil unless the lot is for requests that wait as long as their clients like.
@@ -29,7 +29,7 @@ type callerTag struct {
 }
 
 func newParkingLot() *parkingLot {
-	return &parkingLot{lines: map[state.Topic]*list.List{}, byTag: map[callerTag]*Request{}}
+	return &parkingLot{lines: map[state.Topic]*parkedLine{}, byTag: map[callerTag]*Request{}}
 }
 
 // newSharedLot makes a lot that counts what each client has in it.
@@ -44,13 +44,15 @@ func (l *parkingLot) len() int { return len(l.byDeadline) }
 func (l *parkingLot) has(topic state.Topic) bool { return l.lines[topic] != nil }
 
 func (l *parkingLot) park(r *Request) {
-	line := l.lines[r.topic]
-	if line == nil {
-		line = list.New()
-		l.lines[r.topic] = line
+	r.parkedIn = l.lines[r.topic]
+	if r.parkedIn == nil {
+		r.parkedIn = new(parkedLine)
+		l.lines[r.topic] = r.parkedIn
 	}
-	r.inLine = line.PushBack(r)
-	l.byTag[callerTag{r.caller, r.tag}] = r
+	r.parkedIn.pushBack(r)
+	if r.reply == nil {
+		l.byTag[callerTag{r.caller, r.tag}] = r
+	}
 	heap.Push(&l.byDeadline, r)
 	if l.shares != nil {
 		l.shares.add(r)
@@ -58,11 +60,11 @@ func (l *parkingLot) park(r *Request) {
 }
 
 func (l *parkingLot) remove(r *Request) {
-	line := l.lines[r.topic]
-	line.Remove(r.inLine)
-	if line.Len() == 0 {
+	r.parkedIn.remove(r)
+	if r.parkedIn.len == 0 {
 		delete(l.lines, r.topic)
 	}
+	r.parkedIn = nil
 	delete(l.byTag, callerTag{r.caller, r.tag})
 	heap.Remove(&l.byDeadline, r.inHeap)
 	if l.shares != nil {
@@ -72,13 +74,9 @@ func (l *parkingLot) remove(r *Request) {
 
 // take moves the requests of a topic that pick chooses to the end of taken.
 func (l *parkingLot) take(taken []*Request, topic state.Topic, pick func(*Request) bool) []*Request {
-	line := l.lines[topic]
-	if line == nil {
-		return taken
-	}
-	for next := line.Front(); next != nil; {
-		r := next.Value.(*Request)
-		next = next.Next()
+	for next := l.lines[topic].first(); next != nil; {
+		r := next
+		next = r.behind
 		if pick(r) {
 			l.remove(r)
 			taken = append(taken, r)
@@ -89,10 +87,8 @@ func (l *parkingLot) take(taken []*Request, topic state.Topic, pick func(*Reques
 
 // each shows visit the requests of a topic, and leaves them parked.
 func (l *parkingLot) each(topic state.Topic, visit func(*Request)) {
-	if line := l.lines[topic]; line != nil {
-		for e := line.Front(); e != nil; e = e.Next() {
-			visit(e.Value.(*Request))
-		}
+	for r := l.lines[topic].first(); r != nil; r = r.behind {
+		visit(r)
 	}
 }
 
@@ -102,19 +98,20 @@ func (l *parkingLot) moveToFront(topic state.Topic, pick func(*Request) bool) {
 	if line == nil {
 		return
 	}
-	l.walked += line.Len()
-	next := line.Back()
-	for range line.Len() {
-		e := next
-		if next = e.Prev(); pick(e.Value.(*Request)) {
-			line.MoveToFront(e)
+	l.walked += line.len
+	next := line.back
+	for range line.len {
+		r := next
+		if next = r.ahead; pick(r) {
+			line.remove(r)
+			line.pushFront(r)
 		}
 	}
 }
 
 // takeFirst takes the first request of a topic, which must have one.
 func (l *parkingLot) takeFirst(topic state.Topic) *Request {
-	r := l.lines[topic].Front().Value.(*Request)
+	r := l.lines[topic].front
 	l.remove(r)
 	return r
 }
@@ -123,7 +120,9 @@ func (l *parkingLot) takeFirst(topic state.Topic) *Request {
 func (l *parkingLot) rotate(topic state.Topic, n int) {
 	line := l.lines[topic]
 	for range n {
-		line.MoveToBack(line.Front())
+		r := line.front
+		line.remove(r)
+		line.pushBack(r)
 	}
 }
 
@@ -165,6 +164,48 @@ func (l *parkingLot) withdraw(call callerTag) bool {
 		l.remove(r)
 	}
 	return r != nil
+}
+
+// parkedLine is a list whose links are in its requests.
+type parkedLine struct {
+	front, back *Request
+	len         int
+}
+
+func (l *parkedLine) first() *Request {
+	if l == nil {
+		return nil
+	}
+	return l.front
+}
+
+func (l *parkedLine) pushBack(r *Request)  { l.insert(l.back, r, nil) }
+func (l *parkedLine) pushFront(r *Request) { l.insert(nil, r, l.front) }
+
+func (l *parkedLine) insert(ahead, r, behind *Request) {
+	l.link(ahead, r)
+	l.link(r, behind)
+	l.len++
+}
+
+func (l *parkedLine) remove(r *Request) {
+	l.link(r.ahead, r.behind)
+	r.ahead, r.behind = nil, nil
+	l.len--
+}
+
+// link makes neighbours of two requests. A nil stands for an end of the line.
+func (l *parkedLine) link(ahead, behind *Request) {
+	if ahead == nil {
+		l.front = behind
+	} else {
+		ahead.behind = behind
+	}
+	if behind == nil {
+		l.back = ahead
+	} else {
+		behind.ahead = ahead
+	}
 }
 
 // deadlines is a heap, with the earliest on top.

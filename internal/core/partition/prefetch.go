@@ -72,7 +72,7 @@ type favorite struct {
 }
 
 func (f favorite) hasSent(r *Request) bool {
-	return r.topic == f.topic && r.command.Effects[0].GetClaim().GetLease() == f.lease
+	return r.topic == f.topic && r.lease == f.lease
 }
 
 // putFavoritesFirst has the oldest favorite first of all. It puts last one whose time is over, which would otherwise be chosen again.

@@ -13,7 +13,7 @@ import (
 // Nothing here is needed for a right answer. After a refusal, after any other news of the run, or
 // after remoteStepPatience, the reply leaves as it is, and the worker asks the views.
 
-// holdBack reports false if the reply should be sent now. A parked request can be withdrawn, and its twins would then get no answer.
+// holdBack reports false if the reply should be sent now. Those who have sent twins have waited long enough.
 func (l *leader) holdBack(r *Request, reply []byte, topic state.Topic) bool {
 	if topic == 0 || len(r.twins) > 0 || l.remoteSteps.len() >= parkedRequests {
 		return false

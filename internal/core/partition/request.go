@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"container/list"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -32,6 +31,8 @@ type Request struct {
 
 	// keyIsBusy is for a read that takes no turn yet, and only asks whether it would need one.
 	keyIsBusy bool
+	// writesBusyKey is set once a command is among the writes of a key with turns.
+	writesBusyKey bool
 	// watchedFrom is the position that a watch came with. The views move that in its query.
 	watchedFrom uint64
 	// For a query that browses: its answer so far, and reads.answered when it joined the line.
@@ -55,9 +56,10 @@ type Request struct {
 	overtakes bool
 
 	// Where it is parked.
-	topic  state.Topic
-	inLine *list.Element
-	inHeap int
+	topic         state.Topic
+	parkedIn      *parkedLine
+	ahead, behind *Request
+	inHeap        int
 	// What it counts for there, and its neighbours among its client's requests. See shares.
 	waitingWeight int
 	older, newer  *Request
@@ -66,6 +68,8 @@ type Request struct {
 	// sourceHash, and a poll that was sent twice has the same bodyHash both times.
 	limit                int
 	sourceHash, bodyHash uint64
+	// lease is that of a claim, and 0 for a pop.
+	lease uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.
 	withdrawn bool
 	// far is set for a poll from another zone than the leader's, and worker for a claim from the same.

@@ -238,7 +238,7 @@ func (t *turns) queued(r *Request) {
 	cmd := r.command
 	t.eachWritten(cmd, func(k *busyKey) {
 		if n := len(k.writes); n == 0 || k.writes[n-1] != r {
-			k.writes = append(k.writes, r)
+			k.writes, r.writesBusyKey = append(k.writes, r), true
 		}
 	})
 	t.end(cmd.GetNamespace(), cmd.GetEndsTurn())
@@ -246,6 +246,9 @@ func (t *turns) queued(r *Request) {
 
 // settled undoes queued, for a command that has been applied or turned away.
 func (t *turns) settled(r *Request) {
+	if !r.writesBusyKey {
+		return
+	}
 	t.eachWritten(r.command, func(k *busyKey) {
 		if i := slices.Index(k.writes, r); i >= 0 {
 			k.writes = slices.Delete(k.writes, i, i+1)
@@ -259,6 +262,11 @@ func (t *turns) eachWritten(cmd *api.Command, do func(*busyKey)) {
 		return
 	}
 	for _, effect := range cmd.GetEffects() {
+		switch effect.Kind.(type) {
+		case *api.Effect_Put, *api.Effect_Delete, *api.Effect_Add:
+		default:
+			continue
+		}
 		_, name := effect.Describe()
 		if k := t.busy[keyName{cmd.Namespace, name}]; k != nil {
 			do(k)

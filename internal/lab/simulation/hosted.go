@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/replica"
@@ -160,7 +162,7 @@ type caller struct {
 func (to caller) Answer(answers []*api.Answer) {
 	for _, answer := range answers {
 		to.h.checkAnswer(answer)
-		to.h.Process.Send(to.node, answer)
+		to.h.Process.Send(to.node, proto.CloneOf(answer))
 	}
 }
 

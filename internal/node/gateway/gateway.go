@@ -154,7 +154,7 @@ func (g *Gateway) route(to Target) *route {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if r = g.routes[to]; r == nil {
-		r = &route{gateway: g, to: to, pending: map[uint64]pending{}, hosts: g.layout.Load().Partition(to.Partition).Hosts()}
+		r = &route{gateway: g, to: to, hosts: g.layout.Load().Partition(to.Partition).Hosts()}
 		if g.ctx.Err() == nil {
 			g.routes[to] = r
 			if to.Direct {

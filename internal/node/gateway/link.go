@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -164,13 +164,12 @@ func (r *route) attach(link Link, node uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.link, r.linked, r.heardAt = link, node, time.Now()
-	calls := make([]*api.Call, 0, len(r.pending))
-	for _, tag := range slices.Sorted(maps.Keys(r.pending)) {
-		p := r.pending[tag]
+	calls := make([]*api.Call, 0, r.pending.len())
+	for tag, p := range r.pending.all() {
 		p.sends++
-		r.pending[tag] = p
 		calls = append(calls, p.call(tag))
 	}
+	slices.SortFunc(calls, func(a, b *api.Call) int { return cmp.Compare(a.Tag, b.Tag) })
 	send(link, calls)
 }
 
@@ -179,9 +178,8 @@ func (r *route) detach() {
 	defer r.mu.Unlock()
 	r.link = nil
 	now := time.Now()
-	for tag, p := range r.pending {
+	for _, p := range r.pending.all() {
 		p.waitingSince = now
-		r.pending[tag] = p
 	}
 }
 

@@ -7,13 +7,16 @@ import "slices"
 const (
 	keptItems  = 64
 	keptGroups = 128
+	keptPlaces = 1024
 	// stackMessages is how many messages are sent without an allocation for their list.
 	stackMessages = 32
 )
 
 // emptied lets go of what a slice holds, and of the slice itself if it is large.
-func emptied[T any](s []T) []T {
-	if cap(s) > keptItems {
+func emptied[T any](s []T) []T { return emptiedUpTo(s, keptItems) }
+
+func emptiedUpTo[T any](s []T, kept int) []T {
+	if cap(s) > kept {
 		return nil
 	}
 	clear(s)
@@ -71,7 +74,7 @@ func (g *grouped[K, V]) find(key K) int {
 func (g *grouped[K, V]) drain(fn func(K, []V)) {
 	for i, each := range g.groups {
 		fn(each.key, each.items)
-		g.groups[i] = group[K, V]{items: emptied(each.items)}
+		g.groups[i] = group[K, V]{items: emptiedUpTo(each.items, max(keptPlaces/len(g.groups), keptItems))}
 	}
 	g.groups = g.groups[:0]
 	clear(g.index)

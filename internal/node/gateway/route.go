@@ -14,7 +14,7 @@ import (
 
 // Past these, a route refuses calls as OVERLOADED. The bytes always fit in a link's queue.
 const (
-	routeCalls = 512 << 10
+	routeCalls = 1 << placeBits
 	routeBytes = transport.MaxQueuedBytes * 3 / 4
 	// Past sharedBytes, a route takes a client's call only if it then still has as much room as all of that client's
 	// calls take. So the heaviest clients are refused first. One SDK by itself keeps below this.
@@ -41,9 +41,8 @@ type route struct {
 
 	mu      sync.Mutex
 	link    Link // nil while seeking
-	pending map[uint64]pending
+	pending pendingCalls
 	bytes   int
-	lastTag uint64
 	ended   bool
 	// hosts are the nodes to ask, and linked the one that link goes to. reseek ends the search or the link.
 	hosts  []uint32
@@ -143,7 +142,7 @@ func (r *route) hasRoom(p *pending) bool {
 	if client, ok := p.from.(*served); ok && bytes > sharedBytes {
 		bytes += max(int(client.unanswered.Load()), int(p.weight))
 	}
-	return len(r.pending) < routeCalls && bytes <= routeBytes
+	return r.pending.len() < routeCalls && bytes <= routeBytes
 }
 
 // add reports false if the route has ended. Otherwise it uses up the slice.
@@ -177,8 +176,7 @@ func (r *route) add(from Sender, batch []*api.Call) bool {
 			p.sends = 1
 			accepted = append(accepted, call)
 		}
-		r.lastTag++
-		call.Tag, r.pending[r.lastTag] = r.lastTag, p
+		call.Tag = r.pending.add(p)
 		r.bytes += int(p.weight)
 	}
 	r.mu.Unlock()
@@ -210,9 +208,9 @@ func refuse(calls []pending, err *api.Error) {
 func (r *route) remove(pick func(tag uint64, p pending) bool) (removed []pending, link Link) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for tag, p := range r.pending {
-		if pick(tag, p) {
-			delete(r.pending, tag)
+	for tag, p := range r.pending.all() {
+		if pick(tag, *p) {
+			p, _ := r.pending.take(tag)
 			r.bytes -= int(p.weight)
 			removed = append(removed, p)
 		}
@@ -260,7 +258,7 @@ func (nobody) Answer([]*api.Answer) {}
 func (r *route) isEmpty() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.pending) == 0
+	return r.pending.len() == 0
 }
 
 // deliver passes on answers that came from a node. It may run on the loop of a replica, and so must not block.
@@ -275,11 +273,10 @@ func (r *route) deliver(answers []*api.Answer, node uint32, bySender *grouped[Se
 	r.mu.Lock()
 	r.heardAt = now
 	for _, answer := range answers {
-		p, ok := r.pending[answer.Tag]
+		p, ok := r.pending.take(answer.Tag)
 		if !ok {
 			continue
 		}
-		delete(r.pending, answer.Tag)
 		r.bytes -= int(p.weight)
 		if answer.Behind {
 			p.sends = 0
@@ -326,7 +323,7 @@ func (r *route) end() bool {
 	defer r.gateway.mu.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.ended && len(r.pending) == 0 {
+	if !r.ended && r.pending.len() == 0 {
 		r.ended = true
 		delete(r.gateway.routes, r.to)
 	}
