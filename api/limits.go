@@ -114,7 +114,7 @@ func DefaultSettings() *Settings {
 		ReplaceAfterMs:         (5 * time.Minute).Milliseconds(),
 		BalanceAfterMs:         time.Minute.Milliseconds(),
 		SplitAfterMs:           (5 * time.Minute).Milliseconds(),
-		SplitCommandsPerS:      25_000,
+		SplitCommandsPerS:      100_000,
 		SplitBytes:             32 << 30,
 	}
 }

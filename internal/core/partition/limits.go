@@ -40,8 +40,14 @@ const (
 
 	// Entries that are not full are between these times apart. See pacer.
 	minGatherTime = 500 * time.Microsecond
-	maxGatherTime = 3 * time.Millisecond
-	// The interval, times the requests of an entry, is at least gatherTotal. And no more than entriesPerCommit
+	EntryInterval = 3 * time.Millisecond
+	// An entry of payingRequests costs each so little that it need not wait for more. A leader remembers how many
+	// callers it has for one to two times crowdMemory entries.
+	payingRequests = 96
+	crowdMemory    = 32
+	// A wait for a turn on a key is seldom alone, so a leader hurries for this long after one.
+	contentionMemory = 3 * EntryInterval
+	// The interval of ripe entries, times the requests of one, is at least gatherTotal. And no more than entriesPerCommit
 	// entries are made in the time that the quickest take.
 	gatherTotal      = 36 * time.Millisecond
 	entriesPerCommit = 3
@@ -92,7 +98,7 @@ const (
 	maxBrowseSlice    = 5 * time.Millisecond
 	otherWorkPerSlice = 3
 	// busyLeader is how long after an entry a leader rests between the slices of a page.
-	busyLeader = 4 * maxGatherTime
+	busyLeader = 4 * EntryInterval
 	// maxDrafts bounds the pages that are half read. Behind a longer line, a page ends with its slice.
 	maxDrafts = 16
 

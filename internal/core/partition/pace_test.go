@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -26,12 +27,12 @@ func TestTheIntervalBetweenEntriesFollowsTheLoadAndTheTimeOfACommit(t *testing.T
 		requestsPerS             float64
 		took, queueing, from, to time.Duration
 	}{
-		{"few requests", 1000, 1000 * us, 0, maxGatherTime, maxGatherTime},
+		{"few requests", 1000, 1000 * us, 0, EntryInterval, EntryInterval},
 		{"many requests", 18_000, 1000 * us, 0, 1300 * us, 1500 * us},
 		{"a flood", 500_000, 1000 * us, 0, minGatherTime, minGatherTime},
 		{"many requests and slow commits", 18_000, 6000 * us, 0, 1900 * us, 2000 * us},
 		{"many requests and crowded cores", 18_000, 1000 * us, 2000 * us, 1600 * us, 2000 * us},
-		{"a full loop", 18_000, 1000 * us, time.Second, maxGatherTime, maxGatherTime},
+		{"a full loop", 18_000, 1000 * us, time.Second, EntryInterval, EntryInterval},
 	} {
 		if got := settledInterval(c.requestsPerS, c.took, c.queueing); got < c.from || got > c.to {
 			t.Errorf("with %s, entries are %v apart, and should be %v to %v", c.name, got, c.from, c.to)
@@ -44,5 +45,76 @@ func TestOneStallHardlyLengthensTheInterval(t *testing.T) {
 	before := p.interval()
 	if p.applied(time.Minute, 25); p.interval() > before {
 		t.Errorf("the interval went from %v to %v", before, p.interval())
+	}
+}
+
+// paceForASecond runs a pacer whose commits take a millisecond. In each step, arrivals is told how many requests were just answered.
+func paceForASecond(p *pacer, arrivals func(answered int) int) (entries, requests int) {
+	var d demand
+	answers := map[time.Duration]int{}
+	for now := time.Second; now < 2*time.Second; now += paceStep {
+		answered := answers[now]
+		if answered > 0 {
+			p.applied(time.Millisecond, answered)
+			d.entriesInFlight--
+		}
+		arrived := arrivals(answered)
+		d.queued, d.unanswered = d.queued+arrived, d.unanswered+arrived-answered
+		if d.queued > 0 && now >= p.nextAt(d) {
+			p.proposed(now, d)
+			answers[now+time.Millisecond] = d.queued
+			entries, requests = entries+1, requests+d.queued
+			d.queued, d.entriesInFlight = 0, d.entriesInFlight+1
+		}
+	}
+	return entries, requests
+}
+
+const paceStep = 10 * time.Microsecond
+
+// atRandom brings requests in fours, whether or not any were answered.
+func atRandom(perSecond float64) func(int) int {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(int) int {
+		if random.Float64() < perSecond/4*paceStep.Seconds() {
+			return 4
+		}
+		return 0
+	}
+}
+
+// inTurn has callers who each send a request when their last is answered, four in a step.
+func inTurn(callers int) func(int) int {
+	return func(answered int) int {
+		callers += answered
+		sent := min(callers, 4)
+		callers -= sent
+		return sent
+	}
+}
+
+func TestABusyLeaderKeepsToItsBudgetUntilEntriesFill(t *testing.T) {
+	budget := int(time.Second / EntryInterval)
+	if entries, _ := paceForASecond(new(pacer), atRandom(18_000)); entries > budget*11/10 {
+		t.Errorf("it made %d entries in a second, and its budget is %d", entries, budget)
+	}
+	if entries, requests := paceForASecond(new(pacer), atRandom(100_000)); entries < 2*budget || requests/entries < payingRequests*9/10 {
+		t.Errorf("it made %d entries of %d requests, and should make one of about every %d", entries, requests, payingRequests)
+	}
+}
+
+func TestCallersWhoWaitForTheirAnswersAreNotHeldToTheBudget(t *testing.T) {
+	for callers, least := range map[int]int{1: 1000, 4: 1000, 48: 800, 256: 600} {
+		if _, requests := paceForASecond(new(pacer), inTurn(callers)); requests/callers < least {
+			t.Errorf("each of %d callers had %d commits in a second, and should have %d", callers, requests/callers, least)
+		}
+	}
+}
+
+func TestAnEntryThatHoldsUpATurnIsNotHeldToTheBudget(t *testing.T) {
+	p := pacer{requests: 36, lastSize: 36, crowd: 80}
+	plain, turn := p.nextAt(demand{queued: 9, unanswered: 9}), p.nextAt(demand{queued: 9, unanswered: 9, contended: true})
+	if plain != EntryInterval || turn != time.Millisecond {
+		t.Errorf("an entry waits for %v, and for %v if it holds up a turn", plain, turn)
 	}
 }

@@ -269,10 +269,10 @@ func TestPartitionsSplitByThemselvesOnlyWhileThatHelps(t *testing.T) {
 		rate, size func(from, to uint32) uint64
 		partitions int
 	}{
-		{"within the limits", hotSlot(0, 0, 24_000), hotSlot(0, 0, 31<<30), 1},
-		{"busy all over", hotSlot(0, 0, 90_000), nothing, 4},
-		{"one hot slot", hotSlot(5000, 90_000, 10_000), nothing, 1},
-		{"a hot slot in a busy partition", hotSlot(100, 40_000, 20_000), nothing, 2},
+		{"within the limits", hotSlot(0, 0, 96_000), hotSlot(0, 0, 31<<30), 1},
+		{"busy all over", hotSlot(0, 0, 360_000), nothing, 4},
+		{"one hot slot", hotSlot(5000, 360_000, 40_000), nothing, 1},
+		{"a hot slot in a busy partition", hotSlot(100, 160_000, 80_000), nothing, 2},
 		{"large all over", nothing, hotSlot(0, 0, 100<<30), 4},
 		{"one large slot", nothing, hotSlot(5000, 90<<30, 10<<30), 2},
 	} {
