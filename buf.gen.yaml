@@ -12,3 +12,6 @@ plugins:
   - local: [go, run, ./tools/openapi]
     out: .
     strategy: all
+  - local: [go, run, ./tools/flat]
+    out: .
+    strategy: all
