@@ -15,16 +15,19 @@ import (
 func (m *Machine) Foresee(data []byte) {
 	tx := m.tx
 	defer tx.Enter("")
-	var entry viewpb.Entry
-	if entry.UnmarshalVTUnsafe(data) != nil {
+	m.entries.Reset()
+	entry, err := m.entries.Entry(data)
+	if err != nil {
 		return
 	}
-	for _, batch := range entry.Relayed {
-		foreseeBatch(tx, batch)
+	for _, data := range entry.Relayed {
+		if batch, err := m.entries.RelayBatch(data); err == nil {
+			foreseeBatch(tx, batch)
+		}
 	}
 	for _, data := range entry.Commands {
 		tx.Enter("")
-		if cmd, err := decodeCommand(tx, data); err == nil {
+		if cmd, err := tx.Decoder.Command(data); err == nil {
 			tx.Namespace = cmd.Namespace
 			if !cmd.Step.GetAtSite() {
 				foreseeRun(tx, cmd.Step.GetHold().GetRunId())
@@ -34,17 +37,16 @@ func (m *Machine) Foresee(data []byte) {
 	}
 }
 
-func foreseeBatch(tx *state.Tx, data []byte) {
-	var batch viewpb.RelayBatch
-	if batch.UnmarshalVTUnsafe(data) != nil {
-		return
-	}
+func foreseeBatch(tx *state.Tx, batch *viewpb.RelayBatch) {
 	for _, relayed := range batch.Messages {
-		var message workflowpb.Message
-		if relayed.View != viewpb.RelayMessage_VIEW_WORKFLOW || message.UnmarshalVTUnsafe(relayed.Body) != nil {
+		if relayed.View != viewpb.RelayMessage_VIEW_WORKFLOW {
 			continue
 		}
 		tx.Enter(relayed.Namespace)
+		message, err := tx.Decoder.Message(relayed.Body)
+		if err != nil {
+			continue
+		}
 		switch kind := message.Kind.(type) {
 		case *workflowpb.Message_Request:
 			foreseeWrites(tx, kind.Request.Conditions, kind.Request.Effects)

@@ -18,15 +18,18 @@ import (
 
 // receive applies a relay batch, and gives its encoded reply.
 func (m *Machine) receive(data []byte) []byte {
-	tx, batch := m.tx, new(viewpb.RelayBatch)
-	if err := batch.UnmarshalVTUnsafe(data); err != nil {
+	batch, err := m.entries.RelayBatch(data)
+	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the relay batch cannot be decoded: %v", err).Encoded()
 	}
-	err := relay.Receive(tx, batch, m.mustWait, func(message *viewpb.RelayMessage) {
-		tx.Enter(message.Namespace)
-		m.deliver(tx, message)
+	refusal := relay.Receive(m.tx, batch, m.mustWait, func(message *viewpb.RelayMessage) {
+		m.tx.Enter(message.Namespace)
+		m.deliver(m.tx, message)
 	})
-	return api.Encode(&api.Reply{Error: err})
+	if refusal != nil {
+		return refusal.Encoded()
+	}
+	return []byte{}
 }
 
 // mustWait holds a message back, and with it all that its sender has sent since.
@@ -114,7 +117,7 @@ func (m *Machine) handleDue(tx *state.Tx, row state.Key, at int64) (rows int) {
 func (m *Machine) due(tx *state.Tx, row state.Key, at int64) int {
 	switch row.Table() {
 	case state.Sessions:
-		return session.Expire(tx, row, at)
+		return m.sessions.Expire(tx, row, at)
 	case state.IdempotencyKeys:
 		return session.ExpireKey(tx, row, at)
 	case kv.Values:

@@ -15,7 +15,7 @@ func (m *Machine) perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Erro
 	reply := state.Borrow[api.Reply](tx)
 	if cmd.Step != nil {
 		outcome, err := workflow.Step(tx, cmd, m.executor)
-		reply.Kind = &api.Reply_Step{Step: outcome}
+		reply.Kind = state.Lend(tx, api.Reply_Step{Step: outcome})
 		return reply, err
 	}
 	if cmd.Abandoned {
@@ -37,7 +37,7 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 			return nil, err
 		}
 	}
-	results := make([]*api.Result, len(effects))
+	results := state.Borrow[[4]*api.Result](tx)[:0]
 	var failed *api.Effect
 	origin := tx.Origin
 	err := tx.Atomically(func() *api.Error {
@@ -46,7 +46,7 @@ func execute(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) (
 			if err := tx.CheckBudget(); err != nil {
 				return err
 			}
-			results[i] = state.Borrow[api.Result](tx)
+			results = append(results, state.Borrow[api.Result](tx))
 			if err := apply(tx, effect, results[i]); err != nil {
 				failed = effect
 				return err
@@ -89,33 +89,33 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Put:
 		put, err := kv.Put(tx, kind.Put)
-		result.Kind = &api.Result_Put{Put: put}
+		result.Kind = state.Lend(tx, api.Result_Put{Put: put})
 		return err
 	case *api.Effect_Delete:
 		deleted, err := kv.Delete(tx, kind.Delete)
-		result.Kind = &api.Result_Delete{Delete: deleted}
+		result.Kind = state.Lend(tx, api.Result_Delete{Delete: deleted})
 		return err
 	case *api.Effect_Add:
 		sum, err := kv.Add(tx, kind.Add)
-		result.Kind = &api.Result_Add{Add: sum}
+		result.Kind = state.Lend(tx, api.Result_Add{Add: sum})
 		return err
 	case *api.Effect_Append:
 		appended, err := stream.Append(tx, kind.Append)
-		result.Kind = &api.Result_Append{Append: appended}
+		result.Kind = state.Lend(tx, api.Result_Append{Append: appended})
 		return err
 	case *api.Effect_Retain:
 		stream.Retain(tx, kind.Retain)
 		return nil
 	case *api.Effect_SyncGroup:
 		synced, err := stream.SyncGroup(tx, kind.SyncGroup)
-		result.Kind = &api.Result_SyncGroup{SyncGroup: synced}
+		result.Kind = state.Lend(tx, api.Result_SyncGroup{SyncGroup: synced})
 		return err
 	case *api.Effect_Push:
-		result.Kind = &api.Result_Push{Push: queue.Push(tx, kind.Push)}
+		result.Kind = state.Lend(tx, api.Result_Push{Push: queue.Push(tx, kind.Push)})
 		return nil
 	case *api.Effect_Pop:
 		popped, err := queue.Pop(tx, kind.Pop)
-		result.Kind = &api.Result_Pop{Pop: popped}
+		result.Kind = state.Lend(tx, api.Result_Pop{Pop: popped})
 		return err
 	case *api.Effect_Ack:
 		return queue.Ack(tx, kind.Ack)
@@ -127,7 +127,7 @@ func apply(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Error {
 		return queue.EndLease(tx, kind.EndLease)
 	case *api.Effect_Redrive:
 		redriven, err := queue.Redrive(tx, kind.Redrive)
-		result.Kind = &api.Result_Redrive{Redrive: redriven}
+		result.Kind = state.Lend(tx, api.Result_Redrive{Redrive: redriven})
 		return err
 	}
 	return applyToRuns(tx, effect, result)
@@ -137,19 +137,19 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Start:
 		started, err := workflow.Start(tx, kind.Start)
-		result.Kind = &api.Result_Start{Start: started}
+		result.Kind = state.Lend(tx, api.Result_Start{Start: started})
 		return err
 	case *api.Effect_Signal:
 		signaled, err := workflow.Signal(tx, kind.Signal)
-		result.Kind = &api.Result_Signal{Signal: signaled}
+		result.Kind = state.Lend(tx, api.Result_Signal{Signal: signaled})
 		return err
 	case *api.Effect_Claim:
 		claimed, err := workflow.Claim(tx, kind.Claim)
-		result.Kind = &api.Result_Claim{Claim: claimed}
+		result.Kind = state.Lend(tx, api.Result_Claim{Claim: claimed})
 		return err
 	case *api.Effect_Renew:
 		renewed, err := workflow.Renew(tx, kind.Renew)
-		result.Kind = &api.Result_Renew{Renew: renewed}
+		result.Kind = state.Lend(tx, api.Result_Renew{Renew: renewed})
 		return err
 	case *api.Effect_Yield:
 		return workflow.Yield(tx, kind.Yield)
@@ -157,12 +157,12 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 		return workflow.Finish(tx, kind.Finish)
 	case *api.Effect_Probation:
 		noted, err := workflow.Probation(tx, kind.Probation)
-		result.Kind = &api.Result_Probation{Probation: noted}
+		result.Kind = state.Lend(tx, api.Result_Probation{Probation: noted})
 		return err
 	case *api.Effect_Control:
 		return workflow.Control(tx, kind.Control)
 	case *api.Effect_ReleaseRuns:
-		result.Kind = &api.Result_ReleaseRuns{ReleaseRuns: workflow.ReleaseRuns(tx, kind.ReleaseRuns)}
+		result.Kind = state.Lend(tx, api.Result_ReleaseRuns{ReleaseRuns: workflow.ReleaseRuns(tx, kind.ReleaseRuns)})
 		return nil
 	case *api.Effect_Fork:
 		return workflow.Fork(tx, kind.Fork)
@@ -170,7 +170,7 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 		return workflow.Schedule(tx, kind.Schedule)
 	case *api.Effect_SetLimit:
 		set, err := limit.Set(tx, kind.SetLimit)
-		result.Kind = &api.Result_SetLimit{SetLimit: set}
+		result.Kind = state.Lend(tx, api.Result_SetLimit{SetLimit: set})
 		return err
 	}
 	return errUnknown

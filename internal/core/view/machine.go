@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/flat"
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/relay"
 	"keelson.dev/keelson/internal/core/view/session"
@@ -43,10 +44,11 @@ type Machine struct {
 	Supervisor Supervisor
 
 	tx       *state.Tx
-	sessions session.Cache
+	sessions *session.Cache
 	applied  Applied
-	// commands spares most entries the allocation of their list.
-	commands [256][]byte
+	// entries decodes an entry and its relay batches, which outlast its items.
+	entries flat.Decoder
+	replies replyBlock
 
 	// items counts the present entry's, item is the one at hand, and refusing says that it is refused.
 	items    uint32
@@ -94,7 +96,7 @@ func (a *Applied) checkWork() {
 // New continues from the state in s.
 func New(s *store.Store) *Machine {
 	m := &Machine{tx: state.Open(s)}
-	m.executor = m.executeGuarded
+	m.sessions, m.executor = session.Open(m.tx), m.executeGuarded
 	return m
 }
 
@@ -152,12 +154,12 @@ func (m *Machine) Sweeping() bool { return m.tx.Sweeping() }
 
 // Apply applies one entry. An error means that this code cannot, and that nothing has changed.
 func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, error) {
-	entry := viewpb.Entry{Commands: m.commands[:0]}
-	defer func() { clear(m.commands[:min(len(entry.Commands), len(m.commands))]) }()
-	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+	m.entries.Reset()
+	entry, err := m.entries.Entry(data)
+	if err != nil {
 		return nil, fmt.Errorf("decode entry: %w", err)
 	}
-	if err := m.checkRefused(&entry); err != nil {
+	if err := m.checkRefused(entry); err != nil {
 		return nil, err
 	}
 	m.items = 0
@@ -208,7 +210,6 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		out.CommandWork = append(out.CommandWork, tx.Work()-before)
 		out.Awaited = append(out.Awaited, tx.Awaited)
 	}
-	m.sessions.Close(tx)
 	inserted := tx.Inserted()
 	ration := cmp.Or(int(entry.DeadlineRows), dueRowsPerEntry)
 	tx.RunDue(state.LeaseEnds, ration, m.handleDue)
@@ -227,12 +228,15 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		}
 		out.Polls = append(out.Polls, reply)
 	}
-	m.sessions.Close(tx)
+	m.sessions.Settle()
 	tx.Sweep(uncount)
 	out.Woken, out.Tally = tx.End(), tx.Tally
 	out.Work, out.ItemWork = tx.EntryWork()
 	out.checkWork()
-	tx.Enter("") // What the last command has borrowed would otherwise keep the whole entry in memory.
+	tx.Enter("")
+	if tx.Release(len(data)) {
+		m.entries.Release()
+	}
 	return out, nil
 }
 
@@ -248,7 +252,7 @@ func (m *Machine) Leap(by uint64, restoredMs, nowMs int64) {
 func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool) {
 	tx := m.tx
 	tx.Enter("")
-	cmd, err := decodeCommand(tx, data)
+	cmd, err := tx.Decoder.Command(data)
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
 	}
@@ -278,7 +282,7 @@ func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool
 		if unfinished || poll && foundNoWork(reply) {
 			return nil
 		}
-		return api.Encode(reply)
+		return m.replies.encode(reply)
 	})
 	if passing != nil {
 		reply = passing.Encoded()
@@ -294,30 +298,6 @@ func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool
 	}
 	m.endItem(outer)
 	return reply, unfinished
-}
-
-// decodeCommand decodes into borrowed memory, as far as the generated code allows.
-func decodeCommand(tx *state.Tx, data []byte) (*api.Command, error) {
-	parts := state.Borrow[struct {
-		api.Command
-		id         api.RequestId
-		step       api.Step
-		hold       api.Hold
-		place      api.Place
-		conditions [2]*api.Condition
-		effects    [2]*api.Effect
-	}](tx)
-	cmd := &parts.Command
-	cmd.Id = &parts.id
-	cmd.Step = &parts.step
-	cmd.Conditions = parts.conditions[:0]
-	cmd.Effects = parts.effects[:0]
-	cmd.Step.Hold, cmd.Step.Place = &parts.hold, &parts.place
-	err := cmd.UnmarshalVTUnsafe(data)
-	if parts.hold.RunId == "" { // Every step names its run.
-		cmd.Step = nil
-	}
-	return cmd, err
 }
 
 func (m *Machine) owns(slot, end uint32) *api.Error {

@@ -4,7 +4,6 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/core/view/queue"
-	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/workflow"
 )
@@ -46,7 +45,7 @@ func CountsCrew(cmd *api.Command) bool {
 // HasAnswer tells whether a poll would be answered without looking for work, as a retry is.
 func (m *Machine) HasAnswer(poll *api.Command) bool {
 	m.tx.Enter(poll.Namespace)
-	return !m.tx.Owns(poll.Slot) || session.HasAnswer(m.tx, poll)
+	return !m.tx.Owns(poll.Slot) || m.sessions.HasAnswer(m.tx, poll)
 }
 
 // EstimateWork estimates how many jobs or runs a poll would find.

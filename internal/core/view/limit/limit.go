@@ -58,8 +58,8 @@ type Grant = viewpb.LimitMessage_Grant
 // Deliver handles a message. offer passes a grant to its job or run, and tells whether that has accepted it.
 // recall asks a job to give back its permits, if they are still idle.
 func Deliver(tx *state.Tx, body []byte, offer func(*state.Tx, *Grant) bool, recall func(*state.Tx, *viewpb.Asker)) {
-	message := state.Borrow[viewpb.LimitMessage](tx)
-	if err := message.UnmarshalVTUnsafe(body); err != nil {
+	message, err := tx.Decoder.LimitMessage(body)
+	if err != nil {
 		panic(err)
 	}
 	countReceived(tx, message.Count)

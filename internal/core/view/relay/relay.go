@@ -30,29 +30,29 @@ var Sent = state.TopicOf(state.Outbox, "", "")
 
 // Send puts in the outbox a copy of a message for a slot of the present namespace, which may be this partition's own.
 func Send(tx *state.Tx, view viewpb.RelayMessage_View, slot uint32, body []byte) {
-	number := tx.Next()
-	tx.Create(outboxKey(tx, number), &viewpb.RelayMessage{
-		Number: number, Namespace: tx.Namespace, Slot: slot, View: view, Body: body, From: tx.Config().Partition, Term: tx.Term(),
-	})
+	m := state.Borrow[viewpb.RelayMessage](tx)
+	m.Number, m.From, m.Term = tx.Next(), tx.Config().Partition, tx.Term()
+	m.Namespace, m.Slot, m.View, m.Body = tx.Namespace, slot, view, body
+	messages := outbox(tx)
+	messages.NoneFrom(placeOf(m.Number))
+	messages.Insert(placeOf(m.Number), tx.Encode(m))
 	tx.Wake(Sent)
 }
 
 // Unsent yields the outbox above a number, in order.
 func Unsent(tx *state.Tx, after uint64) iter.Seq[*viewpb.RelayMessage] {
 	return func(yield func(*viewpb.RelayMessage) bool) {
-		for _, value := range tx.Scan(outboxKey(tx, after+1), tx.BareKey(state.Outbox).End()) {
+		outbox(tx).Scan(placeOf(after+1), state.LastPlace, func(_ state.Place, value []byte) bool {
 			message := new(viewpb.RelayMessage)
 			state.Decode(bytes.Clone(value), message)
-			if !yield(message) {
-				return
-			}
-		}
+			return yield(message)
+		})
 	}
 }
 
 // Delivered takes a message out of the outbox.
 func Delivered(tx *state.Tx, number uint64) {
-	tx.Delete(outboxKey(tx, number))
+	outbox(tx).Delete(placeOf(number))
 }
 
 var errNoBudget = api.Errorf(api.Code_CODE_OVERLOADED, "the entry had no budget for all of the batch: send it again")
@@ -153,9 +153,11 @@ func setMark(tx *state.Tx, from sender, term, number uint64) {
 	tx.Put(inboxKey(tx, from, term), binary.BigEndian.AppendUint64(nil, number))
 }
 
-func outboxKey(tx *state.Tx, number uint64) state.Key {
-	return tx.BareKey(state.Outbox).Uint(number).In(state.WholePartition)
-}
+var outboxPrefix = state.Key{byte(state.Sequenced(state.Outbox, 1))}
+
+func outbox(tx *state.Tx) *state.Sequence { return tx.Sequence(outboxPrefix) }
+
+func placeOf(number uint64) state.Place { return state.Place{Major: number, Rest: state.NoSlot} }
 
 func inboxKey(tx *state.Tx, from sender, term uint64) state.Key {
 	return tx.BareKey(state.Inbox).Uint(uint64(from)).Uint(term).In(state.WholePartition)

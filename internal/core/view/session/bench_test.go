@@ -30,7 +30,7 @@ func BenchmarkOnce(b *testing.B) {
 			defer s.Close()
 			tx, reply := state.Open(s), make([]byte, 16)
 			tx.Configure(&viewpb.Config{LayoutVersion: 1, Settings: api.DefaultSettings()})
-			cmd, ledger := request(0, 0, 0), new(session.Cache)
+			cmd, ledger := request(0, 0, 0), session.Open(tx)
 			b.ReportAllocs()
 			for i := uint64(0); b.Loop(); i++ {
 				n := i / c.sessions
@@ -42,7 +42,7 @@ func BenchmarkOnce(b *testing.B) {
 				tx.Enter(api.DefaultNamespace)
 				ledger.Once(tx, cmd, func() []byte { return reply })
 				if (i+1)%c.round == 0 {
-					ledger.Close(tx)
+					ledger.Settle()
 				}
 				if i%100_000 == 99_999 {
 					b.StopTimer() // A replica flushes in the background.

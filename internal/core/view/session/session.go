@@ -12,13 +12,11 @@
 package session
 
 import (
-	"bytes"
 	"encoding/binary"
 	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
-	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
 const (
@@ -32,38 +30,12 @@ const (
 	maxGuessesAtExpiry = 16
 )
 
-// Cache keeps the row of one session at hand, since a client's commands come several in a row. The store is
-// behind it until Close, which must come before anything else reads a session, and before the entry ends.
-type Cache struct {
-	key     state.Key // empty while closed
-	session viewpb.Session
-	changed bool
-}
-
-// Close writes the row at hand.
-func (c *Cache) Close(tx *state.Tx) {
-	if c.changed {
-		tx.Save(c.key, &c.session)
-	}
-	c.key, c.changed = c.key[:0], false
-}
-
-func (c *Cache) open(tx *state.Tx, key state.Key) *viewpb.Session {
-	if !bytes.Equal(key, c.key) {
-		c.Close(tx)
-		c.key = append(c.key, key...)
-		c.session = viewpb.Session{}
-		tx.Load(key, &c.session)
-	}
-	return &c.session
-}
-
-// Once returns the command's first reply. If it has none yet, run makes it. If run returns nil, the
-// command has done nothing and leaves no record.
+// Once returns the command's first reply. If it has none yet, run makes it, and those bytes must never change.
+// If run returns nil, the command has done nothing and leaves no record.
 func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
-	id, key := cmd.Id, sessionKey(tx, cmd.Id)
-	session := c.open(tx, key)
-	if reply, ok := knownAnswer(tx, cmd, session); ok {
+	id := cmd.Id
+	s := c.find(tx, (*[api.SessionBytes]byte)(id.Session))
+	if reply, ok := c.knownAnswer(tx, id, s); ok {
 		return reply
 	}
 	tx.Origin = originOf(tx, id)
@@ -72,17 +44,16 @@ func (c *Cache) Once(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	if reply == nil {
 		return nil
 	}
-	tx.Insert(replyKey(tx, id.Session, id.Number), reply)
-
-	if id.DoneBelow > session.DoneBelow {
-		session.DoneBelow = deleteReplies(tx, id.Session, session, id.DoneBelow, maxDeletes)
+	c.addReply(tx, s, id.Number, reply)
+	if id.DoneBelow > s.DoneBelow {
+		s.DoneBelow = c.deleteReplies(tx, s, id.DoneBelow, maxDeletes)
 	}
-	session.Highest = max(session.Highest, id.Number)
-	session.KeepUntilMs = max(session.KeepUntilMs, id.FirstSentMs+windowMs+1)
-	if session.ScheduledMs == 0 {
-		scheduleExpiry(tx, key, session)
+	s.Highest = max(s.Highest, id.Number)
+	s.KeepUntilMs = max(s.KeepUntilMs, id.FirstSentMs+windowMs+1)
+	if s.ScheduledMs == 0 {
+		scheduleExpiry(tx, s)
 	}
-	c.changed = true
+	c.save(s, true, state.Sum(id.Number).Bytes(reply))
 	return reply
 }
 
@@ -104,10 +75,8 @@ func earliestSending(tx *state.Tx, id *api.RequestId) int64 {
 }
 
 // HasAnswer tells whether Once would answer without running the command.
-func HasAnswer(tx *state.Tx, cmd *api.Command) bool {
-	var session viewpb.Session
-	tx.Load(sessionKey(tx, cmd.Id), &session)
-	if _, ok := knownAnswer(tx, cmd, &session); ok {
+func (c *Cache) HasAnswer(tx *state.Tx, cmd *api.Command) bool {
+	if _, ok := c.knownAnswer(tx, cmd.Id, c.find(tx, (*[api.SessionBytes]byte)(cmd.Id.Session))); ok {
 		return true
 	}
 	if cmd.IdempotencyKey == "" {
@@ -118,13 +87,12 @@ func HasAnswer(tx *state.Tx, cmd *api.Command) bool {
 }
 
 // knownAnswer returns the stored reply, which may be empty, or a refusal, or false for a command that is surely new.
-func knownAnswer(tx *state.Tx, cmd *api.Command, session *viewpb.Session) ([]byte, bool) {
-	id := cmd.Id
+func (c *Cache) knownAnswer(tx *state.Tx, id *api.RequestId, session *session) ([]byte, bool) {
 	if id.Number < session.DoneBelow {
 		return tooOld(tx, "the client has already finished with this request"), true
 	}
 	if id.Number <= session.Highest {
-		if reply, ok := tx.Get(replyKey(tx, id.Session, id.Number)); ok {
+		if reply, ok := c.replyTo(tx, session, id.Number); ok {
 			return reply, true
 		}
 	}
@@ -140,65 +108,65 @@ func tooOld(tx *state.Tx, message string) []byte {
 }
 
 // deleteReplies deletes a session's replies below a number, and returns how far it came.
-func deleteReplies(tx *state.Tx, id []byte, session *viewpb.Session, to, maxGuesses uint64) uint64 {
-	from := session.DoneBelow
-	// Clients use every number, so the rows need not be looked for unless there could be more than maxGuesses.
-	if last := min(to-1, session.Highest); last < from || last-from < maxGuesses {
-		for number := max(from, 1); number <= last; number++ {
-			tx.Delete(replyKey(tx, id, number))
-		}
+func (c *Cache) deleteReplies(tx *state.Tx, s *session, to, maxGuesses uint64) uint64 {
+	from, last := s.DoneBelow, min(to-1, s.Highest)
+	if last < from {
 		return to
 	}
-	var keys []state.Key
-	for key := range tx.Scan(replyKey(tx, id, from), replyKey(tx, id, to)) {
-		if len(keys) == maxDeletes || len(keys) > 0 && tx.ShouldYield() {
-			to = binary.BigEndian.Uint64(key.Parts()[api.SessionBytes:])
-			break
-		}
-		keys = append(keys, tx.Copy(key))
+	// Clients use every number, so the rows need not be looked for unless there could be more than maxGuesses.
+	if last-from < maxGuesses {
+		c.deleteUnseen(tx, s, max(from, 1), last)
+		return to
 	}
-	for _, key := range keys {
-		tx.Delete(key)
+	for len(s.replies) > 0 && s.replies[s.gone].number < to {
+		c.storeReply(s, c.takeFirst(s))
+	}
+	var numbers []uint64
+	c.store.ScanUnder(s.replyKey(nil, from), s.replyKey(nil, to), func(key, value []byte) bool {
+		tx.Spend(s.replyWork() + len(value))
+		number := binary.BigEndian.Uint64(state.Key(key).Parts()[api.SessionBytes:])
+		if len(numbers) == maxDeletes || len(numbers) > 0 && tx.ShouldYield() {
+			to = number
+			return false
+		}
+		numbers = append(numbers, number)
+		return true
+	})
+	for _, number := range numbers {
+		tx.Spend(s.replyWork())
+		c.deleteRow(s, number)
 	}
 	return to
 }
 
 // Expire forgets a session that nothing can retry any more.
-func Expire(tx *state.Tx, key state.Key, at int64) int {
-	var session viewpb.Session
-	if !tx.Load(key, &session) || session.ScheduledMs != at {
+func (c *Cache) Expire(tx *state.Tx, key state.Key, at int64) int {
+	s := c.find(tx, (*[api.SessionBytes]byte)(key.Parts()))
+	if !s.exists || s.ScheduledMs != at {
 		return 1
 	}
 	rows := 1
-	if session.KeepUntilMs <= tx.Now {
-		id := bytes.Clone(key.Parts())
-		session.DoneBelow = deleteReplies(tx, id, &session, maxNumber, maxGuessesAtExpiry)
-		if session.DoneBelow == maxNumber {
-			tx.Delete(key)
+	if s.KeepUntilMs <= tx.Now {
+		s.DoneBelow = c.deleteReplies(tx, s, maxNumber, maxGuessesAtExpiry)
+		if s.DoneBelow == maxNumber {
+			c.save(s, false, 0)
+			c.evict(s)
 			return rows
 		}
 		rows = maxDeletes
 	}
-	scheduleExpiry(tx, key, &session)
-	tx.Save(key, &session)
+	scheduleExpiry(tx, s)
+	c.save(s, true, 0)
 	return rows
 }
 
 // scheduleExpiry only says when to look. A session ends by log time, since that is what refuses its retries.
-func scheduleExpiry(tx *state.Tx, key state.Key, session *viewpb.Session) {
-	session.ScheduledMs = tx.Aging() + 1
-	if session.KeepUntilMs > tx.Now {
-		session.ScheduledMs = tx.Aging() + session.KeepUntilMs - tx.Now
+func scheduleExpiry(tx *state.Tx, s *session) {
+	s.ScheduledMs = tx.Aging() + 1
+	if s.KeepUntilMs > tx.Now {
+		s.ScheduledMs = tx.Aging() + s.KeepUntilMs - tx.Now
 	}
-	tx.Reschedule(state.LocalChores, key, 0, session.ScheduledMs)
+	tx.Reschedule(state.LocalChores, s.key, 0, s.ScheduledMs)
 }
 
 const maxNumber = 1<<64 - 1
-
-func sessionKey(tx *state.Tx, id *api.RequestId) state.Key {
-	return tx.Key(state.Sessions).Bytes(id.Session...).In(state.WholePartition)
-}
-
-func replyKey(tx *state.Tx, session []byte, number uint64) state.Key {
-	return tx.Key(state.Replies).Bytes(session...).Uint(number).In(state.WholePartition)
-}

@@ -21,21 +21,21 @@ func request(number, doneBelow uint64, firstSentMs int64) *api.Command {
 }
 
 // pass lets time go by, and does as many chores as the budget allows.
-func pass(tx *state.Tx, ms int64, budget int) {
+func pass(tx partition, ms int64, budget int) {
 	tx.Begin(state.Time{Now: tx.Now + ms, Steady: tx.Steady + ms}, 1)
-	tx.RunDue(state.LocalChores, budget, session.Expire)
+	tx.RunDue(state.LocalChores, budget, tx.sessions.Expire)
 	tx.Enter(api.DefaultNamespace)
 }
 
-func rows(tx *state.Tx) int {
-	return statetest.Rows(tx, state.Chores, state.Replies) + statetest.Rows(tx, state.LocalChores, state.LocalChores)
+func rows(tx partition) int {
+	return statetest.Rows(tx.Tx, state.Chores, state.Replies) + statetest.Rows(tx.Tx, state.LocalChores, state.LocalChores)
 }
 
 // TestNothingRunsTwice has copies arrive in any order and at any time, from a client whose clock is
 // wrong, while clean-up is sometimes behind.
 func TestNothingRunsTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		tx := statetest.New(t)
+		tx := newPartition(t)
 		var sent []*api.Command
 		var doneBelow uint64
 		ran := make(map[uint64]bool)
@@ -51,7 +51,7 @@ func TestNothingRunsTwice(t *testing.T) {
 					return
 				}
 				cmd := sent[len(sent)-1-rapid.IntRange(0, len(sent)-1).Draw(t, "age")]
-				id, want, judged, running := cmd.Id, fmt.Append(nil, "reply ", cmd.Id.Number), session.HasAnswer(tx, cmd), false
+				id, want, judged, running := cmd.Id, fmt.Append(nil, "reply ", cmd.Id.Number), tx.sessions.HasAnswer(tx.Tx, cmd), false
 				got := onceAlone(tx, cmd, func() []byte {
 					running = true
 					return want
@@ -64,7 +64,8 @@ func TestNothingRunsTwice(t *testing.T) {
 					t.Fatalf("%v got %q at %d", id, got, tx.Now)
 				}
 			},
-			"pass": func(t *rapid.T) { pass(tx, spans.Draw(t, "ms"), rapid.IntRange(0, 1).Draw(t, "budget")) },
+			"write back": func(*rapid.T) { rows(tx) },
+			"pass":       func(t *rapid.T) { pass(tx, spans.Draw(t, "ms"), rapid.IntRange(0, 1).Draw(t, "budget")) },
 		})
 		pass(tx, 3*windowMs, 1000)
 		if rows(tx) != 0 {
@@ -75,7 +76,7 @@ func TestNothingRunsTwice(t *testing.T) {
 
 // A command with nothing but conditions has an empty reply, if they hold.
 func TestAnEmptyReplyIsAReply(t *testing.T) {
-	tx, runs := statetest.New(t), 0
+	tx, runs := newPartition(t), 0
 	cmd := request(1, 0, tx.Now)
 	for range 2 {
 		onceAlone(tx, cmd, func() []byte {
@@ -83,14 +84,14 @@ func TestAnEmptyReplyIsAReply(t *testing.T) {
 			return []byte{}
 		})
 	}
-	if runs != 1 || !session.HasAnswer(tx, cmd) {
-		t.Errorf("it ran %d times, and counts as judged: %t", runs, session.HasAnswer(tx, cmd))
+	if runs != 1 || !tx.sessions.HasAnswer(tx.Tx, cmd) {
+		t.Errorf("it ran %d times, and counts as judged: %t", runs, tx.sessions.HasAnswer(tx.Tx, cmd))
 	}
 }
 
 func TestManyRepliesAreDeletedInSteps(t *testing.T) {
 	const replies = 5000
-	tx := statetest.New(t)
+	tx := newPartition(t)
 	once := func(number, doneBelow uint64) {
 		tx.Enter(api.DefaultNamespace)
 		onceAlone(tx, request(number, doneBelow, tx.Now), func() []byte { return []byte{1} })
@@ -116,7 +117,7 @@ func TestManyRepliesAreDeletedInSteps(t *testing.T) {
 }
 
 func TestOriginNamesTheRequest(t *testing.T) {
-	tx, origins := statetest.New(t), make(map[string]bool)
+	tx, origins := newPartition(t), make(map[string]bool)
 	other := request(1, 0, tx.Now)
 	other.Id.Session[0] = 1
 	for _, cmd := range []*api.Command{request(1, 0, tx.Now), request(2, 0, tx.Now), other} {
@@ -130,16 +131,26 @@ func TestOriginNamesTheRequest(t *testing.T) {
 	}
 }
 
+// partition is a state with its sessions.
+type partition struct {
+	*state.Tx
+	sessions *session.Cache
+}
+
+func newPartition(t interface{ Cleanup(func()) }) partition {
+	tx := statetest.New(t)
+	return partition{tx, session.Open(tx)}
+}
+
 // onceAlone runs a command as the only one of its entry.
-func onceAlone(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
-	var ledger session.Cache
-	defer ledger.Close(tx)
-	return ledger.Once(tx, cmd, run)
+func onceAlone(tx partition, cmd *api.Command, run func() []byte) []byte {
+	defer tx.sessions.Settle()
+	return tx.sessions.Once(tx.Tx, cmd, run)
 }
 
 // A client begins such a command again even if it is in doubt. Machines without a battery for their clocks start in 1970.
 func TestACommandThatAsksForTheTimeNeverRuns(t *testing.T) {
-	tx := statetest.New(t)
+	tx := newPartition(t)
 	tx.Now = 5000
 	onceAlone(tx, request(1, 0, api.LongAgoMs), func() []byte {
 		t.Error("it ran")

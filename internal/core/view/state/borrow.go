@@ -1,10 +1,16 @@
 package state
 
+import (
+	"unsafe"
+
+	"keelson.dev/keelson/internal/core/view/flat"
+)
+
 const (
-	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
-	maxLent    = 64
-	arenaBytes = 64 << 10
-	maxScratch = arenaBytes / 4
+	// releaseWork is how much work may lie between two releases of the pools. So it bounds the rows and entries that old values keep in memory.
+	releaseWork = 8 << 20
+	arenaBytes  = 64 << 10
+	maxScratch  = arenaBytes / 4
 )
 
 // Scratch gives an empty slice with room for size bytes, which is valid until the next Enter.
@@ -48,47 +54,46 @@ func (tx *Tx) encodeForCopy(m Message) []byte {
 // Borrow gives a zero value that is valid until the next Enter. It is for the structs that
 // every command needs for a moment: fresh memory is never in the processor's cache, and this is.
 func Borrow[T any](tx *Tx) *T {
-	for _, lender := range tx.lenders {
-		if l, ok := lender.(*lenderOf[T]); ok {
-			return l.lend(tx)
+	for i := placeOfType[T](); ; i++ {
+		if pool, ok := tx.lenders[i].(*flat.Pool[T]); ok {
+			return pool.Take(tx.round)
+		}
+		if tx.lenders[i] == nil {
+			tx.lenders[i] = new(flat.Pool[T])
+			i--
 		}
 	}
-	l := new(lenderOf[T])
-	tx.lenders = append(tx.lenders, l)
-	return l.lend(tx)
+}
+
+// Lend is Borrow for a copy of a small value, such as the wrapper of a oneof.
+func Lend[T any](tx *Tx, value T) *T {
+	lent := Borrow[T](tx)
+	*lent = value
+	return lent
+}
+
+// lenders is a hash table of pools, with far more places than there are types to borrow.
+type lenders [256]any
+
+// placeOfType hashes the first word of an interface, which names its type. No result depends on it.
+func placeOfType[T any]() uint8 {
+	const odd = 0x9E3779B97F4A7C15
+	var typed any = (*T)(nil)
+	return uint8(uint64(*(*uintptr)(unsafe.Pointer(&typed))) * odd >> 56)
 }
 
 func (tx *Tx) reclaim() {
-	for _, l := range tx.owed {
-		l.reclaim()
-	}
-	tx.owed, tx.arena = tx.owed[:0], tx.arena[:0]
+	tx.round++
+	tx.Decoder.Reset()
+	tx.arena = tx.arena[:0]
 }
 
-type lender interface{ reclaim() }
-
-type lenderOf[T any] struct {
-	values []*T
-	lent   int
-}
-
-func (l *lenderOf[T]) lend(tx *Tx) *T {
-	if l.lent == 0 {
-		tx.owed = append(tx.owed, l)
+// Release comes after an entry of some size. Now and then it empties the pools, and says so.
+func (tx *Tx) Release(entryBytes int) (released bool) {
+	if tx.releasedAt -= entryBytes; tx.meter.total-tx.releasedAt < releaseWork {
+		return false
 	}
-	if l.lent == maxLent {
-		return new(T)
-	}
-	if l.lent == len(l.values) {
-		l.values = append(l.values, new(T))
-	}
-	l.lent++
-	return l.values[l.lent-1]
-}
-
-func (l *lenderOf[T]) reclaim() {
-	for _, value := range l.values[:l.lent] {
-		*value = *new(T)
-	}
-	l.lent = 0
+	tx.releasedAt, tx.lenders = tx.meter.total, lenders{}
+	tx.Decoder.Release()
+	return true
 }

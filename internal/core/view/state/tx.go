@@ -15,6 +15,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
+	"keelson.dev/keelson/internal/core/view/flat"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -43,23 +44,27 @@ type Tx struct {
 	// Claiming is the present entry's: see viewpb.Entry.
 	Claiming []uint64
 
-	store    *store.Store
-	config   viewpb.Config
-	head     viewpb.Head
-	applying bool // from Begin to End
-	woken    []Topic
-	inserted int
-	census   census
-	meter    meter
-	gapMs    int64 // since the last entry
-	arena    []byte
-	lenders  []lender
-	owed     []lender // those that have lent since the last Enter
+	store      *store.Store
+	config     viewpb.Config
+	head       viewpb.Head
+	applying   bool // from Begin to End
+	woken      []Topic
+	inserted   int
+	census     census
+	meter      meter
+	gapMs      int64 // since the last entry
+	arena      []byte
+	round      uint32 // counts the calls of Enter
+	releasedAt int
 
 	retentionClockBefore int64
 
 	objects   objectCache
 	sequences sequenceCache
+
+	// Decoder makes messages that are valid until the next Enter.
+	Decoder flat.Decoder
+	lenders lenders
 }
 
 var (
@@ -77,6 +82,16 @@ func Open(s *store.Store) *Tx {
 	tx.Load(configKey, &tx.config)
 	tx.Time = Time{Now: tx.head.NowMs, Steady: tx.head.SteadyMs, Format: tx.head.Format}
 	return tx
+}
+
+// AddOverlay gives the store to a view that keeps the rows of some tables in a form of its own.
+func (tx *Tx) AddOverlay(o store.Overlay, tables ...Table) *store.Store {
+	var ids []byte
+	for _, table := range tables {
+		ids = append(ids, byte(table))
+	}
+	tx.store.AddOverlay(o, ids)
+	return tx.store
 }
 
 // Begin starts an entry.
@@ -421,22 +436,25 @@ func (tx *Tx) Put(key Key, value []byte) {
 
 // Insert is Put for a row that is known not to exist. If it is deleted soon, it costs no disk write.
 func (tx *Tx) Insert(key Key, value []byte) {
-	checkRowSize(len(value))
-	tx.meter.countRow(len(key) + len(value))
-	tx.inserted++
+	tx.CountInsert(len(key), len(value))
 	tx.store.Insert(key, value)
 }
 
 // InsertAndGet is Insert, and gives the row's copy of the value. That never changes, and may be kept.
 func (tx *Tx) InsertAndGet(key Key, value []byte) []byte {
-	checkRowSize(len(value))
-	tx.meter.countRow(len(key) + len(value))
-	tx.inserted++
+	tx.CountInsert(len(key), len(value))
 	return tx.store.InsertAndGet(key, value)
 }
 
 // Keep says that the row just written will be read again, perhaps minutes from now.
 func (tx *Tx) Keep(key Key) { tx.store.Keep(key) }
+
+// CountInsert counts a new row.
+func (tx *Tx) CountInsert(keyBytes, valueBytes int) {
+	checkRowSize(valueBytes)
+	tx.meter.countRow(keyBytes + valueBytes)
+	tx.inserted++
+}
 
 // Inserted counts this entry's Inserts.
 func (tx *Tx) Inserted() int { return tx.inserted }

@@ -27,8 +27,8 @@ import (
 
 // Deliver handles a message from another partition.
 func Deliver(tx *state.Tx, body []byte, execute Executor) {
-	message := state.Borrow[pb.Message](tx)
-	if err := message.UnmarshalVTUnsafe(body); err != nil {
+	message, err := tx.Decoder.Message(body)
+	if err != nil {
 		panic(err)
 	}
 	tx.Origin, tx.Trace = message.Origin, message.Trace

@@ -26,7 +26,7 @@ var bugs = []bug{
 	}},
 	{"no-duplicate-detection", []edit{
 		{"internal/core/view/session/session.go", "if id.Number <= session.Highest {", "if false {"},
-		{"internal/core/view/session/session.go", "tx.Insert(replyKey(", "tx.Put(replyKey("},
+		{"internal/core/view/session/cache.go", "r.data, false, true)", "r.data, true, true)"},
 	}},
 	{"snapshot-without-replies", []edit{
 		{"internal/storage/store/disk.go", "return d.writeMarker(dir)", `const replies = 5
@@ -154,7 +154,7 @@ var bugs = []bug{
 		{"internal/core/view/relay/relay.go", "if batch.After > mark(tx, sender(batch.AfterFrom), batch.AfterTerm) {", "if false {"},
 	}},
 	{"outbox-never-drains", []edit{
-		{"internal/core/view/relay/relay.go", "tx.Delete(outboxKey(tx, number))", ""},
+		{"internal/core/view/relay/relay.go", "outbox(tx).Delete(placeOf(number))", ""},
 	}},
 	{"job-lease-ends-early", []edit{
 		{"internal/core/view/queue/lease.go", "api.DefaultJobLease.Milliseconds()))", "api.DefaultJobLease.Milliseconds()) * 9 / 10)"},
