@@ -69,6 +69,9 @@ type Tx struct {
 	readBusyKey bool
 	// choseTurn is set once a read has been picked for the turn.
 	choseTurn bool
+	// turnKey is the key of that read, and outOfTurn has the other keys that were found busy.
+	turnKey   string
+	outOfTurn []string
 	// inTurn has the values that came with turns on several keys.
 	inTurn []*api.KeyValue
 	// readLargeValue is set by a read that no claim would bring.
@@ -104,6 +107,8 @@ func (k *readKeys) put(kv *api.KeyValue) {
 // rerunState is what each attempt at a transaction passes on to the next.
 type rerunState struct {
 	contended string // the key of the last conflict that a turn could have avoided
+	// gaveWay is set if that was no conflict in the log: see giveWay.
+	gaveWay bool
 	// lostOn has, in order, the keys of all conflicts that the last attempt has still read. With several, the next takes a turn on each.
 	lostOn []string
 	// needsVersions is set if some key must be read without a turn: those in versioned, or with noTurns all.
@@ -149,6 +154,9 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, outcome error) {
 	if !sendable {
 		return tx.confirm(failure)
 	}
+	if conflict := tx.giveWay(); conflict != nil {
+		return conflict, nil
+	}
 	cmd := &api.Command{Conditions: tx.reads.Conditions(), Effects: tx.effects}
 	if len(cmd.Conditions)+len(cmd.Effects) == 0 {
 		return nil, failure
@@ -171,6 +179,31 @@ func (tx *Tx) attempt(fn func(*Tx) error) (conflict *api.Error, outcome error) {
 		return tx.confirm(publicError(err))
 	}
 	return nil, publicError(err)
+}
+
+// giveWay gives a conflict, and passes the turn, if the attempt would write a busy key that it has read out of turn. Sent as it is,
+// it could beat the reader who has that turn, and a slow one every time. To wait for a turn at each read would do as well,
+// but would put all who only read the key in one line.
+func (tx *Tx) giveWay() *api.Error {
+	tx.gaveWay = false
+	if len(tx.outOfTurn) == 0 || tx.err != nil || tx.losses >= eagerReruns {
+		return nil
+	}
+	writes := func(key string) bool {
+		return !tx.needsVersion(key) && slices.ContainsFunc(tx.effects, func(e *api.Effect) bool { return e.WrittenKey() == key })
+	}
+	keys := slices.DeleteFunc(tx.outOfTurn, func(key string) bool { return !writes(key) || slices.Contains(tx.lostOn, key) })
+	if len(keys) == 0 {
+		return nil
+	}
+	tx.gaveWay, tx.lostOn = true, append(tx.lostOn, keys...)
+	if tx.turn != nil && tx.turnKey != "" && writes(tx.turnKey) {
+		tx.lostOn = append(tx.lostOn, tx.turnKey)
+	}
+	tx.turn.Pass()
+	conflict := api.Errorf(api.Code_CODE_CONFLICT, "the key %q is busy, and was read out of turn", keys[0])
+	conflict.Current = &api.KeyValue{Key: keys[0]}
+	return conflict
 }
 
 // confirm gives back a failure if the log confirms the reads behind it, and otherwise the conflict, or why there is no verdict.
@@ -389,25 +422,28 @@ func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
 		return kv, publicError(err)
 	}
 	wantsTurn := !tx.choseTurn && !tx.needsVersion(key) && (key == tx.contended || tx.contended == "")
-	tx.choseTurn = tx.choseTurn || wantsTurn
+	if wantsTurn {
+		tx.choseTurn, tx.turnKey = true, key
+	}
 	kv, turn, err := tx.firstReads.Read(tx.ctx, key, tx.turn == nil && !tx.needsVersion(key))
 	if kv != nil || err != nil {
 		tx.turn = cmp.Or(tx.turn, turn)
 		return kv, publicError(err)
 	}
 	c := tx.client
-	if !wantsTurn {
-		return c.readKey(tx.ctx, key, hint)
-	}
-	if tx.isRelayed(key) {
+	if !wantsTurn || tx.isRelayed(key) {
 		reply, err := c.ask(tx.ctx, &api.Query{
 			Consistency: hint, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})
-		tx.readBusyKey = reply.GetBusy()
-		tx.choseTurn = tx.readBusyKey || reply.GetKey().GetVersion() != 0
+		if wantsTurn {
+			tx.readBusyKey = reply.GetBusy()
+			tx.choseTurn = tx.readBusyKey || reply.GetKey().GetVersion() != 0
+		} else if reply.GetBusy() {
+			tx.outOfTurn = append(tx.outOfTurn, key)
+		}
 		return reply.GetKey(), err
 	}
-	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended}
+	swap := driver.Swap{Namespace: c.namespace, Key: key, AfterConflict: key == tx.contended && !tx.gaveWay}
 	kv, tx.turn, err = c.driver.TakeTurn(tx.ctx, swap)
 	tx.choseTurn = tx.turn != nil || kv.GetVersion() != 0
 	return kv, publicError(err)

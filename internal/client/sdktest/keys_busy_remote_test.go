@@ -259,3 +259,19 @@ func TestRivalsThatFirstFindAKeyAbsentStillTakeTurns(t *testing.T) {
 	})
 	f.ok(f.client.Transact(f.ctx, slowSwap(busyTruck)))
 }
+
+func TestRivalsThatFirstReadAnotherKeyStillTakeTurns(t *testing.T) {
+	t.Parallel()
+	const tariff = busyTruck + "/tariff"
+	for name, busy := range map[string]bool{"a quiet one": false, "a busy one": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, nodetest.Options{Configure: nodetest.InMemory})
+			f.ok(busyLoads.Put(f.ctx, f.client, tariff, 0))
+			if busy {
+				f.keepBusy(tariff, func(*keelson.Tx) error { return nil })
+			}
+			f.keepBusy(busyTruck, func(tx *keelson.Tx) error { return errorOf(busyLoads.GetTx(tx, tariff)) })
+			f.ok(f.client.Transact(f.ctx, slowSwap(busyTruck)))
+		})
+	}
+}

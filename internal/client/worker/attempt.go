@@ -56,9 +56,9 @@ type Attempt struct {
 	ReadBusyKey bool
 	// NeedsVersions says that it has looked at a key's version, and ReadLargeValue that it has read one too large to be prefetched.
 	NeedsVersions, ReadLargeValue bool
+	// Conflict is set if the attempt is known to have lost: it has given way on a busy key, or has panicked on a stale read.
+	Conflict *api.Error
 
-	// conflict is set if the code has panicked on a stale read.
-	conflict *api.Error
 	// heldUp says that the failure is Keelson's, and not the step's.
 	heldUp bool
 }

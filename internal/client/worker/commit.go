@@ -76,7 +76,7 @@ func (s *step) confirm() *api.Error {
 // confirmFailure gives the outcome of an attempt that has panicked or would be retried, if it had read something stale.
 // A failure that is final needs no such check, since its record carries the conditions.
 func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
-	conflict := attempt.conflict
+	conflict := attempt.Conflict
 	if attempt.Failure != nil && !attempt.heldUp && !attempt.Permanent && !policy.isLast(s.failures) {
 		conflict = s.confirm()
 	}

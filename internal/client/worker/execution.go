@@ -164,7 +164,7 @@ func (e *execution) end(cause any, attempt *Attempt) {
 		return
 	}
 	s.turn = attempt.Turn
-	if attempt.conflict = s.confirm(); attempt.conflict == nil {
+	if attempt.Conflict = s.confirm(); attempt.Conflict == nil {
 		r.stopAfterUnwinding(cause)
 		r.leave(nil)
 	}

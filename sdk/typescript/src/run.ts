@@ -524,10 +524,10 @@ function openJobs(record: EffectRecord, sealer: Sealer): EffectRecord {
   };
 }
 
-function productOf({ outcome, conditions, effects, sent, turn, readBusyKey }: Draft<Encoded>): Product {
+function productOf({ outcome, conditions, effects, sent, turn, readBusyKey, conflict }: Draft<Encoded>): Product {
   if ("value" in outcome) {
     const { result, isAnswer } = outcome.value;
-    if (isAnswer || !markerIn(result, effects.length)) return { result, conditions, effects, sent, turn, readBusyKey };
+    if (isAnswer || !markerIn(result, effects.length)) return { result, conditions, effects, sent, turn, readBusyKey, conflict };
     outcome = { thrown: invalid('its result has {"resultOfEffect":N} in it, which stands for the answer to a write: rename that field') };
     [effects, sent] = [[], []];
   }

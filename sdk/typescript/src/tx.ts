@@ -27,6 +27,8 @@ const EAGER_RERUNS = 4;
 export class Contention {
   /** The key of the last conflict that a turn could have avoided. */
   key?: string;
+  /** That was no conflict in the log: see `giveWay`. */
+  gaveWay = false;
   /** In order, the keys of all conflicts that the last execution has still read. With several, the next takes a turn on each. */
   lostOn: readonly string[] = [];
   /** The keys that the last execution has read. */
@@ -48,6 +50,22 @@ export class Contention {
   askVersion(key: string): void {
     (this.#versioned ??= new Set()).add(key);
     if (key === this.key) this.key = undefined;
+  }
+
+  /**
+   * Gives a conflict if an execution would write a busy key that it has read out of turn. Sent as it is, it could beat the reader who
+   * has that turn, and a slow one every time. To wait for a turn at each read would put all who only read the key in one line.
+   */
+  giveWay(outOfTurn: string[], turnKey: string | undefined, effects: Effect[]): Refusal | undefined {
+    const writes = (key: string): boolean =>
+      !this.needsVersion(key) &&
+      effects.some(({ kind }) => (kind.case === "put" || kind.case === "delete" || kind.case === "add") && kind.value.key === key);
+    const keys = outOfTurn.filter((key) => writes(key) && !this.lostOn.includes(key));
+    this.gaveWay = keys.length > 0 && this.#losses < EAGER_RERUNS;
+    if (!this.gaveWay) return undefined;
+    this.lostOn = [...this.lostOn, ...keys, ...(turnKey && writes(turnKey) ? [turnKey] : [])];
+    const { refusal } = refuse(Code.CONFLICT, `the key "${keys[0]}" is busy, and was read out of turn`);
+    return { ...refusal, current: create(KeyValueSchema, { key: keys[0] }) };
   }
 
   /** Resolves when it is time for another execution. */
@@ -81,6 +99,8 @@ export interface Draft<T> {
   turn?: Turn;
   /** It has read a busy key on which it could take no turn. */
   readBusyKey?: boolean;
+  /** It has given way to the readers of a busy key, and passed its turn. It must not be sent. */
+  conflict?: Refusal;
   /** The Tx itself has failed, say because a read did. It cannot be sent as a command, but its reads must still be confirmed. */
   broken?: boolean;
 }
@@ -122,6 +142,10 @@ export class Tx {
   #readBusyKey = false;
   /** A read has been picked for the turn. */
   #choseTurn = false;
+  /** The key of that read. */
+  #turnKey?: string;
+  /** The other keys that were found busy. */
+  readonly #outOfTurn: string[] = [];
   /** The values that came with turns on several keys. */
   #inTurn?: KeyValue[];
   /** The first read that failed. It dooms this execution, whether or not the function catches it. */
@@ -253,11 +277,12 @@ export class Tx {
     Tx.checkOutside();
     for (const contention = new Contention(); ;) {
       const tx = new Tx(client, contention, signal);
-      const { outcome, conditions, effects, turn, broken } = await tx.draft(code, (value) => value);
-      let conflict: Refusal | undefined;
+      const draft = await tx.draft(code, (value) => value);
+      const { outcome, conditions, effects, turn, broken } = draft;
+      let { conflict } = draft;
       try {
         if (broken) conflict = await confirm(client.driver, conditions, signal, turn);
-        else if (conditions.length + effects.length > 0) {
+        else if (!conflict && conditions.length + effects.length > 0) {
           tx.#commit.results = await commit(client, conditions, effects, signal, turn);
         }
       } catch (error) {
@@ -298,8 +323,11 @@ export class Tx {
       return { outcome: { thrown }, conditions: this.#conditions, effects: [], sent: [], turn: this.#turn, broken: true };
     }
     const commits = "value" in outcome;
+    const conflict = this.#contention.giveWay(this.#outOfTurn, this.#turn && this.#turnKey, commits ? this.#effects : []);
+    if (conflict) this.#turn?.pass();
     return {
       outcome,
+      conflict,
       conditions: this.#conditions,
       effects: commits ? this.#effects : [],
       sent: commits ? this.#sent : [],
@@ -468,17 +496,18 @@ export class Tx {
     if (held && (held.version !== UNCOMMITTED || !this.#contention.needsVersion(key))) return { value: held };
     const mayTakeTurn = !this.#contention.needsVersion(key) && !this.#turn;
     const wantsTurn = mayTakeTurn && !this.#choseTurn && (!contended || key === contended);
-    this.#choseTurn ||= wantsTurn;
+    if (wantsTurn) [this.#choseTurn, this.#turnKey] = [true, key];
     const prefetched = this.#step?.firstReads?.read(key, mayTakeTurn, this.#signal);
     if (prefetched) return prefetched;
     if (wantsTurn && !this.#isRelayed(key)) {
-      const taking = driver.turns.take(key, contended ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
+      const taking = driver.turns.take(key, contended && !this.#contention.gaveWay ? Wish.AFTER_CONFLICT : Wish.IF_BUSY, this.#signal);
       if (!(taking instanceof Promise)) return taking;
       return taking.then((read) => ((this.#choseTurn = !!(read.turn ?? read.value.version)), read));
     }
-    const turn = wantsTurn ? Wish.NOT_YET : Wish.UNSPECIFIED;
+    const turn = Wish.NOT_YET;
     return driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal).then((reply) => {
-      this.#readBusyKey ||= reply.busy;
+      if (wantsTurn) this.#readBusyKey ||= reply.busy;
+      else if (reply.busy) this.#outOfTurn.push(key);
       const value = partOf(reply, "key");
       if (wantsTurn) this.#choseTurn = reply.busy || !!value.version;
       return { value };

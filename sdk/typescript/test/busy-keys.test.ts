@@ -49,3 +49,12 @@ test("rivals that first find a key absent still take turns", async (t) => {
   const book = async () => assert.equal(await client.transact(slowSwap("truck")), "done");
   await whileBusy(t, client, ["truck"], (tx) => loads.get(tx, "closed"), book);
 });
+
+for (const names of [["truck"], ["truck", "tariff"]]) {
+  test(`rivals that first read another key, which is ${names[1] ? "busy" : "quiet"}, still take turns`, async (t) => {
+    const client = await open(t);
+    await loads.put(client, "tariff", 0);
+    const book = async () => assert.equal(await client.transact(slowSwap("truck")), "done");
+    await whileBusy(t, client, names, (tx) => loads.get(tx, "tariff"), book);
+  });
+}

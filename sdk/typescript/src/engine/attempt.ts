@@ -6,6 +6,7 @@ import type { Turn } from "../driver/turn.js";
 import { enclosing, unreplayed } from "../enclosing.js";
 import { isMisuse, isPermanent, recordOf } from "../failure.js";
 import type { Condition, Effect } from "../gen/api/command_pb.js";
+import type { Error as Refusal } from "../gen/api/errors_pb.js";
 import type { Failure } from "../gen/api/runs_pb.js";
 import type { Execution } from "./execution.js";
 
@@ -40,6 +41,8 @@ export interface Product {
   turn?: Turn;
   /** It has read a busy key in another partition, and so could take no turn. */
   readBusyKey?: boolean;
+  /** It has given way to the readers of a busy key, and must not be sent. */
+  conflict?: Refusal;
 }
 
 export function failedWith(thrown: unknown): Product {

@@ -285,6 +285,7 @@ export class Step {
       this.#turn?.pass();
       return never();
     }
+    if (product.conflict) return Promise.resolve(product.conflict);
     if (product.heldUp) return this.#postponed("the attempt ran out of time while Keelson kept it waiting");
     const { conditions, effects, sent } = product;
     let { result, failure } = product;
