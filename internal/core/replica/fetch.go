@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"hash/crc32"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,14 +34,16 @@ const (
 // snapshot from that sender has most of them again, and those whose sums match are not fetched twice.
 type incoming struct {
 	offer   *replicapb.Offer
-	busy    bool  // work off the loop is using the whole folder
-	missing []int // the files that no stream has begun
+	busy    bool           // work off the loop is using the whole folder
+	missing []int          // the files that no stream has begun
+	have    map[int]uint64 // the sums of copies that may be those of missing files
 	streams []*stream
 	extra   int // streams beyond fetchStreams, since the sender is slow to answer
 
-	heardAt   int64 // tick
-	retries   int   // how often it has asked again since
-	allowance int64 // bytes that the throttle still allows
+	heardAt   int64         // tick
+	retries   int           // how often it has asked again since
+	allowance int64         // bytes that the throttle still allows
+	quickest  time.Duration // of the whole chunks, from asking to having synced
 
 	opened files // by the install, and not yet in use
 }
@@ -51,6 +55,7 @@ type stream struct {
 	sum     *xxhash.Digest // of the bytes before at
 	writing bool
 	asked   bool
+	askedAt time.Duration
 }
 
 // chunkPace is how long the chunks of an offer take. It outlasts a transfer that is given up.
@@ -116,11 +121,11 @@ func (r *Replica) wantsOffer(offer *replicapb.Offer) bool {
 }
 
 func (r *Replica) startIncoming(offer *replicapb.Offer) {
-	in, f := &incoming{offer: offer, busy: true}, r.folder()
+	in, f := &incoming{offer: offer, busy: true, have: map[int]uint64{}}, r.folder()
 	r.incoming, r.partial = in, partial{}
 	var missing []int
 	r.background(func() (err error) {
-		missing, err = f.keepIntact(offer.Files)
+		missing, err = f.keepIntact(offer.Files, in.have)
 		return err
 	}, func() {
 		in.busy, in.missing, in.heardAt, in.allowance = false, missing, r.ticks, fetchBytesPerTick
@@ -134,7 +139,8 @@ func (r *Replica) startIncoming(offer *replicapb.Offer) {
 }
 
 // keepIntact leaves in the incoming folder only whole and synced copies of the files, and returns which it lacks.
-func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
+// If a file has no sum yet, it counts as lacking, and the sum of its copy goes into sums.
+func (f folder) keepIntact(files []*replicapb.File, sums map[int]uint64) (missing []int, err error) {
 	if err := durable.MakeDir(f.fs, f.path(incomingName)); err != nil {
 		return nil, err
 	}
@@ -149,7 +155,10 @@ func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 		if i >= 0 {
 			// A copy that cannot be read is only one more to fetch.
 			have, err := describeFile(f.fs, f.path(incomingName), name)
-			kept[name] = err == nil && have.Size == files[i].Size && have.Sum == files[i].Sum
+			kept[name] = err == nil && have.Size == files[i].Size && have.Sum == cmp.Or(files[i].Sum, have.Sum)
+			if kept[name] && files[i].Sum == 0 {
+				sums[i] = have.Sum
+			}
 		}
 		if kept[name] {
 			// A kill may have come before its last sync, or just after one that failed.
@@ -162,7 +171,7 @@ func (f folder) keepIntact(files []*replicapb.File) (missing []int, err error) {
 		}
 	}
 	for i, file := range files {
-		if !kept[file.Name] {
+		if !kept[file.Name] || file.Sum == 0 {
 			missing = append(missing, i)
 		}
 	}
@@ -178,9 +187,9 @@ func (r *Replica) fetch() {
 	}
 	for _, s := range in.streams {
 		if !s.writing && !s.asked && in.allowance > 0 {
-			s.asked = true
+			s.asked, s.askedAt = true, r.host.Mono()
 			in.allowance -= min(chunkBytes, in.offer.Files[s.file].Size-s.at)
-			fetch := &replicapb.Fetch{Offer: in.offer.Id, File: uint32(s.file), Offset: s.at}
+			fetch := &replicapb.Fetch{Offer: in.offer.Id, File: uint32(s.file), Offset: s.at, Have: in.have[s.file]}
 			r.send(nodeOf(in.offer.From), &replicapb.Message{Fetch: fetch})
 		}
 	}
@@ -254,6 +263,16 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 		s.asked = false
 		return
 	}
+	sum := cmp.Or(file.Sum, chunk.Sum)
+	if sum == 0 { // The sender is still checking the file.
+		in.heardAt, in.retries = r.ticks, 0
+		return
+	}
+	if isCopyIntact(chunk) {
+		in.streams, in.heardAt, in.retries = slices.Delete(in.streams, i, i+1), r.ticks, 0
+		r.fetch()
+		return
+	}
 	s.writing = true
 	path := r.folder().path(incomingName, file.Name)
 	r.background(func() error {
@@ -262,7 +281,10 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 	}, func() {
 		s.writing, s.asked, in.heardAt, in.retries = false, false, r.ticks, 0
 		s.at += size
-		if s.at == file.Size && s.sum.Sum64() != file.Sum {
+		if size == chunkBytes {
+			in.refundIfQuick(r.host.Mono() - s.askedAt)
+		}
+		if s.at == file.Size && s.sum.Sum64() != sum {
 			// The stream stays, so that nothing is installed, until a tick finds that the offer is not wanted.
 			r.logger.Warn("a file of a snapshot is not the one that its sender has checked", "peer", nodeOf(in.offer.From), "file", file.Name)
 			r.rejectOffer(in.offer)
@@ -271,6 +293,14 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 		}
 		r.fetch()
 	})
+}
+
+// refundIfQuick lets a transfer use what the link and the disks have to spare. A chunk that has met no queue is not held against the throttle.
+func (in *incoming) refundIfQuick(took time.Duration) {
+	in.quickest = min(cmp.Or(in.quickest, took), took)
+	if took <= in.quickest+chunkQueueing {
+		in.allowance += chunkBytes
+	}
 }
 
 // timeChunk notes that the link is at work, and how fast. Even a copy or a late chunk shows that.

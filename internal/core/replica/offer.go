@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +17,7 @@ import (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // outgoing is a snapshot for one peer: a checkpoint taken in the next flush,
-// checked for damage, and then offered. The peer pulls it (fetch.go), so the
+// offered, and checked for damage as it is sent. The peer pulls it (fetch.go), so the
 // sender keeps no position and need not even stay leader. The log after it is
 // kept because the peer is not silent (truncate).
 type outgoing struct {
@@ -28,8 +27,10 @@ type outgoing struct {
 	taken     bool // by a flush
 	withdrawn bool
 
-	state  *replicapb.State // nil until it is ready
-	files  []*replicapb.File
+	state *replicapb.State // nil until it is ready
+	files []*replicapb.File
+	// sums has those that were taken after the offer, by file, and a 0 while one is being taken.
+	sums   map[uint32]uint64
 	usedAt int64 // the tick at which it was last fetched from
 }
 
@@ -58,42 +59,52 @@ func (r *Replica) takeUnmadeSnapshots() (unmade []*outgoing) {
 	return unmade
 }
 
-// inspectSnapshot sees to it that damage never spreads. A checkpoint's files are links to the live
-// ones, so damage here is damage there. The sums of the rows' files are taken first, so that they are of bytes which have
-// then passed the check, and the receiver compares what it gets with them.
+// checksAsItSendsSince is the first format in which an offer may lack the sums of its files.
+const checksAsItSendsSince = 7
+
+// inspectSnapshot checks the store's own records, and lists the files.
 func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {
 	var files []*replicapb.File
-	r.background(func() (err error) {
-		if files, err = listFiles(r.cfg.FS, s.dir, nil); err == nil {
-			err = store.Verify(r.cfg.FS, s.dir)
+	fs, live, later := r.cfg.FS, r.store, state.Format >= checksAsItSendsSince
+	r.background(func() error {
+		if err := useStore(fs, s.dir, func(*store.Store) error { return nil }); err != nil {
+			return err
 		}
-		if err == nil {
-			files, err = listFiles(r.cfg.FS, s.dir, files)
+		names, err := fs.List(s.dir)
+		slices.Sort(names)
+		files = make([]*replicapb.File, len(names))
+		for i := 0; i < len(names) && err == nil; i++ {
+			if later && store.HoldsRows(names[i]) {
+				files[i], err = measureFile(fs, s.dir, names[i])
+			} else {
+				files[i], err = checkFile(live, fs, s.dir, names[i])
+			}
 		}
 		return err
 	}, func() {
-		s.state, s.files = state, files
+		s.state, s.files, s.sums = state, files, map[uint32]uint64{}
 		r.releaseSnapshot(s)
 	})
 }
 
-// listFiles does not read a file of rows again that an earlier list has.
-func listFiles(fs vfs.FS, dir string, earlier []*replicapb.File) (files []*replicapb.File, err error) {
-	names, err := fs.List(dir)
-	slices.Sort(names)
-	for _, name := range names {
-		i, found := slices.BinarySearchFunc(earlier, name, func(f *replicapb.File, name string) int { return strings.Compare(f.Name, name) })
-		if found && store.HoldsRows(name) {
-			files = append(files, earlier[i])
-			continue
-		}
-		file, err := describeFile(fs, dir, name)
-		if err != nil {
-			return nil, err
-		}
-		files = append(files, file)
+func measureFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
+	info, err := fs.Stat(fs.PathJoin(dir, name))
+	if err != nil {
+		return nil, err
 	}
-	return files, err
+	return &replicapb.File{Name: name, Size: info.Size()}, nil
+}
+
+// checkFile sees to it that damage never spreads. A checkpoint's files are links to the live ones, so damage here is damage
+// there. The sum is taken first, so that it is of bytes which have then passed the check, and the receiver compares what it gets with it.
+func checkFile(live *store.Store, fs vfs.FS, dir, name string) (*replicapb.File, error) {
+	file, err := describeFile(fs, dir, name)
+	if err == nil && store.HoldsRows(name) {
+		if err = live.VerifyFile(fs, fs.PathJoin(dir, name)); err != nil {
+			err = fmt.Errorf("verify %s: %w", name, err)
+		}
+	}
+	return file, err
 }
 
 func describeFile(fs vfs.FS, dir, name string) (*replicapb.File, error) {
@@ -139,18 +150,45 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 		return
 	}
 	r.peers[i].heardAt = r.ticks
+	to, file, live := nodeOf(r.peers[i].id), s.files[fetch.File], r.store
+	sum, begun := s.sums[fetch.File]
+	if begun && sum == 0 { // It was asked for again during its check. An answer with nothing in it shows that work goes on.
+		r.send(to, &replicapb.Message{Chunk: &replicapb.Chunk{Fetch: fetch}})
+		return
+	}
+	mustCheck := file.Sum == 0 && !begun && fetch.Offset < file.Size
+	if mustCheck {
+		s.sums[fetch.File] = 0
+	}
 	s.users++
-	to, file := nodeOf(r.peers[i].id), s.files[fetch.File]
-	chunk := &replicapb.Chunk{Fetch: fetch}
+	chunk := &replicapb.Chunk{Fetch: fetch, Sum: sum}
 	r.background(func() (err error) {
+		if mustCheck {
+			checked, err := checkFile(live, r.cfg.FS, s.dir, file.Name)
+			if err != nil {
+				return err
+			}
+			chunk.Sum = checked.Sum
+		}
+		if isCopyIntact(chunk) {
+			return nil
+		}
 		chunk.Data = make([]byte, min(chunkBytes, file.Size-fetch.Offset))
 		err = readAt(r.cfg.FS, r.cfg.FS.PathJoin(s.dir, file.Name), chunk.Data, fetch.Offset)
 		chunk.Crc32C = crc32.Checksum(chunk.Data, castagnoli)
 		return err
 	}, func() {
+		if mustCheck {
+			s.sums[fetch.File] = chunk.Sum
+		}
 		r.send(to, &replicapb.Message{Chunk: chunk})
 		r.releaseSnapshot(s)
 	})
+}
+
+// isCopyIntact tells whether the receiver has the chunk's whole file already.
+func isCopyIntact(chunk *replicapb.Chunk) bool {
+	return chunk.Sum != 0 && chunk.Sum == chunk.Fetch.GetHave()
 }
 
 func readAt(fs vfs.FS, path string, data []byte, offset int64) error {

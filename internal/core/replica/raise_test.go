@@ -232,3 +232,18 @@ func crashInRaise(t *testing.T, powerCut, ofLeader bool, step int) (crashed bool
 	b.requireFounder(b.ids...)
 	return crashed
 }
+
+// eachFormat runs a test twice, and gives it the way to bring its group to the format.
+func eachFormat(t *testing.T, test func(t *testing.T, inFormat func(*group) *group)) {
+	t.Helper()
+	t.Run("oldest", func(t *testing.T) { test(t, func(g *group) *group { return g }) })
+	t.Run("newest", func(t *testing.T) { test(t, raised) })
+}
+
+func raised(g *group) *group {
+	g.write(1)
+	b := builds{group: g}
+	b.raise()
+	b.awaitRaise()
+	return g
+}

@@ -139,43 +139,45 @@ func TestSnapshotSurvivesAKillOfEitherEnd(t *testing.T) {
 
 // Node 3 is killed when it has every file but one.
 func TestSnapshotGoesOnFromTheFilesThatArrived(t *testing.T) {
-	for _, damaged := range []bool{false, true} {
-		g := newGroup(t, 1, 3, smallLog, repeatable)
-		g.leaveBehind(300)
-		g.Node(3).SwapDisk(nil) // so that each start gets a new snapshot
-		var offer *replicapb.Offer
-		fetched, hold := map[string]int{}, true
-		g.watch(func(_, _ uint32, m *replicapb.Message) bool {
-			offer = cmp.Or(m.Offer, offer)
-			if m.Chunk == nil {
-				return false
+	eachFormat(t, func(t *testing.T, inFormat func(*group) *group) {
+		for _, damaged := range []bool{false, true} {
+			g := inFormat(newGroup(t, 1, 3, smallLog, repeatable))
+			g.leaveBehind(300)
+			g.Node(3).SwapDisk(nil) // so that each start gets a new snapshot
+			var offer *replicapb.Offer
+			fetched, hold := map[string]int{}, true
+			g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+				offer = cmp.Or(m.Offer, offer)
+				if m.Chunk == nil {
+					return false
+				}
+				if name := offer.Files[m.Chunk.Fetch.File].Name; strings.HasSuffix(name, ".sst") && len(m.Chunk.Data) > 0 {
+					fetched[name]++
+				}
+				return hold && int(m.Chunk.Fetch.File) == len(offer.Files)-1
+			})
+			g.start(3)
+			g.await("all files but one", func() bool { return strings.Contains(g.status(3).Waiting, ": 1 of") })
+			g.kill(3)
+			want := 0
+			if damaged {
+				if err := g.Node(3).FlipBit(g.files(3, ".sst")[0], 0); err != nil {
+					t.Fatal(err)
+				}
+				want = 1
 			}
-			if name := offer.Files[m.Chunk.Fetch.File].Name; strings.HasSuffix(name, ".sst") {
-				fetched[name]++
+			hold = false
+			g.start(3)
+			g.settle()
+			twice := 0
+			for _, times := range fetched {
+				twice += times - 1
 			}
-			return hold && int(m.Chunk.Fetch.File) == len(offer.Files)-1
-		})
-		g.start(3)
-		g.await("all files but one", func() bool { return strings.Contains(g.status(3).Waiting, ": 1 of") })
-		g.kill(3)
-		want := 0
-		if damaged {
-			if err := g.Node(3).FlipBit(g.files(3, ".sst")[0], 0); err != nil {
-				t.Fatal(err)
+			if twice != want || len(fetched) < 3 {
+				t.Errorf("with %d damaged, files were fetched this often: %v", want, fetched)
 			}
-			want = 1
 		}
-		hold = false
-		g.start(3)
-		g.settle()
-		twice := 0
-		for _, times := range fetched {
-			twice += times - 1
-		}
-		if twice != want || len(fetched) < 3 {
-			t.Errorf("with %d damaged, files were fetched this often: %v", want, fetched)
-		}
-	}
+	})
 }
 
 func TestASnapshotThatNeverEndsIsRemoved(t *testing.T) {
@@ -323,23 +325,47 @@ func TestASlowLinkIsNotFloodedWithCopiesOfChunks(t *testing.T) {
 }
 
 func TestDamagedChunkIsFetchedAgain(t *testing.T) {
-	g := newGroup(t, 1, 3, smallLog)
-	g.leaveBehind(300)
-	spoiled := 0
-	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
-		if len(m.Chunk.GetData()) == 0 || g.Chance(0.5) {
-			return false
+	eachFormat(t, func(t *testing.T, inFormat func(*group) *group) {
+		g := inFormat(newGroup(t, 1, 3, smallLog))
+		g.leaveBehind(300)
+		spoiled := 0
+		g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+			if len(m.Chunk.GetData()) == 0 || g.Chance(0.5) {
+				return false
+			}
+			spoiled++
+			m.Chunk.Data[0]++
+			g.After(0, func() { g.deliver(from, 3, m) })
+			return true
+		})
+		g.start(3)
+		g.settle()
+		g.requireFounder(3)
+		if spoiled == 0 {
+			t.Fatal("no chunk was damaged")
 		}
-		spoiled++
-		m.Chunk.Data[0]++
-		g.After(0, func() { g.deliver(from, 3, m) })
-		return true
+	})
+}
+
+func TestADamagedFileIsNeverSent(t *testing.T) {
+	g := raised(newGroup(t, 1, 3, smallLog, repeatable))
+	g.leaveBehind(300)
+	g.damageRows(1)
+	offered, sent := 0, map[uint32]bool{}
+	g.watch(func(from, _ uint32, m *replicapb.Message) bool {
+		if from == 1 && g.isFounder(1) {
+			offered = max(offered, len(m.Offer.GetFiles()))
+			if m.Chunk != nil {
+				sent[m.Chunk.Fetch.File] = true
+			}
+		}
+		return false
 	})
 	g.start(3)
 	g.settle()
-	g.requireFounder(3)
-	if spoiled == 0 {
-		t.Fatal("no chunk was damaged")
+	g.requireFounder(2, 3)
+	if len(sent) >= offered || g.isFounder(1) {
+		t.Errorf("node 1 has sent %d of %d files, and kept its state: %v", len(sent), offered, g.isFounder(1))
 	}
 }
 

@@ -30,17 +30,22 @@ func (s *Store) Parts() []scrub.Part {
 		Needed: func() bool { return true },
 	}}
 	for _, name := range slices.Sorted(maps.Keys(d.liveFiles())) {
-		path, verify := d.fs.PathJoin(d.dir, name), d.verifyTable
-		if strings.HasSuffix(name, blobSuffix) {
-			verify = verifyBlobFile
-		}
+		path := d.fs.PathJoin(d.dir, name)
 		parts = append(parts, scrub.Part{
 			Name:   path,
-			Check:  func(fs vfs.FS) error { return verify(fs, path) },
+			Check:  func(fs vfs.FS) error { return s.VerifyFile(fs, path) },
 			Needed: func() bool { return d.liveFiles()[name] },
 		})
 	}
 	return parts
+}
+
+// VerifyFile checks every block of a file that HoldsRows. Any goroutine may call it, even once the store is closed.
+func (s *Store) VerifyFile(fs vfs.FS, path string) error {
+	if strings.HasSuffix(path, blobSuffix) {
+		return verifyBlobFile(fs, path)
+	}
+	return s.disk.verifyTable(fs, path)
 }
 
 // liveFiles names the tables and blob files. The folder also has some that are half written, or about to be deleted.

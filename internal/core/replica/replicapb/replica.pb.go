@@ -1213,7 +1213,9 @@ type Fetch struct {
 	File   uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
 	Offset int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// It asks for nothing: the file that came does not have the sum that was offered.
-	Mismatch      bool `protobuf:"varint,4,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	Mismatch bool `protobuf:"varint,4,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// The sum of a copy that an earlier transfer has left. If the file has the same, its chunk comes without data.
+	Have          uint64 `protobuf:"fixed64,5,opt,name=have,proto3" json:"have,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1276,12 +1278,21 @@ func (x *Fetch) GetMismatch() bool {
 	return false
 }
 
+func (x *Fetch) GetHave() uint64 {
+	if x != nil {
+		return x.Have
+	}
+	return 0
+}
+
 // Chunk answers a Fetch.
 type Chunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fetch         *Fetch                 `protobuf:"bytes,1,opt,name=fetch,proto3" json:"fetch,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	Crc32C        uint32                 `protobuf:"fixed32,3,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Fetch  *Fetch                 `protobuf:"bytes,1,opt,name=fetch,proto3" json:"fetch,omitempty"`
+	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Crc32C uint32                 `protobuf:"fixed32,3,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	// That of the whole file, if the offer has none. From format 7 on, a file of rows is checked only when it is first asked for.
+	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1344,13 @@ func (x *Chunk) GetData() []byte {
 func (x *Chunk) GetCrc32C() uint32 {
 	if x != nil {
 		return x.Crc32C
+	}
+	return 0
+}
+
+func (x *Chunk) GetSum() uint64 {
+	if x != nil {
+		return x.Sum
 	}
 	return 0
 }
@@ -2027,16 +2045,18 @@ const file_internal_core_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"e\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"y\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05offer\x18\x01 \x01(\x06R\x05offer\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1a\n" +
-	"\bmismatch\x18\x04 \x01(\bR\bmismatch\"a\n" +
+	"\bmismatch\x18\x04 \x01(\bR\bmismatch\x12\x12\n" +
+	"\x04have\x18\x05 \x01(\x06R\x04have\"s\n" +
 	"\x05Chunk\x12,\n" +
 	"\x05fetch\x18\x01 \x01(\v2\x16.keelson.replica.FetchR\x05fetch\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x16\n" +
-	"\x06crc32c\x18\x03 \x01(\aR\x06crc32c\"?\n" +
+	"\x06crc32c\x18\x03 \x01(\aR\x06crc32c\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\x06R\x03sum\"?\n" +
 	"\x05Clock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x06R\x05round\x12\x17\n" +
 	"\x04wall\x18\x02 \x01(\x03H\x00R\x04wall\x88\x01\x01B\a\n" +
