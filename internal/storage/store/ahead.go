@@ -38,6 +38,7 @@ type ahead struct {
 
 type fetched struct {
 	key, value    []byte
+	shape         shape
 	known, exists bool
 	took          time.Duration
 }
@@ -74,7 +75,7 @@ func (s *Store) Want(key []byte) {
 	}
 	a.rows[string(key)] = nil
 	a.bytes += aheadOverhead + len(key)
-	a.wanted = append(a.wanted, fetched{key: append([]byte(nil), key...)})
+	a.wanted = append(a.wanted, fetched{key: append([]byte(nil), key...), shape: s.table(key).files.shape})
 }
 
 func (s *Store) inMemory(key []byte) bool {
@@ -147,12 +148,8 @@ func (f *Fetch) Read() {
 func (r *fetched) read(d *disk) {
 	defer func() { _ = Recovered(recover()) }()
 	timer := readTimer{opened: time.Now()}
-	files := newFiles(d, &timer, int(r.key[0]))
-	defer func() {
-		for _, it := range files.takeIterators(nil) {
-			_ = it.Close() // only repeats the error of the read
-		}
-	}()
+	files := newFiles(d, &timer, int(r.key[0]), r.shape)
+	defer func() { closeAll(files.takeIterators(nil)) }()
 	if value, exists := files.get(r.key); len(value) <= maxKeptRow {
 		r.value, r.exists, r.known = value, exists, true
 	}

@@ -30,15 +30,18 @@ func (s *Store) Clone() *Clone {
 		if t == nil {
 			continue
 		}
-		if !t.frozen.empty() {
-			frozen.parts = append(frozen.parts, &part{table: byte(id), rows: t.frozen.unordered()})
-		}
-		if !t.active.empty() {
-			rows := t.active.unordered()
-			for _, r := range rows {
-				r.given = true // so that its memory is not reused
+		capture := func(f *Flush, l *layer) (rows []*row) {
+			if l.empty() {
+				return nil
 			}
-			active.parts = append(active.parts, &part{table: byte(id), rows: rows})
+			p := &part{table: byte(id), shape: t.files.shape}
+			p.list(l)
+			f.parts = append(f.parts, p)
+			return p.rows
+		}
+		capture(frozen, t.frozen)
+		for _, r := range capture(active, t.active) {
+			r.given = true // so that its memory is not reused
 		}
 	}
 	if s.flush == nil {
@@ -67,9 +70,10 @@ func (c *Clone) Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.disk.segments.minBytes = c.disk.segments.minBytes // Rows that are written again must go where they went before.
 	for _, f := range c.unflushed {
 		for _, p := range f.parts {
-			sortRows(p.rows)
+			p.sort()
 		}
 		if err := s.disk.write(f); err != nil {
 			return nil, errors.Join(fmt.Errorf("complete the clone %s: %w", dir, err), s.Close())

@@ -18,19 +18,21 @@ func succeed(t *testing.T, err error) {
 	}
 }
 
-func TestACloneHasTheRowsOfItsMomentWhereverAFlushIs(t *testing.T) {
-	states := history(t, 3)
+func TestACloneHasTheRowsOfItsMomentWhereverAFlushIs(t *testing.T) { compacting.cloneAroundAFlush(t) }
+
+func (sc script) cloneAroundAFlush(t *testing.T) {
+	states := sc.states(3)
 	for _, flushEnds := range []string{"before the checkpoint", "after it"} {
 		fs := vfs.NewMem()
-		s, err := Open(fs, dir, Options{Strict: true})
+		s, err := Open(fs, dir, Options{Strict: true, MinSegmentBytes: sc.opts.MinSegmentBytes})
 		succeed(t, err)
-		writeRound(s, 0)
+		sc.write(s, 0)
 		succeed(t, flush(s))
-		writeRound(s, 1)
+		sc.write(s, 1)
 		running := s.Freeze()
-		writeRound(s, 2)
+		sc.write(s, 2)
 		clone := s.Clone()
-		writeRound(s, 18) // replaces the rows of round 2, whose memory would then be reused
+		sc.write(s, 18) // replaces the rows of round 2, whose memory would then be reused
 		s.Recycle()
 
 		if flushEnds == "before the checkpoint" {
@@ -51,8 +53,10 @@ func TestACloneHasTheRowsOfItsMomentWhereverAFlushIs(t *testing.T) {
 	}
 }
 
+func TestPowerLossAtEveryWriteOfACloneInADraft(t *testing.T) { compacting.losePowerInAClone(t) }
+
 // The clone stays open while its draft is published, and then flushes as any store does.
-func TestPowerLossAtEveryWriteOfACloneInADraft(t *testing.T) {
+func (sc script) losePowerInAClone(t *testing.T) {
 	t.Parallel()
 	type crash struct {
 		fs        vfs.FS
@@ -78,11 +82,12 @@ func TestPowerLossAtEveryWriteOfACloneInADraft(t *testing.T) {
 		}
 		return nil
 	}))
-	s := open(t, fs, dir)
+	s, err := Open(fs, dir, sc.opts)
+	succeed(t, err)
 	defer s.Close()
-	writeRound(s, 0)
+	sc.write(s, 0)
 	succeed(t, flush(s))
-	writeRound(s, 1)
+	sc.write(s, 1)
 
 	var syncs durable.Batch
 	clone, draft := s.Clone(), durable.NewDraft(fs, &syncs, "node/draft", "node/child")
@@ -92,12 +97,12 @@ func TestPowerLossAtEveryWriteOfACloneInADraft(t *testing.T) {
 	succeed(t, err)
 	succeed(t, draft.Publish())
 	cut(2)
-	writeRound(copied, 2)
+	sc.write(copied, 2)
 	succeed(t, flush(copied))
 	cut(3)
 	succeed(t, copied.Close())
 
-	states := history(t, 3)
+	states := sc.states(3)
 	for _, c := range crashes {
 		if _, err := c.fs.Stat("node/child"); err == nil || c.confirmed > 0 {
 			expectOneOf(t, c.fs, "node/child/store", states[max(c.confirmed, 2):])

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,7 +20,7 @@ import (
 	"keelson.dev/keelson/internal/storage/durable"
 )
 
-// stampKey's row is written by every flush: the number of flushes so far, then the digest.
+// stampKey's row is written by every flush: the number of flushes so far, the digest, and each table that has history with its shape.
 var stampKey = []byte{ownTable, 's', 0xFF, 0xFF}
 
 // flushMarker is an empty file whose name repeats the number of flushes. Pebble takes a damaged
@@ -30,7 +31,7 @@ const flushMarker = "flushes"
 const maxKeptBatchBytes = 256 << 10
 
 // disk is the Pebble database under a Store. It has no write-ahead log: a flush is one batch, which
-// reaches the manifest in one edit. Only the goroutine that holds the Flush writes to it.
+// reaches the manifest in one edit, after the segments that it refers to. Only the goroutine that holds the Flush changes its rows.
 type disk struct {
 	fs        vfs.FS
 	dir       string
@@ -42,6 +43,9 @@ type disk struct {
 	fileCache *FileCache // may be nil
 	flushes   uint64
 	bytes     atomic.Uint64 // of its files, as of the last flush
+
+	segments     segments
+	historyBytes atomic.Uint64 // the part of bytes that is in segments
 
 	idleSince time.Time // the end of the last flush
 	paces     paces
@@ -66,17 +70,20 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	if d.lock, err = pebble.LockDirectory(dir, fs); err != nil {
 		return nil, 0, err
 	}
-	if err = d.removeOptions(); err == nil {
-		d.db, err = pebble.Open(dir, pebbleOptions(d, opts))
+	options := pebbleOptions(d, opts)
+	d.segments.minBytes, d.segments.options = cmp.Or(opts.MinSegmentBytes, defaultMinSegmentBytes), segmentOptions(options)
+	d.segments.tables = map[byte]*tableSegments{}
+	if err = d.removeLeftovers(); err == nil {
+		d.db, err = pebble.Open(dir, options)
 	}
 	if err != nil {
 		return nil, 0, errors.Join(cmp.Or(g.err(), markDamage(err)), d.lock.Close())
 	}
-	d.measure()
 	digest, err = d.readStamp()
-	if err = cmp.Or(g.err(), err, d.findBlobFiles()); err != nil {
+	if err = cmp.Or(g.err(), err, d.findBlobFiles(), d.loadSegments()); err != nil {
 		return nil, 0, errors.Join(err, d.close())
 	}
+	d.measure()
 	d.scheduler.Done() // compactions may start
 	d.awaitCleaning()
 	d.tidier = newTidier(d, cmp.Or(opts.tidyAfter, defaultTidyAfter))
@@ -93,12 +100,12 @@ func (d *disk) close() error {
 	return errors.Join(err, d.lock.Close())
 }
 
-// removeOptions removes Pebble's record of its last options. It has no checksum, so damage to it
+// removeLeftovers removes drafts of segments, and Pebble's record of its last options. That has no checksum, so damage to it
 // would pass for a change of configuration and keep the store shut. Pebble writes a new one.
-func (d *disk) removeOptions() error {
+func (d *disk) removeLeftovers() error {
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
+		if strings.HasPrefix(name, "OPTIONS-") || strings.HasPrefix(name, draftPrefix) {
 			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.dir, name)))
 		}
 	}
@@ -115,11 +122,29 @@ func (d *disk) findBlobFiles() error {
 	return nil
 }
 
-// readStamp sets flushes, and checks it against the marker.
+func (d *disk) stamp(digest uint64) []byte {
+	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.flushes), digest)
+	for table, of := range d.segments.shapes {
+		if of != noHistory {
+			stamp = append(stamp, byte(table), byte(of))
+		}
+	}
+	return stamp
+}
+
+func shapesIn(stamp []byte) (shapes [ownTable]shape) {
+	for at := 16; at+1 < len(stamp); at += 2 {
+		shapes[stamp[at]] = shape(stamp[at+1])
+	}
+	return shapes
+}
+
+// readStamp sets the shapes and flushes, and checks that against the marker.
 func (d *disk) readStamp() (digest uint64, err error) {
 	stamp, closer, err := d.db.Get(stampKey)
 	if err == nil {
 		d.flushes, digest = binary.BigEndian.Uint64(stamp), binary.BigEndian.Uint64(stamp[8:])
+		d.segments.shapes = shapesIn(stamp)
 		err = closer.Close()
 	}
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
@@ -156,19 +181,14 @@ func (d *disk) write(f *Flush) error {
 	d.late.flush.Store(f)
 	defer d.late.flush.Store(nil)
 	d.flushes++
+	d.segments.last++
 	b := d.db.NewBatchWithSize(f.size)
 	defer b.Close()
-	for _, p := range f.parts {
-		if err := errors.Join(d.addRows(b, p.rows), d.anchor(b, p)); err != nil {
-			return err
-		}
-	}
-	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, d.flushes), f.digest)
-	if err := errors.Join(b.Set(stampKey, stamp, nil), b.Commit(pebble.NoSync)); err != nil {
+	files, drafts, err := d.fill(b, f)
+	if err != nil {
 		return err
 	}
-	d.awaitOwnFlush()
-	if err := d.flushMemtables(); err != nil {
+	if err := d.commit(b, files, drafts); err != nil {
 		return err
 	}
 	// Pebble's queue of memtables keeps a flushed batch from the garbage collector until the queue next grows.
@@ -180,12 +200,56 @@ func (d *disk) write(f *Flush) error {
 	if err := d.compactIfDue(); err != nil {
 		return err
 	}
+	d.collectIfDue(f.parts)
 	d.tidier.noteFlush(f.parts)
 	if err := d.warm(f.parts); err != nil {
 		return err
 	}
 	d.awaitCleaning()
 	return d.writeMarker(d.dir)
+}
+
+// fill puts a flush into a batch, except for its history, which it writes to the drafts of some files.
+func (d *disk) fill(b *pebble.Batch, f *Flush) (files []*segmentFile, drafts []string, err error) {
+	for _, p := range f.parts {
+		var file *segmentFile
+		var draft string
+		if p.shape == noHistory {
+			err = d.addRows(b, p.rows)
+		} else {
+			d.segments.shapes[p.table] = p.shape
+			file, draft, err = d.addHistory(b, p)
+		}
+		if err = errors.Join(err, d.anchor(b, p)); err != nil {
+			return nil, nil, err
+		}
+		if file != nil {
+			files, drafts = append(files, file), append(drafts, draft)
+		}
+	}
+	return files, drafts, b.Set(stampKey, d.stamp(f.digest), nil)
+}
+
+// commit makes the segments durable, and then the batch. A crash in between leaves segments to which nothing refers, for the collector.
+func (d *disk) commit(b *pebble.Batch, files []*segmentFile, drafts []string) (err error) {
+	d.segments.committing.Lock()
+	defer d.segments.committing.Unlock()
+	if len(drafts) > 0 {
+		err = d.db.Ingest(context.Background(), drafts)
+	}
+	if err = cmp.Or(d.guard.err(), err); err == nil {
+		err = b.Commit(pebble.NoSync)
+	}
+	if err == nil {
+		d.awaitOwnFlush()
+		err = d.flushMemtables()
+	}
+	if err != nil {
+		d.guard.fail(err) // so that the collector does not believe the batch
+		return err
+	}
+	d.segments.add(files)
+	return nil
 }
 
 func (d *disk) flushMemtables() error {
@@ -204,6 +268,7 @@ func (d *disk) flushMemtables() error {
 func (d *disk) measure() *pebble.Metrics {
 	m := d.db.Metrics()
 	d.bytes.Store(uint64(m.Total().TablesSize) + m.BlobFiles.LiveSize)
+	d.historyBytes.Store(d.segments.size())
 	return m
 }
 

@@ -3,6 +3,8 @@
 // The Raft log is the write-ahead log, so a write need not reach the disk until the next flush,
 // seconds later. By then most rows have been deleted or rewritten, and Pebble never sees them.
 //
+// History, which is what Append and Archive are given, goes to segments: files that no compaction touches.
+//
 // A key's first byte names its table. Table 0 is for what differs between replicas, and is left out
 // of digests. Table 0xFF is the store's own.
 //
@@ -15,6 +17,7 @@
 //	scans                 scan.go, table.go; files.go reads Pebble
 //	sparing the disk      gaps.go, filter.go, cache.go; ahead.go reads off the loop
 //	rows kept elsewhere   overlay.go
+//	history               history.go; appended.go in memory; segment.go, locator.go, archiver.go, reader.go, collect.go on disk
 //	a second store        clone.go
 //	undoing, comparing    savepoint.go, digest.go
 //	Pebble                disk.go, tuning.go, scheduler.go, bulk.go, pace.go

@@ -66,13 +66,26 @@ func flush(s *Store) error {
 	return err
 }
 
-// history returns the state after each number of rounds, from none.
-func history(t *testing.T, rounds int) []state {
+// script is what a store is put through while its disk fails.
+type script struct {
+	write  func(s *Store, round int)
+	rounds int
+	opts   Options
+	// exercised tells whether the store has done what the script is for.
+	exercised func(*Store) bool
+}
+
+var compacting = script{writeRound, enoughToCompact, Options{}, func(s *Store) bool { return s.disk.db.Metrics().Compact.Count > 0 }}
+
+func history(_ *testing.T, rounds int) []state { return compacting.states(rounds) }
+
+// states returns the state after each number of rounds, from none.
+func (sc script) states(rounds int) []state {
 	s := NewMemory()
 	defer s.Close()
 	states := []state{{rows{}, 0}}
 	for round := range rounds {
-		writeRound(s, round)
+		sc.write(s, round)
 		states = append(states, state{contents(s), s.Digest()})
 	}
 	return states
@@ -101,17 +114,17 @@ func hurriedFlush(s *Store) error {
 	return err
 }
 
-func TestPowerLossAtEveryWrite(t *testing.T) { losePowerAtEveryWrite(t, flush, nil) }
+func TestPowerLossAtEveryWrite(t *testing.T) { compacting.losePowerAtEveryWrite(t, flush, nil) }
 
 func TestPowerLossAtEveryWriteOfAHurriedFlush(t *testing.T) {
-	losePowerAtEveryWrite(t, hurriedFlush, nil)
+	compacting.losePowerAtEveryWrite(t, hurriedFlush, nil)
 }
 
 // Each flush is hurried once it has synced its first table.
 func TestPowerLossAtEveryWriteOfAFlushThatIsHurriedOnItsWay(t *testing.T) {
 	var writing atomic.Pointer[Flush]
 	var hurried atomic.Int32
-	losePowerAtEveryWrite(t, func(s *Store) error {
+	compacting.losePowerAtEveryWrite(t, func(s *Store) error {
 		f := s.Freeze()
 		writing.Store(f)
 		err := f.Write()
@@ -130,7 +143,7 @@ func TestPowerLossAtEveryWriteOfAFlushThatIsHurriedOnItsWay(t *testing.T) {
 }
 
 // losePowerAtEveryWrite calls beforeWrite, unless that is nil.
-func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error, beforeWrite func(errorfs.Op)) {
+func (sc script) losePowerAtEveryWrite(t *testing.T, flush func(*Store) error, beforeWrite func(errorfs.Op)) {
 	t.Parallel()
 	type crash struct {
 		fs      vfs.FS
@@ -151,7 +164,7 @@ func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error, beforeWrite f
 			crashes = append(crashes, crash{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), n})
 		}
 	}
-	s := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s, err := Open(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isWrite(op) {
 			if beforeWrite != nil {
 				beforeWrite(op)
@@ -159,9 +172,10 @@ func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error, beforeWrite f
 			cut()
 		}
 		return nil
-	})), dir)
-	for round := range enoughToCompact {
-		writeRound(s, round)
+	})), dir, sc.opts)
+	succeed(t, err)
+	for round := range sc.rounds {
+		sc.write(s, round)
 		if err := flush(s); err != nil {
 			t.Fatal(err)
 		}
@@ -169,11 +183,11 @@ func losePowerAtEveryWrite(t *testing.T, flush func(*Store) error, beforeWrite f
 		cut()
 	}
 	awaitCompactions(s)
-	if s.disk.db.Metrics().Compact.Count == 0 {
-		t.Error("no compaction ran")
+	if !sc.exercised(s) {
+		t.Error("no file was rewritten")
 	}
 	s.Close()
-	states := history(t, enoughToCompact+1)
+	states := sc.states(sc.rounds + 1)
 	for _, c := range crashes {
 		expectOneOf(t, c.fs, dir, states[c.flushed:c.flushed+2])
 	}
@@ -261,16 +275,18 @@ func TestASplitWaitsForFewSyncsHoweverManyTablesThereAre(t *testing.T) {
 	})
 }
 
+func TestDiskFullAtEveryWrite(t *testing.T) { compacting.fillDiskAtEveryWrite(t) }
+
 // A disk that stays full shows hangs. One that fails once shows Pebble carrying on when it must not.
-func TestDiskFullAtEveryWrite(t *testing.T) {
-	states := history(t, enoughToCompact+1)
+func (sc script) fillDiskAtEveryWrite(t *testing.T) {
+	states := sc.states(sc.rounds + 1)
 	for _, lasting := range []bool{true, false} {
 		t.Run(fmt.Sprint("lasting=", lasting), func(t *testing.T) {
 			t.Parallel()
 			for failAt := int32(1); ; failAt++ {
 				var writes atomic.Int32
 				mem := vfs.NewMem()
-				flushed, err := writeUntilError(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				flushed, err := sc.writeUntilError(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 					if isWrite(op) {
 						if n := writes.Add(1); n == failAt || lasting && n > failAt {
 							return syscall.ENOSPC
@@ -290,14 +306,14 @@ func TestDiskFullAtEveryWrite(t *testing.T) {
 	}
 }
 
-func writeUntilError(fs vfs.FS) (flushed int, err error) {
-	s, err := Open(fs, dir, Options{})
+func (sc script) writeUntilError(fs vfs.FS) (flushed int, err error) {
+	s, err := Open(fs, dir, sc.opts)
 	if err != nil {
 		return 0, err
 	}
 	defer s.Close()
-	for ; flushed < enoughToCompact; flushed++ {
-		writeRound(s, flushed)
+	for ; flushed < sc.rounds; flushed++ {
+		sc.write(s, flushed)
 		if err := flush(s); err != nil {
 			return flushed, err
 		}
@@ -306,13 +322,15 @@ func writeUntilError(fs vfs.FS) (flushed int, err error) {
 	return flushed, nil
 }
 
+func TestDamageIsNeverServed(t *testing.T) { compacting.damageEveryFile(t) }
+
 // Damage may be harmless, say to an old copy of a row. It must never give a wrong or old answer.
-func TestDamageIsNeverServed(t *testing.T) {
+func (sc script) damageEveryFile(t *testing.T) {
 	intact := vfs.NewMem()
-	if _, err := writeUntilError(intact); err != nil {
+	if _, err := sc.writeUntilError(intact); err != nil {
 		t.Fatal(err)
 	}
-	want := history(t, enoughToCompact)[enoughToCompact]
+	want := sc.states(sc.rounds)[sc.rounds]
 	names, err := intact.List(dir)
 	if err != nil {
 		t.Fatal(err)

@@ -8,15 +8,17 @@ import (
 )
 
 // files reads one table's rows from Pebble. Nothing changes there between flushes, so its iterators
-// last until the next Finish, and keep their files open and their blocks decoded. There are two
+// last until the next Finish, and keep their files open and their blocks decoded. Gets and scans each have their own
 // because the body of a scan may get. While the FileCache is crowded, each lasts for one read.
 type files struct {
-	db             *pebble.DB
-	cache          *FileCache
-	timer          *readTimer
-	start, end     []byte
-	points, ranges *pebble.Iterator
-	budget         scanBudget
+	reader // for gets
+	timer  *readTimer
+	end    []byte
+
+	ranges  *pebble.Iterator
+	scanned segmentReader
+	at      locator
+	budget  scanBudget
 	// If the last scan was stopped at a row, ranges is still there, and it is the first from emptySince on.
 	stopped    bool
 	emptySince []byte
@@ -38,14 +40,17 @@ func (t *readTimer) stop()  { t.total += time.Since(t.opened) }
 // Pebble shows those only to the SkipPoint callback, and stops among them only at a limit key. So the
 // callback counts them, and zeroes that key in place. No answer depends on whether Pebble notices.
 type scanBudget struct {
-	rows    int // 0 for no end
+	rows    int    // 0 for no end
+	to      []byte // rows from here on are not counted
 	limit   []byte
 	reached []byte // once it is spent: the key after the last row
 }
 
 func (b *scanBudget) step(key []byte) (skip bool) {
-	b.rows--
-	if b.rows == 0 {
+	if b.rows <= 0 || bytes.Compare(key, b.to) >= 0 {
+		return false
+	}
+	if b.rows--; b.rows == 0 {
 		b.reached = append(bytes.Clone(key), 0)
 		clear(b.limit)
 	}
@@ -60,49 +65,39 @@ func (b *scanBudget) end(to []byte) []byte {
 	return to
 }
 
-func (f *files) open(skip func(key []byte) bool) *pebble.Iterator {
-	it, err := f.db.NewIter(&pebble.IterOptions{LowerBound: f.start, UpperBound: f.end, UseL6Filters: true, SkipPoint: skip})
-	must(err)
-	return it
-}
-
-// get seeks by prefix, which here is the whole key, since pebble.DB.Get ignores the last level's filters.
 func (f *files) get(key []byte) ([]byte, bool) {
 	f.timer.start()
 	defer f.timer.stop()
-	if f.points == nil {
-		f.points = f.open(nil)
-	}
 	defer f.endGet()
-	if !f.points.SeekPrefixGE(key) {
-		must(f.points.Error())
-		return nil, false
-	}
-	value, err := f.points.ValueAndErr()
+	value, ok, err := f.reader.get(key)
 	must(err)
-	return bytes.Clone(value), true
+	return bytes.Clone(value), ok
 }
 
 func (f *files) scan(from, to []byte, visit visitor) bool {
 	f.timer.start()
 	defer f.timer.stop()
 	if f.ranges == nil {
-		f.ranges = f.open(f.budget.step)
+		var err error
+		f.ranges, err = f.newIterator(f.budget.step)
+		must(err)
 	}
 	defer f.endScan()
 	it, b := f.ranges, &f.budget
-	b.limit = append(b.limit[:0], to...)
-	for at := f.seek(from); at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
-		if bytes.Compare(it.Key(), b.end(to)) >= 0 {
-			break // Pebble may return a key past the limit, if it is already there
-		}
-		value, err := it.ValueAndErr()
-		must(err)
-		f.timer.stop()
-		f.stopped = !visit(it.Key(), value)
-		f.timer.start()
-		if f.stopped {
+	b.to, b.limit = append(b.to[:0], to...), f.shape.appendLimit(b.limit[:0], to)
+	// Pebble may return a key past the limit, if it is already there. So may a locator.
+	visitInRange := func(key, value []byte) bool {
+		if bytes.Compare(key, b.end(to)) >= 0 {
 			return false
+		}
+		f.timer.stop()
+		f.stopped = !visit(key, value)
+		f.timer.start()
+		return !f.stopped
+	}
+	for at := f.seek(from); at == pebble.IterValid; at = it.NextWithLimit(b.limit) {
+		if !f.visitRows(from, b.end(to), visitInRange) {
+			return !f.stopped
 		}
 		f.emptySince = append(append(f.emptySince[:0], it.Key()...), 0)
 	}
@@ -110,18 +105,36 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 	return true
 }
 
+// visitRows visits the row that ranges is at, or those that it locates. It reads no segment for rows outside [from, to).
+func (f *files) visitRows(from, to []byte, visit visitor) bool {
+	key := f.ranges.Key()
+	if !f.shape.hasSeries() && bytes.Compare(key, to) >= 0 {
+		return false
+	}
+	value, err := f.ranges.ValueAndErr()
+	must(err)
+	if !f.shape.locates(value) {
+		return visit(key, value)
+	}
+	must(f.at.parse(key, value))
+	if bytes.Compare(f.at.first, to) >= 0 {
+		return false
+	}
+	whole, err := f.scanned.scan(&f.at, from, visit)
+	must(err)
+	return whole
+}
+
 func (f *files) endGet() {
-	if f.cache.crowded() {
-		_ = f.points.Close() // only repeats the error of the read
-		f.points = nil
+	if f.disk.fileCache.crowded() {
+		f.close()
 	}
 }
 
 func (f *files) endScan() {
-	if f.cache.crowded() {
+	if f.disk.fileCache.crowded() {
 		f.pastSteps = f.steps()
-		_ = f.ranges.Close() // only repeats the error of the read
-		f.ranges, f.stopped = nil, false
+		closeAll(f.takeScanIterators(nil))
 	}
 }
 
@@ -146,11 +159,10 @@ func (f *files) steps() int {
 
 // takeIterators appends the iterators to open, for the caller to close. The next read opens new ones.
 func (f *files) takeIterators(open []*pebble.Iterator) []*pebble.Iterator {
-	for _, it := range []*pebble.Iterator{f.points, f.ranges} {
-		if it != nil {
-			open = append(open, it)
-		}
-	}
-	f.points, f.ranges, f.stopped = nil, nil, false
-	return open
+	return f.takeScanIterators(f.reader.takeIterators(open))
+}
+
+func (f *files) takeScanIterators(open []*pebble.Iterator) []*pebble.Iterator {
+	f.stopped = false
+	return take(take(open, &f.ranges), &f.scanned.rows)
 }

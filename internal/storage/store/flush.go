@@ -21,11 +21,21 @@ type Flush struct {
 
 // part is one table's share of a flush.
 type part struct {
-	table   byte
-	frozen  *hashedRows // nobody changes it
-	rows    []*row      // those of frozen, once Write has sorted them
+	table  byte
+	shape  shape
+	frozen *layer // nobody changes its rows
+	// rows and series are listed from a layer. After sort, rows has them all.
+	rows    []*row
+	series  [][]*row
 	cached  bool
 	builder *filterBuilder
+}
+
+func (p *part) list(l *layer) { p.rows, p.series = l.unordered(), l.appended.lists() }
+
+func (p *part) sort() {
+	sortRows(p.rows)
+	p.rows, p.series = withAppended(p.rows, p.series), nil
 }
 
 // Freeze ends all savepoints and starts a flush of everything written so far, which must
@@ -46,7 +56,11 @@ func (s *Store) Freeze() *Flush {
 			t.builder = new(filterBuilder)
 		}
 		t.freeze()
-		s.flush.parts = append(s.flush.parts, &part{table: byte(id), frozen: &t.frozen.hashedRows, cached: t.cached, builder: t.builder})
+		p := &part{table: byte(id), shape: t.files.shape, frozen: t.frozen}
+		if !p.shape.hasSeries() {
+			p.cached, p.builder = t.cached, t.builder
+		}
+		s.flush.parts = append(s.flush.parts, p)
 	}
 	return s.flush
 }
@@ -73,7 +87,8 @@ func (f *Flush) Write() error {
 // that it changes in them.
 func (f *Flush) write() error {
 	for _, p := range f.parts {
-		p.rows = p.frozen.rows()
+		p.list(p.frozen)
+		p.sort()
 		if !f.hurried.Load() {
 			f.disk.paces.flush.rest()
 		}

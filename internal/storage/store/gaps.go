@@ -87,16 +87,30 @@ func (g *gaps) reopen(first, last []byte) {
 
 // reopenAround leaves of each gap what lies before all of l's rows in it, and what is known to lie after.
 func (g *gaps) reopenAround(l *layer) {
+	g.reopenFrom(l.appended.least)
+	if l.order == nil {
+		g.reopenFrom(l.least)
+		return
+	}
 	for _, old := range slices.Clone(g.list) {
-		if l.order != nil {
-			at := l.seek(old.start)
-			if first := at.row(); first != nil && bytes.Compare(first.key(), old.end) < 0 {
-				g.reopen(first.key(), l.seek(old.end).previous().key())
-			}
-		} else if l.least != nil && bytes.Compare(l.least, old.end) < 0 {
-			g.reopen(later(l.least, old.start), old.end)
+		at := l.seek(old.start)
+		if first := at.row(); first != nil && bytes.Compare(first.key(), old.end) < 0 {
+			g.reopen(first.key(), l.seek(old.end).previous().key())
 		}
 	}
+}
+
+// reopenFrom leaves only what lies before a key, unless that is nil.
+func (g *gaps) reopenFrom(key []byte) {
+	if key == nil {
+		return
+	}
+	i := g.after(key)
+	if i < len(g.list) && bytes.Compare(g.list[i].start, key) < 0 {
+		g.list[i].end = bytes.Clone(key)
+		i++
+	}
+	g.list = slices.Delete(g.list, i, len(g.list))
 }
 
 func (g *gaps) trim() {

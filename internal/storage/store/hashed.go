@@ -91,13 +91,6 @@ func (h *hashedRows) free(hole int) {
 	h.count--
 }
 
-// rows lists them all, in order.
-func (h *hashedRows) rows() []*row {
-	rows := h.unordered()
-	sortRows(rows)
-	return rows
-}
-
 func (h *hashedRows) unordered() []*row {
 	rows := make([]*row, 0, h.count)
 	for _, s := range h.slots {

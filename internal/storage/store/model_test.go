@@ -35,6 +35,7 @@ type model struct {
 	dir   string
 	store *Store
 	rows  rows
+	keys  *rapid.Generator[[]byte]
 
 	savepoints []Savepoint
 	saved      []state
@@ -48,12 +49,16 @@ type model struct {
 	peeked  [][2][]byte // those of Peek, each with its copy
 }
 
-func TestAgainstMap(t *testing.T) {
+func TestAgainstMap(t *testing.T) { checkAgainstMap(t, func(*model, map[string]func(*rapid.T)) {}) }
+
+// checkAgainstMap lets extend add to the actions.
+func checkAgainstMap(t *testing.T, extend func(*model, map[string]func(*rapid.T))) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fs: vfs.NewMem(), dir: "store", durable: state{rows: rows{}}}
+		m := &model{fs: vfs.NewMem(), dir: "store", keys: anyKey, durable: state{rows: rows{}}}
 		m.open(t)
 		defer func() { m.close(t) }()
 		actions := rapid.StateMachineActions(m)
+		extend(m, actions)
 		for range 10 {
 			t.Repeat(actions)
 		}
@@ -81,7 +86,7 @@ var (
 )
 
 func (m *model) open(t *rapid.T) {
-	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1), Strict: true})
+	s, err := Open(m.fs, m.dir, Options{RowCache: NewRowCache(1), Strict: true, MinSegmentBytes: 100})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -127,27 +132,27 @@ func (m *model) put(t *rapid.T, key, value []byte) {
 func (m *model) Check(*rapid.T) {}
 
 func (m *model) Put(t *rapid.T) {
-	for _, key := range rapid.SliceOfN(anyKey, 1, 6).Draw(t, "keys") {
+	for _, key := range rapid.SliceOfN(m.keys, 1, 6).Draw(t, "keys") {
 		m.put(t, bytes.Clone(key), anyValue.Draw(t, "value"))
 	}
 }
 
 func (m *model) Delete(t *rapid.T) {
-	key := anyKey.Draw(t, "key")
+	key := m.keys.Draw(t, "key")
 	m.store.Delete(key)
 	delete(m.rows, string(key))
 }
 
 // Push and Drain make runs of rows, and so of deleted rows, long enough to become gaps.
 func (m *model) Push(t *rapid.T) {
-	prefix := anyKey.Draw(t, "prefix")
+	prefix := m.keys.Draw(t, "prefix")
 	for i := range byte(2 * longWalk) {
 		m.put(t, append(bytes.Clone(prefix), i), bytes.Repeat([]byte{i}, 200))
 	}
 }
 
 func (m *model) Drain(t *rapid.T) {
-	prefix := anyKey.Draw(t, "prefix")
+	prefix := m.keys.Draw(t, "prefix")
 	for _, key := range slices.Sorted(maps.Keys(m.rows)) {
 		if bytes.HasPrefix([]byte(key), prefix) {
 			m.store.Delete([]byte(key))
@@ -165,13 +170,13 @@ func (m *model) get(t *rapid.T, key []byte) {
 }
 
 func (m *model) Get(t *rapid.T) {
-	for _, key := range rapid.SliceOfN(anyKey, 1, 10).Draw(t, "keys") {
+	for _, key := range rapid.SliceOfN(m.keys, 1, 10).Draw(t, "keys") {
 		m.get(t, key)
 	}
 }
 
 func (m *model) Peek(t *rapid.T) {
-	key := anyKey.Draw(t, "key")
+	key := m.keys.Draw(t, "key")
 	got, ok := m.store.Peek(key)
 	if want, exists := m.rows[string(key)]; ok != exists || string(got) != want {
 		t.Fatalf("Peek(%q) = %q, %v; want %q, %v", key, got, ok, want, exists)
@@ -191,7 +196,7 @@ func (m *model) Recycle(t *rapid.T) {
 
 func (m *model) Scan(t *rapid.T) {
 	for range 4 {
-		a, b := anyKey.Draw(t, "a"), anyKey.Draw(t, "b")
+		a, b := m.keys.Draw(t, "a"), m.keys.Draw(t, "b")
 		m.scan(t, earlier(a, b), later(a, b), rapid.SampledFrom([]int{1, 2, 1000}).Draw(t, "limit"))
 	}
 }
@@ -231,7 +236,7 @@ func (m *model) scan(t *rapid.T, from, to []byte, limit int) {
 
 // Miss looks for so many absent keys that their table gets a filter.
 func (m *model) Miss(t *rapid.T) {
-	prefix := anyKey.Draw(t, "prefix")
+	prefix := m.keys.Draw(t, "prefix")
 	for i := range byte(vainReadsForFilter) {
 		m.get(t, append(bytes.Clone(prefix), 'm', i))
 	}
@@ -256,7 +261,7 @@ func (m *model) DropOrder(*rapid.T) {
 }
 
 func (m *model) SortSome(t *rapid.T) {
-	m.store.SortSome(anyKey.Draw(t, "key"), rapid.IntRange(0, 3).Draw(t, "rows"))
+	m.store.SortSome(m.keys.Draw(t, "key"), rapid.IntRange(0, 3).Draw(t, "rows"))
 }
 
 func (m *model) Savepoint(*rapid.T) {

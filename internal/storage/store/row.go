@@ -17,6 +17,7 @@ type row struct {
 	kind     kind
 	keep     bool // see Store.Keep
 	given    bool // Get has returned its value
+	archived bool // see Store.Archive
 }
 
 type kind uint8
@@ -25,6 +26,7 @@ const (
 	inserted kind = iota // and nothing below this layer has the key
 	replaced
 	deleted
+	appended // see Store.Append
 )
 
 const (
@@ -34,15 +36,20 @@ const (
 )
 
 func (s *spares) newRow(k kind, key, value []byte) *row {
+	r := s.take(len(key) + len(value))
+	r.fill(k, key, value)
+	return r
+}
+
+// fill needs a row whose memory has room for the body.
+func (r *row) fill(k kind, key, value []byte) {
 	if len(key) > math.MaxUint16 {
 		panic(fmt.Sprintf("store: a key has %d bytes, and the limit is %d", len(key), math.MaxUint16))
 	}
-	r := s.take(len(key) + len(value))
 	*r = row{kind: k, keyLen: uint16(len(key)), valueLen: uint32(len(value))}
 	body := r.body()
 	copy(body, key)
 	copy(body[len(key):], value)
-	return r
 }
 
 // allocateRow needs a size that is a multiple of eight, which gets memory that is aligned for the header.
@@ -64,6 +71,8 @@ func (r *row) value() []byte {
 
 func (r *row) exists() bool { return r != nil && r.kind != deleted }
 
+func (r *row) isHistory() bool { return r.archived || r.kind == appended }
+
 func (r *row) size() int {
 	if r == nil {
 		return 0
@@ -71,32 +80,34 @@ func (r *row) size() int {
 	return int(r.keyLen) + int(r.valueLen) + rowOverhead
 }
 
-// sortRows sorts by key. It compares marks, and fetches only the keys that they cannot tell apart.
-func sortRows(rows []*row) {
-	if len(rows) == 0 {
+func sortRows(rows []*row) { sortByKey(rows, (*row).key) }
+
+// sortByKey compares marks, and fetches only the keys that they cannot tell apart.
+func sortByKey[T any](items []T, keyOf func(T) []byte) {
+	if len(items) == 0 {
 		return
 	}
-	prefix := rows[0].key()
-	for _, r := range rows {
-		if !bytes.HasPrefix(r.key(), prefix) {
-			prefix = prefix[:sharedBytes(prefix, r.key())]
+	prefix := keyOf(items[0])
+	for _, item := range items {
+		if key := keyOf(item); !bytes.HasPrefix(key, prefix) {
+			prefix = prefix[:sharedBytes(prefix, key)]
 		}
 	}
-	type markedRow struct {
+	type markedItem struct {
 		mark uint64
-		*row
+		item T
 	}
-	marked := make([]markedRow, len(rows))
-	for i, r := range rows {
-		marked[i] = markedRow{markOf(r.key()[len(prefix):]), r}
+	marked := make([]markedItem, len(items))
+	for i, item := range items {
+		marked[i] = markedItem{markOf(keyOf(item)[len(prefix):]), item}
 	}
-	slices.SortFunc(marked, func(a, b markedRow) int {
+	slices.SortFunc(marked, func(a, b markedItem) int {
 		if a.mark != b.mark {
 			return cmp.Compare(a.mark, b.mark)
 		}
-		return bytes.Compare(a.key(), b.key())
+		return bytes.Compare(keyOf(a.item), keyOf(b.item))
 	})
 	for i, m := range marked {
-		rows[i] = m.row
+		items[i] = m.item
 	}
 }

@@ -68,9 +68,14 @@ type visitor = func(key, value []byte) bool
 
 // merge puts a layer's rows, from a key on, between those that a scan finds below it.
 type merge struct {
-	layer *layer
-	from  []byte
-	at    cursor // once the scan has come to the layer
+	layer    *layer
+	from     []byte
+	at       cursor // once the scan has come to the layer
+	appended appendedCursor
+}
+
+func (t *table) merge(l *layer, from, to []byte) merge {
+	return merge{layer: l, from: from, appended: l.appended.seek(t.files.shape, from, to)}
 }
 
 // upTo returns the next row. It may return nil instead of one that lies beyond key.
@@ -86,6 +91,20 @@ func (m *merge) upTo(key []byte) *row {
 
 // until visits the rows before key.
 func (m *merge) until(key []byte, visit visitor) bool {
+	for r := m.appended.row(); r != nil && bytes.Compare(r.key(), key) < 0; r = m.appended.row() {
+		m.appended.rows = m.appended.rows[1:]
+		if hidden := m.layer.get(hashOf(r.key()), r.key()) != nil; hidden {
+			continue
+		}
+		if !m.sortedUntil(r.key(), visit) || !visit(r.key(), r.value()) {
+			return false
+		}
+	}
+	return m.sortedUntil(key, visit)
+}
+
+// sortedUntil is until without the appended rows.
+func (m *merge) sortedUntil(key []byte, visit visitor) bool {
 	for r := m.upTo(key); r != nil && bytes.Compare(r.key(), key) < 0; r = m.at.row() {
 		m.at.index++
 		if !visit(r.key(), r.value()) {
@@ -99,6 +118,9 @@ func (m *merge) until(key []byte, visit visitor) bool {
 func (m *merge) through(key, value []byte, visit visitor) bool {
 	if !m.until(key, visit) {
 		return false
+	}
+	if r := m.appended.row(); r != nil && bytes.Equal(r.key(), key) { // Its flush has reached the files.
+		return true
 	}
 	r := m.upTo(key)
 	return r != nil && bytes.Equal(r.key(), key) || visit(key, value)

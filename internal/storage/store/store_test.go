@@ -350,11 +350,11 @@ func TestKeptRowIsNotReadFromDisk(t *testing.T) {
 	s.Keep(numbered(1))
 	s.Put(numbered(2), value)
 	mustFlush(t, s)
-	if got, _ := s.Get(numbered(1)); len(got) != len(value) || s.tables[1].files.points != nil {
+	if got, _ := s.Get(numbered(1)); len(got) != len(value) || s.tables[1].files.rows != nil {
 		t.Errorf("the kept row has %d bytes, or was read from disk", len(got))
 	}
 	s.Get(numbered(2))
-	if s.tables[1].files.points == nil {
+	if s.tables[1].files.rows == nil {
 		t.Error("the other row was not read from disk")
 	}
 }

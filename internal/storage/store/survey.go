@@ -17,7 +17,7 @@ import (
 )
 
 // Survey is a store as a person wants to read it: it changes nothing, takes no lock, and goes on past damage.
-type Survey struct{ db *pebble.DB }
+type Survey struct{ disk *disk }
 
 // Row is valid until the next.
 type Row struct{ Key, Value []byte }
@@ -35,21 +35,39 @@ func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil 
 // OpenSurvey opens a store or a checkpoint.
 func OpenSurvey(fs vfs.FS, dir string) (*Survey, error) {
 	g := newGuard(slog.New(slog.DiscardHandler))
-	opts := pebbleOptions(&disk{fs: unlocked{fs}, guard: g, scheduler: newScheduler(g)}, Options{Repeatable: true})
+	d := &disk{fs: unlocked{fs}, guard: g, scheduler: newScheduler(g)}
+	opts := pebbleOptions(d, Options{Repeatable: true})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
 	db, err := pebble.Open(dir, opts)
 	if err != nil {
 		return nil, err
 	}
-	return &Survey{db}, nil
+	d.db = db
+	s := &Survey{d}
+	stamp, _ := s.Get(stampKey) // Digest reports the damage. Locators are then shown as they are.
+	d.segments.shapes = shapesIn(stamp)
+	return s, nil
 }
 
 // Close releases the files.
-func (s *Survey) Close() error { return s.db.Close() }
+func (s *Survey) Close() error { return s.disk.db.Close() }
+
+func (s *Survey) shapeOf(key []byte) shape {
+	if len(key) == 0 || key[0] == ownTable {
+		return noHistory
+	}
+	return s.disk.segments.shapes[key[0]]
+}
 
 // Get gives nil for a row that does not exist.
 func (s *Survey) Get(key []byte) ([]byte, error) {
-	value, closer, err := s.db.Get(key)
+	if of := s.shapeOf(key); of != noHistory {
+		r := newReader(s.disk, key[0], of)
+		defer r.close()
+		value, _, err := r.get(key)
+		return bytes.Clone(value), err
+	}
+	value, closer, err := s.disk.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
 	} else if err != nil {
@@ -87,18 +105,31 @@ func (s *Survey) Rows(from, to []byte) iter.Seq2[Row, error] {
 
 // scan returns the last key that it read, or else from.
 func (s *Survey) scan(from, to []byte, yield func(Row, error) bool) (last []byte, err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	it, err := s.disk.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: s.shapeOf(to).appendLimit(nil, to)})
 	last = bytes.Clone(from)
 	if err != nil {
 		return last, err
 	}
+	segments := segmentReader{disk: s.disk}
+	defer segments.close()
+	visit := func(key, value []byte) bool { return bytes.Compare(key, to) < 0 && yield(Row{key, value}, nil) }
+	var at locator
 	for more := it.First(); more; more = it.Next() {
 		last = append(last[:0], it.Key()...)
 		value, err := it.ValueAndErr()
 		if err != nil {
 			return last, cmp.Or(it.Close(), err)
 		}
-		if !yield(Row{last, value}, nil) {
+		if !s.shapeOf(last).locates(value) {
+			more = visit(last, value)
+		} else if err = at.parse(last, value); err == nil {
+			more, err = segments.scan(&at, from, visit)
+		}
+		if err != nil {
+			segments.close()
+			more = yield(Row{}, fmt.Errorf("rows from key %x to %x cannot be read from their segment: %w", at.first, last, err))
+		}
+		if !more {
 			break
 		}
 	}

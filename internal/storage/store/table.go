@@ -39,12 +39,12 @@ type table struct {
 func newTable(d *disk, timer *readTimer, id int) *table {
 	return &table{
 		active: new(layer), frozen: new(layer),
-		files: newFiles(d, timer, id),
+		files: newFiles(d, timer, id, d.segments.shapes[id]),
 	}
 }
 
-func newFiles(d *disk, timer *readTimer, id int) files {
-	return files{db: d.db, cache: d.fileCache, timer: timer, start: tableStart(id), end: tableStart(id + 1)}
+func newFiles(d *disk, timer *readTimer, id int, of shape) files {
+	return files{reader: newReader(d, byte(id), of), scanned: segmentReader{disk: d}, timer: timer, end: tableStart(id + 1)}
 }
 
 // restore undoes a write, which may uncover a row of the base.
@@ -62,7 +62,7 @@ func (t *table) freeze() {
 }
 
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
-	m := merge{layer: t.active, from: from}
+	m := t.merge(t.active, from, to)
 	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
 		m.until(t.files.budget.end(to), visit)
 }
@@ -117,7 +117,7 @@ func (t *table) walked() int { return t.hidden + t.files.steps() }
 // scanStretch is scanBase without the gaps.
 func (t *table) scanStretch(from, to []byte, visit visitor) bool {
 	unlessDeleted := func(key, value []byte) bool { return t.hides(t.active, key) || visit(key, value) }
-	m := merge{layer: t.frozen, from: from}
+	m := t.merge(t.frozen, from, to)
 	return t.files.scan(from, to, func(key, value []byte) bool {
 		if t.hides(t.frozen, key) {
 			// The caller may want only the layer's rows before this one. If those waited for the next row that is

@@ -18,6 +18,7 @@ const (
 )
 
 // tidier compacts tables that have gone quiet with many of their rows deleted. Otherwise only later flushes would bring their room back.
+// It also gives the collector of segments its rounds.
 type tidier struct {
 	disk  *disk
 	after time.Duration
@@ -57,7 +58,7 @@ func (t *tidier) noteFlush(parts []*part) {
 
 // setTimer needs mu.
 func (t *tidier) setTimer() {
-	if t.timer == nil && !t.disk.repeatable && t.ctx.Err() == nil && slices.Contains(t.untidy[:], true) {
+	if t.timer == nil && !t.disk.repeatable && t.ctx.Err() == nil && (slices.Contains(t.untidy[:], true) || t.disk.segments.needCollecting()) {
 		t.written = [ownTable]bool{}
 		t.busy.Add(1)
 		t.timer = time.AfterFunc(t.after, t.run)
@@ -66,6 +67,7 @@ func (t *tidier) setTimer() {
 
 func (t *tidier) run() {
 	defer t.busy.Done()
+	t.disk.collect(t.ctx)
 	for table := range ownTable {
 		if t.take(table) {
 			_ = t.tidy(tableStart(table), tableStart(table+1)) // The guard has heard of any error that matters.

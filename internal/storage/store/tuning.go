@@ -81,6 +81,15 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	return o
 }
 
+// segmentOptions have no filter, since a locator says where a row is.
+func segmentOptions(of *pebble.Options) sstable.WriterOptions {
+	of = of.Clone()
+	of.EnsureDefaults()
+	o := of.MakeWriterOptions(0, of.FormatMajorVersion.MaxTableFormat())
+	o.BlockSize, o.FilterPolicy = segmentBlockBytes, nil
+	return o
+}
+
 // blobPolicy is asked before each compaction.
 //
 // Large values mostly go in the order in which they came, and a whole file with them, so they are

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -55,9 +56,9 @@ func (d *disk) verifyTable(fs vfs.FS, path string) error {
 	return errors.Join(table.ValidateBlockChecksums(), table.Close())
 }
 
-// verifyValues reaches those in blob files.
+// verifyValues reaches those in blob files. Segments have none.
 func (d *disk) verifyValues() error {
-	it, err := d.db.NewIter(nil)
+	it, err := d.db.NewIter(&pebble.IterOptions{UpperBound: segmentKeys})
 	if err != nil {
 		return err
 	}

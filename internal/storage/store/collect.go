@@ -1,0 +1,251 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The collector keeps a store's segments in few files that are mostly alive. It has one move: it rewrites some neighbouring files
+// as one, without the rows to which no locator refers. If no row is left, that only removes them. It keeps no count that could be wrong.
+// Samples say which files are worth it, and a row goes only once it has been looked up in a state that is durable.
+
+const (
+	// vainProbes is how many of a table's files one round looks at without result. So its cost does not grow with the history.
+	vainProbes = 64
+	// Files under smallSegmentBytes are merged, at least mergeFiles at a time, into one of up to maxMergedBytes.
+	// That is at least mergeGrowth times as large as each of them, so no row is rewritten often.
+	smallSegmentBytes = 4 << 20
+	mergeFiles        = 8
+	mergeGrowth       = 4
+	maxMergedBytes    = 2 * mergeFiles * smallSegmentBytes
+)
+
+// suspect says that rows of any of a table's files may have died.
+func (s *segments) suspect(table byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t := s.tables[table]; t != nil {
+		t.unprobed = len(t.files)
+	}
+}
+
+func (s *segments) needCollecting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range s.tables {
+		if t.unprobed > 0 || t.grown {
+			return true
+		}
+	}
+	return false
+}
+
+// collectIfDue follows a flush. Only a repeatable store collects within one. Others leave that to their tidier.
+func (d *disk) collectIfDue(parts []*part) {
+	due := false
+	for _, p := range parts {
+		due = due || p.shape != noHistory
+		if p.shape != noHistory && slices.ContainsFunc(p.rows, func(r *row) bool { return r.kind == deleted || r.kind == replaced }) {
+			d.segments.suspect(p.table)
+		}
+	}
+	if due && d.repeatable {
+		d.collect(d.guard.working)
+	}
+}
+
+// collect is one round. Only one may run at a time.
+func (d *disk) collect(ctx context.Context) {
+	d.segments.mu.Lock()
+	tables := slices.Sorted(maps.Keys(d.segments.tables))
+	d.segments.mu.Unlock()
+	for _, table := range tables {
+		err := d.dropDead(ctx, table)
+		if err == nil {
+			err = d.mergeSmall(ctx, table)
+		}
+		if err != nil && ctx.Err() == nil {
+			d.guard.fail(fmt.Errorf("rewrite the segments of table %#x: %w", table, err))
+		}
+	}
+}
+
+func (d *disk) dropDead(ctx context.Context, table byte) error {
+	dying := false
+	for vain := 0; vain < vainProbes; {
+		file := d.segments.nextToProbe(table)
+		if file == nil {
+			break
+		}
+		dead, of, err := d.probe(ctx, file)
+		if err != nil {
+			return err
+		}
+		// Rows mostly expire together. So a file that is still losing some is given time to lose them all.
+		if mostly := 2*dead > of; dead < of && (!mostly || dead > file.deadSamples) {
+			vain, dying, file.deadSamples = vain+1, dying || mostly, dead
+		} else if err := d.rewrite(ctx, []*segmentFile{file}, true); err != nil {
+			return err
+		}
+	}
+	if dying {
+		d.segments.suspect(table)
+	}
+	return nil
+}
+
+func (s *segments) nextToProbe(table byte) *segmentFile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tables[table]
+	if t.unprobed = min(t.unprobed, len(t.files)); t.unprobed == 0 {
+		return nil
+	}
+	file := t.files[sort.Search(len(t.files), func(i int) bool { return t.files[i].last >= t.next })%len(t.files)]
+	t.unprobed, t.next = t.unprobed-1, file.last+1
+	return file
+}
+
+func (d *disk) mergeSmall(ctx context.Context, table byte) error {
+	d.segments.mu.Lock()
+	t := d.segments.tables[table]
+	files := slices.Clone(t.files)
+	t.grown = false
+	d.segments.mu.Unlock()
+	for len(files) > 0 {
+		n, anyDead := worthMerging(files), false
+		for _, file := range files[:n] {
+			anyDead = anyDead || file.deadSamples > 0
+		}
+		if n > 0 {
+			if err := d.rewrite(ctx, files[:n], anyDead); err != nil {
+				return err
+			}
+		}
+		files = files[max(n, 1):]
+	}
+	return nil
+}
+
+// worthMerging says how many of the first files are, which may be none.
+func worthMerging(files []*segmentFile) (n int) {
+	var total, largest uint64
+	for i, file := range files {
+		total, largest = total+file.bytes, max(largest, file.bytes)
+		if largest >= smallSegmentBytes || total > maxMergedBytes {
+			break
+		}
+		if i+1 >= mergeFiles && total >= mergeGrowth*largest {
+			n = i + 1
+		}
+	}
+	return n
+}
+
+// durableReader sees a table as a restart would, or an earlier restart. A row that is dead there is never needed again.
+func (d *disk) durableReader(ctx context.Context, table byte) (*reader, error) {
+	s := &d.segments
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	if err := errors.Join(d.guard.err(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	r := newReader(d, table, s.tables[table].shape)
+	s.mu.Unlock()
+	return &r, r.open()
+}
+
+// probe counts a file's samples.
+func (d *disk) probe(ctx context.Context, file *segmentFile) (dead, of int, err error) {
+	rows, err := d.durableReader(ctx, file.table)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer rows.close()
+	value, closer, err := d.db.Get(appendSegmentKey(nil, file.table, file.last, samplesKey))
+	if errors.Is(err, pebble.ErrNotFound) {
+		err = fmt.Errorf("%w: segment %d has no samples", ErrDamaged, file.last)
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	defer closer.Close()
+	samples, err := parseSamples(value)
+	for _, sample := range samples {
+		_, segment, key := splitSegmentKey(sample)
+		alive, err := rows.refersTo(segment, key)
+		if err != nil {
+			return 0, 0, err
+		} else if !alive {
+			dead++
+		}
+	}
+	d.paces.compaction.rest()
+	return dead, len(samples), err
+}
+
+// rewrite replaces neighbouring files with one, or with none. It keeps all rows unless it is to sift them.
+func (d *disk) rewrite(ctx context.Context, old []*segmentFile, sift bool) error {
+	span, out := segmentSpan(old), segmentWriter{disk: d, category: compactionWrites}
+	err := d.copyRows(ctx, span, sift, &out)
+	file, unfinished := out.finish()
+	if err = errors.Join(err, unfinished); err != nil {
+		return err
+	}
+	d.segments.replacing.Lock()
+	if file == nil {
+		err = d.db.Excise(ctx, span)
+	} else {
+		_, err = d.db.IngestAndExcise(ctx, []string{out.path}, nil, nil, span)
+	}
+	d.segments.replacing.Unlock()
+	if err == nil {
+		d.segments.replace(old, file)
+		d.awaitCleaning()
+		d.measure()
+	}
+	return err
+}
+
+func (d *disk) copyRows(ctx context.Context, span pebble.KeyRange, sift bool, out *segmentWriter) error {
+	table, _, _ := splitSegmentKey(span.Start)
+	rows, err := d.durableReader(ctx, table)
+	if err != nil {
+		return err
+	}
+	defer rows.close()
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	copyRow := func() error {
+		_, segment, key := splitSegmentKey(it.Key())
+		if bytes.Equal(key, samplesKey) {
+			return nil
+		}
+		if sift {
+			if alive, err := rows.refersTo(segment, key); !alive || err != nil {
+				return err
+			}
+		}
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		return out.add(segment, key, value)
+	}
+	for n, more := 0, it.First(); more && err == nil; n, more = n+1, it.Next() {
+		d.paces.compaction.restAt(n)
+		err = cmp.Or(copyRow(), ctx.Err())
+	}
+	return errors.Join(err, it.Close())
+}
