@@ -177,7 +177,11 @@ type CopyFile struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// In hexadecimal. A node's list leaves it out.
-	Sha256        string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// From format 7 on, and only of a file that never changes: the node that has it, and when it was written, in Unix nanoseconds.
+	// With the name and the size, these tell that an earlier backup of the cluster has the same file.
+	Node          uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
+	WrittenNs     int64  `protobuf:"varint,5,opt,name=written_ns,json=writtenNs,proto3" json:"written_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +235,20 @@ func (x *CopyFile) GetSha256() string {
 		return x.Sha256
 	}
 	return ""
+}
+
+func (x *CopyFile) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *CopyFile) GetWrittenNs() int64 {
+	if x != nil {
+		return x.WrittenNs
+	}
+	return 0
 }
 
 // Chunk is a piece of a copy's file. ReadCopy fills in the data, which is short only at the file's end.
@@ -585,11 +603,14 @@ const file_api_backup_proto_rawDesc = "" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12*\n" +
-	"\x05files\x18\x04 \x03(\v2\x14.keelson.v1.CopyFileR\x05files\"J\n" +
+	"\x05files\x18\x04 \x03(\v2\x14.keelson.v1.CopyFileR\x05files\"}\n" +
 	"\bCopyFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\tR\x06sha256\"}\n" +
+	"\x06sha256\x18\x03 \x01(\tR\x06sha256\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\x12\x1d\n" +
+	"\n" +
+	"written_ns\x18\x05 \x01(\x03R\twrittenNs\"}\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\x06R\x06backup\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +

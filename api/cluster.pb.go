@@ -799,6 +799,8 @@ type ReplicaStatus struct {
 	CommandsPerS uint64 `protobuf:"varint,14,opt,name=commands_per_s,json=commandsPerS,proto3" json:"commands_per_s,omitempty"`
 	// The size of its state on disk.
 	Bytes uint64 `protobuf:"varint,15,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The part of bytes that is history in segments, which does not count toward a split.
+	HistoryBytes uint64 `protobuf:"varint,110,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	// On a leader: the nodes whose replicas are well behind its log.
 	Behind []uint32 `protobuf:"varint,16,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// On a leader: the slot at which a split would share out its latest commands most evenly, or 0
@@ -1009,6 +1011,13 @@ func (x *ReplicaStatus) GetCommandsPerS() uint64 {
 func (x *ReplicaStatus) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
 	}
 	return 0
 }
@@ -2717,7 +2726,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vsplit_bytes\x18\t \x01(\x03R\n" +
 	"splitBytes\x12!\n" +
 	"\fleader_zones\x18\n" +
-	" \x03(\tR\vleaderZones\"\xfc\b\n" +
+	" \x03(\tR\vleaderZones\"\xa1\t\n" +
 	"\rReplicaStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1b\n" +
@@ -2746,7 +2755,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\bslot_end\x18\f \x01(\rR\aslotEnd\x12\x1a\n" +
 	"\bsweeping\x18\r \x01(\bR\bsweeping\x12$\n" +
 	"\x0ecommands_per_s\x18\x0e \x01(\x04R\fcommandsPerS\x12\x14\n" +
-	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x05bytes\x18\x0f \x01(\x04R\x05bytes\x12#\n" +
+	"\rhistory_bytes\x18n \x01(\x04R\fhistoryBytes\x12\x16\n" +
 	"\x06behind\x18\x10 \x03(\rR\x06behind\x12\x1f\n" +
 	"\vmiddle_slot\x18\x11 \x01(\rR\n" +
 	"middleSlot\x120\n" +
