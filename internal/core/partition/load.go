@@ -19,6 +19,8 @@ const (
 // Load is what placement wants to know of a replica.
 type Load struct {
 	CommandsPerS, Bytes uint64
+	// HistoryBytes is the part of Bytes that lies in segments.
+	HistoryBytes uint64
 	// Middle is the slot that divides a leader's latest commands most evenly, or 0 if it cannot
 	// tell. The smaller side has SmallerPercent of them.
 	Middle, SmallerPercent uint32
@@ -28,7 +30,7 @@ type Load struct {
 func (p *Partition) Load() Load {
 	load := Load{CommandsPerS: p.rate.update(p.commands, p.host.Mono())}
 	if p.store != nil {
-		load.Bytes = p.store.Bytes()
+		load.Bytes, load.HistoryBytes = p.store.Bytes(), p.store.HistoryBytes()
 	}
 	if p.leader != nil {
 		own := p.views.Config()

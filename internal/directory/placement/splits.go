@@ -81,7 +81,7 @@ func (r *round) divide(g *group) {
 	r.reserveID(g)
 	upper := &api.Partition{
 		Id: g.SplitInto, Slot: g.SplitAt, SlotEnd: g.SlotEnd, Nodes: slices.Clone(g.Nodes), Placed: g.Placed,
-		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.report.GetBytes(), Recoveries: g.Recoveries, LeaptMs: g.LeaptMs,
+		Parent: g.Id, OtherHalf: g.Id, BytesAtSplit: g.bytesWithoutHistory(), Recoveries: g.Recoveries, LeaptMs: g.LeaptMs,
 	}
 	g.SlotEnd, g.OtherHalf, g.BytesAtSplit = upper.Slot, upper.Id, upper.BytesAtSplit
 	g.SplitAt, g.SplitInto, g.Splitting, g.Readied = 0, 0, false, 0
@@ -117,7 +117,7 @@ func (r *round) proposeSplits() {
 		if g.leader == nil || g.SplitAt != 0 || g.OtherHalf != 0 || g.SlotEnd-g.Slot < 2 {
 			continue
 		}
-		rate, size := g.report.CommandsPerS, g.report.Bytes
+		rate, size := g.report.CommandsPerS, g.bytesWithoutHistory()
 		if size < g.BytesAtSplit/4*3 {
 			g.BytesAtSplit = 0
 			r.change("%v has shed the other half of its split", g)
@@ -131,6 +131,11 @@ func (r *round) proposeSplits() {
 			r.change("%v is to be split: it applies %d commands a second, and holds %d bytes", g, rate, size)
 		}
 	}
+}
+
+// bytesWithoutHistory is the size that a split would relieve. Segments cost a partition's loop and compactions nothing.
+func (g *group) bytesWithoutHistory() uint64 {
+	return g.report.GetBytes() - min(g.report.GetHistoryBytes(), g.report.GetBytes())
 }
 
 // loadMiddle is the slot at which a split would share out the load, or 0 if there is none.

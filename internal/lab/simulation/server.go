@@ -102,6 +102,6 @@ func (s *server) configure(partition uint32) replica.Config {
 		HoldsNothing: func(node uint32) bool { return node == s.c.stray },
 
 		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
-		Store: store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, Logger: slog.New(slog.DiscardHandler)},
+		Store: store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)},
 	}
 }

@@ -61,7 +61,7 @@ func (l *loop) status() *api.ReplicaStatus {
 	status.Slot, status.SlotEnd = l.partition.Slots()
 	status.Sweeping, status.Ailment = l.partition.Sweeping(), l.Fitness.Ailment()
 	load := l.partition.Load()
-	status.CommandsPerS, status.Bytes = load.CommandsPerS, load.Bytes
+	status.CommandsPerS, status.Bytes, status.HistoryBytes = load.CommandsPerS, load.Bytes, load.HistoryBytes
 	status.MiddleSlot, status.SmallerHalfPercent = load.Middle, load.SmallerPercent
 	for _, m := range s.Members {
 		if s.Role == replica.RoleLeader && m.Match+behindEntries < s.Commit {

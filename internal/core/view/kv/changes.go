@@ -31,7 +31,9 @@ var changeLogs = state.NewKind(ChangeLogs, logKey, func(now, _ *viewpb.ChangeLog
 
 // logChange returns the encoded write, which may be kept.
 func logChange(tx *state.Tx, e *entry, write *viewpb.KeyWrite) []byte {
-	logged := tx.InsertAndGet(changeKey(tx, write.Version).Name(e.name).In(e.object.Key().Slot()), tx.Encode(write))
+	const namesOfLog = 1 // its namespace
+	logged := api.Encode(write)
+	tx.Append(changeKey(tx, write.Version).Name(e.name).In(e.object.Key().Slot()), namesOfLog, logged)
 	tx.Wake(changesTopic(tx))
 
 	head := loadLog(tx)

@@ -66,7 +66,7 @@ func (e *entry) set(tx *state.Tx, value []byte, expiresAt int64, doubt *viewpb.D
 	write.TtlVersion = ttlVersion
 	write.Once = expiresAt != 0 && strings.HasPrefix(e.name, api.OncePrefix)
 	logged := logChange(tx, e, write)
-	// The value lies in the command. The object shares the change log's copy, and so needs none of its own.
+	// The value lies in the command. The object keeps the copy in its encoded row.
 	if write.Value = nil; len(value) > 0 {
 		write.Value = logged[valueEnd-len(value) : valueEnd : valueEnd]
 	}

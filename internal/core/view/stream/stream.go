@@ -94,7 +94,7 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	record.TimeMs, record.AgingMs, record.UncertainUpToMs = tx.Now, tx.Aging(), tx.UncertainUpTo()
 	for _, data := range a.Records {
 		record.BytesBefore, record.Data = s.TotalBytes, data
-		tx.Create(s.recordKey(tx, s.End), record)
+		tx.Append(s.recordKey(tx, s.End), namesOfStream, tx.Encode(record))
 		s.End++
 		s.TotalBytes += uint64(len(data))
 	}
@@ -318,6 +318,9 @@ func (s *stream) search(tx *state.Tx, bound mark) uint64 {
 }
 
 func (s *stream) topic(tx *state.Tx) state.Topic { return state.TopicOf(Heads, tx.Namespace, s.name) }
+
+// namesOfStream are its namespace and its own name, with which the keys of its records begin.
+const namesOfStream = 2
 
 func (s *stream) recordKey(tx *state.Tx, offset uint64) state.Key {
 	return tx.Key(records).Name(s.name).Uint(offset).In(s.slot)

@@ -55,7 +55,7 @@ func main() {
 
 // shortenLog also shrinks the caches, so that reads reach the disk.
 func shortenLog(cfg *replica.Config) {
-	cfg.FlushBytes, cfg.KeepLogBytes = 256<<10, 64<<10
+	cfg.FlushBytes, cfg.KeepLogBytes, cfg.Store.MinSegmentBytes = 256<<10, 64<<10, 1<<10
 	cfg.Log.SegmentBytes, cfg.Log.CacheBytes, cfg.Store.RowCache = 128<<10, 32<<10, store.NewRowCache(64<<10)
 }
 
