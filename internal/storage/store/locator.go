@@ -11,10 +11,13 @@ import (
 // maxLocatedRows bounds the rows of one locator, and so what is read to delete one of them.
 const maxLocatedRows = 256
 
+// locatorMark begins a locator's value. No Protocol Buffer begins with a zero, and the rest keeps other values from matching by chance.
+const locatorMark = "\x00\xc5\x6e\x9b"
+
 // A locator is a row of Pebble's that stands for all of a segment's rows from first to last. Its key is last, so that a seek for
 // any of them finds it. No other row of Pebble's lies between them.
 //
-// Its value is a zero and the segment's number. For more than one row there follow their count, their sum, how many bytes
+// Its value is locatorMark and the segment's number. For more than one row there follow their count, their sum, how many bytes
 // first has in common with last, and the rest of first.
 type locator struct {
 	segment     uint64
@@ -35,7 +38,7 @@ func (k *keySet) add(key []byte) {
 
 // locates tells a locator from a row's own value. A flush archives any row that could be taken for one.
 func (s shape) locates(value []byte) bool {
-	return s != noHistory && len(value) > 1 && value[0] == 0 && (s.hasSeries() || len(value) <= 1+binary.MaxVarintLen64)
+	return s != noHistory && bytes.HasPrefix(value, []byte(locatorMark)) && (s.hasSeries() || len(value) <= len(locatorMark)+binary.MaxVarintLen64)
 }
 
 func (l *locator) covers(key []byte) bool {
@@ -52,7 +55,7 @@ func (l *locator) extend(key []byte) {
 }
 
 func (l *locator) appendValue(value []byte) []byte {
-	value = binary.AppendUvarint(append(value, 0), l.segment)
+	value = binary.AppendUvarint(append(value, locatorMark...), l.segment)
 	if l.keys.count == 1 {
 		return value
 	}
@@ -63,7 +66,7 @@ func (l *locator) appendValue(value []byte) []byte {
 
 // parse copies what it needs of a row, into the memory that the locator already has.
 func (l *locator) parse(key, value []byte) error {
-	rest, sound := value[1:], true
+	rest, sound := value[len(locatorMark):], true
 	number := func() uint64 {
 		n, size := binary.Uvarint(rest)
 		rest, sound = rest[max(size, 0):], sound && size > 0

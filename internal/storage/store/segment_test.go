@@ -79,7 +79,7 @@ func (h *historyModel) key(t *rapid.T) []byte {
 	return recordKey(stream, rapid.IntRange(0, h.ends[stream]).Draw(t, "offset"))
 }
 
-// Check gives the tables their shapes before any value can begin with a zero.
+// Check gives the tables their shapes before any value can look like a locator.
 func (h *historyModel) Check(*rapid.T) {
 	h.m.store.table([]byte{runsTable}).setShape(singleRows)
 	h.m.store.table([]byte{recordsTable}).setShape(singleRows + 1)
@@ -91,6 +91,9 @@ func (h *historyModel) Append(t *rapid.T) {
 		h.ends[stream] += rapid.IntRange(1, 2).Draw(t, "step")
 		key := recordKey(stream, h.ends[stream])
 		value := bytes.Repeat(key[len(key)-2:], rapid.SampledFrom([]int{20, 0, 1, maxRowInBlock}).Draw(t, "size"))
+		if rapid.IntRange(0, 9).Draw(t, "marked") == 9 {
+			value = append([]byte(locatorMark), value...)
+		}
 		h.m.store.Append(key, value, 1)
 		h.m.rows[string(key)] = string(value)
 	}
@@ -101,6 +104,10 @@ func (h *historyModel) Archive(t *rapid.T) {
 		h.m.put(t, runKey(n), anyValue.Draw(t, "value"))
 		h.m.store.Archive(runKey(n))
 	}
+}
+
+func (h *historyModel) PutWhatLooksLikeALocator(t *rapid.T) {
+	h.m.put(t, h.key(t), []byte(locatorMark+"\x01"))
 }
 
 func (h *historyModel) Trim(t *rapid.T) {

@@ -17,7 +17,7 @@ const (
 	Active Phase = iota
 	// Resting objects are written back when their item ends, and their rows stay in the store's cache.
 	Resting
-	// Retired objects are written back then too, and will seldom be read.
+	// Retired objects are written back then too, and their rows are history.
 	Retired
 )
 
@@ -66,7 +66,9 @@ func (t *objectTable[T]) followWriteBack(o *Object[T]) {
 			s.WriteBack(t.indexKey(o), nil, false, true)
 		}
 	}
-	if o.exists && t.life.Phase(value) != Retired {
+	if o.exists && t.life.Phase(value) == Retired {
+		s.Archive(o.Key())
+	} else if o.exists {
 		s.KeepUnder(o.Key())
 	}
 }

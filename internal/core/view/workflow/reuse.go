@@ -239,6 +239,7 @@ func (r *run) retire() {
 func (r *run) keepAsPast() {
 	key := r.pastKey(r.uid())
 	r.tx.Create(key, &r.Run)
+	r.tx.Archive(key)
 	r.tx.Reschedule(state.Chores, key, 0, r.ExpiresAtMs)
 }
 

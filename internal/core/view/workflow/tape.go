@@ -31,7 +31,9 @@ func (r *run) setTail(t *pb.Tape, tail []byte) {
 	if t.Number == 0 {
 		t.Number = r.tx.Next()
 	}
-	r.tx.Insert(r.chunkKey(t, t.End), tail)
+	key := r.chunkKey(t, t.End)
+	r.tx.Insert(key, tail)
+	r.tx.Archive(key)
 	t.Tail = nil
 	t.End++
 	t.ChunkBytes += uint64(len(tail))
