@@ -1,11 +1,11 @@
 package worker
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/stack"
 	"keelson.dev/keelson/internal/client/driver"
 )
 
@@ -65,7 +65,7 @@ func (l *lease) claimMore(claimed []*api.Activation) {
 
 // execute is the goroutine of a run's main line.
 func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, claimed time.Time) {
-	growStack(false)
+	stack.Grow() // A step needs about half, which leaves the rest for the user's code.
 	r := newRun(l.ctx, l.worker, l, activation)
 	r.firstReads.keys, r.firstReads.claimed = keys, claimed
 	r.main.heard = claimed
@@ -84,16 +84,6 @@ func (l *lease) letGo(r *run) {
 	l.runs.add(-1)
 }
 
-// growStack gives a new goroutine 16 KiB of stack while there are no frames to copy. A step needs
-// about half of that, which leaves the rest for the user's code. Callers pass false, which the compiler cannot see.
-//
-//go:noinline
-func growStack(use bool) {
-	if use { // The frame counts even if it is never touched, and clearing it would cost more than the growth.
-		var frame [8 << 10]byte
-		runtime.KeepAlive(&frame)
-	}
-}
 
 // release tells the partition how the worker's hold on a run has ended.
 func (l *lease) release(r *run) {

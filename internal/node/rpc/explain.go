@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/stack"
 	"keelson.dev/keelson/internal/node/access"
 )
 
@@ -19,6 +20,7 @@ func Explain(mux *access.Mux) http.Handler {
 		http.Error(w, fmt.Sprintf("This is a Keelson node, and has no %.100q: %s.", r.URL.Path, howToCall), http.StatusNotFound)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		stack.Grow() // HTTP/2 has a new goroutine for each request.
 		r = keepSession(w, r)
 		if refusal := mistakeIn(r); refusal != nil {
 			Refuse(w, r, refusal)
