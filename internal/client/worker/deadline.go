@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -52,13 +53,25 @@ func (c *attemptClock) Deadline() (time.Time, bool) {
 	return deadline, true
 }
 
+
+var networkAskers pathVerdicts
+
 // isAskedByNetwork looks at the caller of Deadline, past the contexts that only hand the question on. It goes by names,
-// since it would take a request to learn these frames.
+// since it would take a request to learn these frames. That is slow, so it remembers the verdict for each call path.
 func isAskedByNetwork() bool {
-	var callers [8]uintptr // The contexts of the standard library leave no frames of their own.
+	var path callPath
+	hasPath := readCallPath(&path)
+	if verdict, known := networkAskers.get(&path); hasPath && known {
+		return verdict
+	}
+	var callers [8]uintptr // The contexts of the standard library leave no frames of their own here, though they do in the path.
 	for _, pc := range callers[:runtime.Callers(3, callers[:])] {
 		if name := runtime.FuncForPC(pc - 1).Name(); !strings.HasSuffix(name, ".Deadline") {
-			return name == "net/http.timeBeforeContextDeadline" || name == "net.(*Dialer).dialCtx"
+			verdict := name == "net/http.timeBeforeContextDeadline" || name == "net.(*Dialer).dialCtx"
+			if hasPath && slices.Contains(path[:], pc) {
+				networkAskers.put(&path, verdict)
+			}
+			return verdict
 		}
 	}
 	return false
