@@ -10,8 +10,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"unicode/utf8"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // customEncoding has the methods of keelson.CustomEncoding.
@@ -51,7 +52,7 @@ func encodeByType[T any](value T) ([]byte, error) {
 		}
 		return encodeCustom(custom)
 	}
-	if inner := customWithin(reflect.TypeOf(value)); inner != nil {
+	if inner := planOf(reflect.TypeOf(value)).customWithin; inner != nil {
 		return nil, fmt.Errorf("a %T would be stored as JSON, without the EncodeKeelson of the %v in it: store that by itself, or give it MarshalJSON", value, inner)
 	}
 	data, err := marshalJSON(&value) // without the pointer, JSON would skip a MarshalJSON that is declared on one
@@ -61,8 +62,8 @@ func encodeByType[T any](value T) ([]byte, error) {
 	if string(data) == nothing && hidesAllFields(reflect.TypeOf(value)) {
 		return nil, fmt.Errorf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
-	lone := loneMethodsOf(reflect.TypeFor[T]())
-	if mayLoseFields(reflect.TypeFor[T]()) || lone.throughNil {
+	p := planOf(reflect.TypeFor[T]())
+	if p.mayLoseFields || p.lone.throughNil {
 		if lost := lostField(reflect.ValueOf(&value).Elem(), false); lost != "" {
 			return nil, fmt.Errorf("a %T would be stored without %s", value, lost)
 		}
@@ -71,11 +72,11 @@ func encodeByType[T any](value T) ([]byte, error) {
 			return nil, fmt.Errorf("a %T could be stored, but never read back: %w", value, err)
 		}
 	}
-	if lone.marshaler {
+	if p.lone.marshaler {
 		if err := checkRoundTrip[T](data); err != nil {
 			return nil, fmt.Errorf("a %T has a MarshalJSON or MarshalText in it that needs its UnmarshalJSON or UnmarshalText: %w", value, err)
 		}
-	} else if lone.unmarshaler { // It may tidy what it reads, so the value need not come back the same.
+	} else if p.lone.unmarshaler { // It may tidy what it reads, so the value need not come back the same.
 		if err := decodeJSON(data, new(T)); err != nil {
 			return nil, fmt.Errorf("a %T has an UnmarshalJSON or UnmarshalText in it that needs its MarshalJSON or MarshalText: %w", value, err)
 		}
@@ -98,37 +99,15 @@ func encodeCustom(value customEncoding) ([]byte, error) {
 	if lost := customForm.lostBesideEmbedded(v); lost != "" {
 		return nil, fmt.Errorf("a %T would be stored without %s", value, lost)
 	}
-	if embedsCustomPointer(v.Type()) && !customForm.readBack(v).IsValid() {
+	if planOf(v.Type()).embedsCustomPointer && !customForm.readBack(v).IsValid() {
 		return nil, fmt.Errorf("a %T could be stored, but never read back, as if it had its DecodeKeelson from a pointer that it embeds: embed the value", value)
 	}
 	return data, nil
 }
 
-// customPointerTypes remembers the answers of embedsCustomPointer. A program has only so many types.
-var customPointerTypes sync.Map
 
-func embedsCustomPointer(t reflect.Type) bool {
-	known, ok := customPointerTypes.Load(t)
-	if !ok {
-		known = inheritsThroughNil(t, customForm.has)
-		customPointerTypes.Store(t, known)
-	}
-	return known.(bool)
-}
 
-// customTypes remembers the answers of customWithin. A program has only so many types.
-var customTypes sync.Map
 
-// customWithin returns a type with a customEncoding that JSON would meet in a value of type t, or nil.
-func customWithin(t reflect.Type) reflect.Type {
-	known, ok := customTypes.Load(t)
-	if !ok {
-		known = findCustom(t, map[reflect.Type]bool{})
-		customTypes.Store(t, known)
-	}
-	found, _ := known.(reflect.Type)
-	return found
-}
 
 func findCustom(t reflect.Type, seen map[reflect.Type]bool) reflect.Type {
 	if t == nil || seen[t] || reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) {
@@ -197,7 +176,7 @@ func decodeText(data []byte) (string, error) {
 	if !isJSONString(data) {
 		return string(data), nil
 	}
-	return decodeByType[string](data) // It fails for half of a surrogate pair.
+	return decodeByType[string](data, false) // It fails for half of a surrogate pair.
 }
 
 func isJSONString(data []byte) bool {
@@ -216,7 +195,12 @@ func hidesAllFields(t reflect.Type) bool {
 }
 
 // Decode undoes Encode.
-func Decode[T any](data []byte) (value T, err error) {
+func Decode[T any](data []byte) (T, error) { return decode[T](data, false) }
+
+// DecodeForRun is Decode for a value that a workflow's code will see, whose times get fixed offsets.
+func DecodeForRun[T any](data []byte) (T, error) { return decode[T](data, true) }
+
+func decode[T any](data []byte, fixedZones bool) (value T, err error) {
 	switch raw := any(&value).(type) {
 	case *[]byte:
 		*raw = bytes.Clone(data)
@@ -224,14 +208,14 @@ func Decode[T any](data []byte) (value T, err error) {
 		*raw, err = decodeText(data)
 	case *struct{}:
 		if len(data) > 0 && string(data) != nothing { // in TypeScript, nothing is no bytes
-			value, err = decodeByType[T](data)
+			value, err = decodeByType[T](data, fixedZones)
 		}
 	case *int64:
 		if *raw, err = strconv.ParseInt(string(data), 10, 64); err != nil {
-			value, err = decodeByType[T](data)
+			value, err = decodeByType[T](data, fixedZones)
 		}
 	default:
-		value, err = decodeByType[T](data)
+		value, err = decodeByType[T](data, fixedZones)
 	}
 	if err != nil {
 		return value, fmt.Errorf("%.40q is not a %T: %w", data, value, err)
@@ -240,7 +224,7 @@ func Decode[T any](data []byte) (value T, err error) {
 }
 
 // decodeByType undoes encodeByType.
-func decodeByType[T any](data []byte) (value T, err error) {
+func decodeByType[T any](data []byte, fixedZones bool) (value T, err error) {
 	if custom, ok := any(&value).(customEncoding); ok {
 		err = custom.DecodeKeelson(data)
 	} else if isPointerToCustom[T]() {
@@ -249,11 +233,20 @@ func decodeByType[T any](data []byte) (value T, err error) {
 	} else {
 		err = decodeJSON(data, &value)
 	}
+	if fixedZones {
+		fixZones(reflect.ValueOf(&value).Elem(), map[visit]bool{})
+	}
 	return value, err
 }
 
 // decodeJSON fails where JSON would quietly give another value than the one that was written.
 func decodeJSON[T any](data []byte, into *T) error {
+	if p := planOf(reflect.TypeFor[T]()); p.plain {
+		if p.unreadable == nil && jsonv2.Unmarshal(data, into, plainOptions) == nil {
+			return checkNulls(reflect.TypeFor[T](), data)
+		}
+		*into = *new(T)
+	}
 	if err := unmarshalJSON(data, into); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func EncodeDetails(details any, writeError func(*error) ([]byte, error), readErr
 		return nil, fmt.Errorf("it would be recorded without %s", lost)
 	}
 	back := reflect.New(reflect.TypeOf(details))
-	if err := unmarshalDetails(data, back.Interface(), readError); err != nil || !loneMethodsOf(reflect.TypeOf(details)).marshaler {
+	if err := unmarshalDetails(data, back.Interface(), readError); err != nil || !planOf(reflect.TypeOf(details)).lone.marshaler {
 		return data, err
 	}
 	// A marshaler may use a field that is left out on purpose, as in a message, so other JSON does not prove a loss.

@@ -95,13 +95,15 @@ type ownForm struct {
 var (
 	jsonForm = ownForm{hasOwnJSON, marshalJSON, unmarshalJSON}
 	// readerForm is for a type that JSON writes field by field, and that may have inherited the way in which it is read.
-	readerForm = ownForm{func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[json.Unmarshaler]()) }, marshalJSON, unmarshalJSON}
+	readerForm = ownForm{readsOwnJSON, marshalJSON, unmarshalJSON}
 	customForm = ownForm{
 		has:    func(t reflect.Type) bool { return t.Implements(reflect.TypeFor[customEncoding]()) },
 		encode: func(value any) ([]byte, error) { return value.(customEncoding).EncodeKeelson() },
 		decode: func(data []byte, into any) error { return into.(customEncoding).DecodeKeelson(data) },
 	}
 )
+
+func readsOwnJSON(t reflect.Type) bool { return t.Implements(reflect.TypeFor[json.Unmarshaler]()) }
 
 // besideEmbedded lists the fields of t that would be lost if t had its form from a type that it embeds.
 func (f ownForm) besideEmbedded(t reflect.Type, outer ...reflect.Type) (beside []reflect.StructField) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"regexp"
-	"sync"
 )
 
 // No option makes the second version of JSON treat every type as encoding/json does. It accepts more kinds of map keys,
@@ -39,21 +38,10 @@ type typeCheck struct {
 	ownJSON func(reflect.Type) bool
 	// textKey tells whether a map's key has a method that makes it text.
 	textKey func(reflect.Type) bool
-	// verdicts has an error or nil for each type. A program has only so many types.
-	verdicts sync.Map
 }
 
-// check fails if t has a map or a field that the two versions treat differently. It cannot see into interfaces.
-func (c *typeCheck) check(t reflect.Type) error {
-	verdict, ok := c.verdicts.Load(t)
-	if !ok {
-		verdict = c.walk(t, map[reflect.Type]bool{})
-		c.verdicts.Store(t, verdict)
-	}
-	err, _ := verdict.(error)
-	return err
-}
 
+// walk fails if t has a map or a field that the two versions treat differently. It cannot see into interfaces.
 func (c *typeCheck) walk(t reflect.Type, seen map[reflect.Type]bool) error {
 	if t == nil || seen[t] || c.ownJSON(reflect.PointerTo(t)) {
 		return nil

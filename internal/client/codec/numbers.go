@@ -19,7 +19,7 @@ var longNumber = regexp.MustCompile(`\d{16}`)
 
 // checkNumbers fails if data, which JSON has decoded into a t, lost digits on the way.
 func checkNumbers(t reflect.Type, data []byte) error {
-	if !mayLoseFields(t) || !longNumber.Match(data) { // The first is true of every type with an interface in it.
+	if !planOf(t).mayLoseFields || !longNumber.Match(data) { // The first is true of every type with an interface in it.
 		return nil
 	}
 	exact, decoder := reflect.New(t), json.NewDecoder(bytes.NewReader(data))
@@ -36,7 +36,7 @@ func checkNumbers(t reflect.Type, data []byte) error {
 
 // roundedNumber is a whole number in one of v's interfaces that a float64 cannot hold, or "".
 func roundedNumber(v reflect.Value) string {
-	if !v.IsValid() || !mayLoseFields(v.Type()) || reflect.PointerTo(v.Type()).Implements(reflect.TypeFor[json.Unmarshaler]()) {
+	if !v.IsValid() || !planOf(v.Type()).mayLoseFields || reflect.PointerTo(v.Type()).Implements(reflect.TypeFor[json.Unmarshaler]()) {
 		return ""
 	}
 	switch v.Kind() {

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
-	"sync"
 )
 
 // loneMethods tells which methods JSON would meet, in a value of some type, that lack their other half.
@@ -18,19 +17,7 @@ type loneMethods struct {
 	throughNil bool
 }
 
-// knownLoneMethods remembers the answers of loneMethodsOf. A program has only so many types.
-var knownLoneMethods sync.Map
 
-func loneMethodsOf(t reflect.Type) loneMethods {
-	known, ok := knownLoneMethods.Load(t)
-	if !ok {
-		var found loneMethods
-		found.search(t, map[reflect.Type]bool{})
-		known = found
-		knownLoneMethods.Store(t, known)
-	}
-	return known.(loneMethods)
-}
 
 func (l *loneMethods) note(writes, reads bool) {
 	l.marshaler = l.marshaler || writes && !reads

@@ -17,26 +17,16 @@ import (
 // the value can be refused. Values are walked only if their type has such a field, or an interface, which may hold one.
 // It likewise finds a value whose own MarshalJSON would be skipped, and with embedded.go a field that embedding loses.
 
-// lossyTypes remembers the answers of mayLoseFields. A program has only so many types.
-var lossyTypes sync.Map
 
-func mayLoseFields(t reflect.Type) bool {
-	known, ok := lossyTypes.Load(t)
-	if !ok {
-		known = hasDroppedField(t, map[reflect.Type]bool{})
-		lossyTypes.Store(t, known)
-	}
-	return known.(bool)
-}
 
 func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 	if t == nil || seen[t] {
 		return false
 	}
 	if hasOwnJSON(reflect.PointerTo(t)) {
-		return len(jsonForm.besideEmbedded(t)) > 0
+		return len(ownForm{has: hasOwnJSON}.besideEmbedded(t)) > 0
 	}
-	if decodesItself(t) && len(readerForm.besideEmbedded(t)) > 0 {
+	if decodesItself(t) && len(ownForm{has: readsOwnJSON}.besideEmbedded(t)) > 0 {
 		return true
 	}
 	seen[t] = true
@@ -77,7 +67,7 @@ func isDropped(field reflect.StructField) bool {
 // lostField says what JSON would lose of v, and how to keep it, or is "". JSON has accepted v, so it has no cycle.
 // keepsErrors is for an error's details, where a field of the type error is recorded in a way of its own.
 func lostField(v reflect.Value, keepsErrors bool) string {
-	if !v.IsValid() || keepsErrors && v.Type() == reflect.TypeFor[error]() || !mayLoseFields(v.Type()) {
+	if !v.IsValid() || keepsErrors && v.Type() == reflect.TypeFor[error]() || !planOf(v.Type()).mayLoseFields {
 		return ""
 	}
 	switch v.Kind() {
@@ -87,7 +77,7 @@ func lostField(v reflect.Value, keepsErrors bool) string {
 		if v.IsNil() {
 			return ""
 		}
-		if err := writable.check(v.Elem().Type()); err != nil {
+		if err := planOf(v.Elem().Type()).unwritable; err != nil {
 			return fmt.Sprintf("the true form of the %v in it: %v", v.Elem().Type(), err)
 		}
 		if holdsBase64(v.Elem()) {

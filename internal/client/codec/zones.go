@@ -3,7 +3,6 @@ package codec
 import (
 	"reflect"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -11,15 +10,10 @@ import (
 // and AddDate, Format and others then go by that zone's rules. The next worker may be in another zone, so a workflow's
 // code is given every time with a fixed offset.
 
-// DecodeForRun is Decode for a value that a workflow's code will see.
-func DecodeForRun[T any](data []byte) (T, error) {
-	value, err := Decode[T](data)
-	return WithFixedZones(value), err
-}
 
 // WithFixedZones gives each time in a value that has just been decoded a fixed offset.
 func WithFixedZones[T any](value T) T {
-	if !holdsTime(reflect.TypeFor[T]()) {
+	if !planOf(reflect.TypeFor[T]()).holdsTime {
 		return value
 	}
 	fixed := new(value) // Only this copy moves to the heap.
@@ -27,17 +21,7 @@ func WithFixedZones[T any](value T) T {
 	return *fixed
 }
 
-// timeTypes remembers the answers of holdsTime. A program has only so many types.
-var timeTypes sync.Map
 
-func holdsTime(t reflect.Type) bool {
-	known, ok := timeTypes.Load(t)
-	if !ok {
-		known = findTime(t, map[reflect.Type]bool{})
-		timeTypes.Store(t, known)
-	}
-	return known.(bool)
-}
 
 func findTime(t reflect.Type, seen map[reflect.Type]bool) bool {
 	if seen[t] {
@@ -68,7 +52,8 @@ type visit struct {
 
 // fixZones changes the local times in the exported parts of v, which has just been decoded.
 func fixZones(v reflect.Value, seen map[visit]bool) {
-	if !holdsTime(v.Type()) {
+	p := planOf(v.Type())
+	if !p.holdsTime {
 		return
 	}
 	switch v.Kind() {
@@ -86,14 +71,11 @@ func fixZones(v reflect.Value, seen map[visit]bool) {
 			}
 		}
 	case reflect.Struct:
-		if isTime(v.Type()) {
+		if len(p.timeFields) == 0 { // It is a time itself.
 			fixZone(v)
-			return
 		}
-		for field, value := range v.Fields() {
-			if !isDropped(field) {
-				fixZones(value, seen)
-			}
+		for _, i := range p.timeFields {
+			fixZones(v.Field(i), seen)
 		}
 	default: // It is a slice or an array.
 		for i := range v.Len() {
@@ -104,7 +86,7 @@ func fixZones(v reflect.Value, seen map[visit]bool) {
 
 // fixedCopy is fixZones for a map's key or element, which cannot be changed in place.
 func fixedCopy(v reflect.Value, seen map[visit]bool) (_ reflect.Value, changed bool) {
-	if !holdsTime(v.Type()) {
+	if !planOf(v.Type()).holdsTime {
 		return v, false
 	}
 	fixed := reflect.New(v.Type()).Elem()
@@ -117,8 +99,12 @@ func fixZone(v reflect.Value) {
 	if !v.CanSet() {
 		return
 	}
-	if at := v.Convert(reflect.TypeFor[time.Time]()).Interface().(time.Time); at.Location() == time.Local {
+	at, ok := reflect.TypeAssert[*time.Time](v.Addr())
+	if !ok {
+		at, _ = reflect.TypeAssert[*time.Time](v.Addr().Convert(reflect.TypeFor[*time.Time]()))
+	}
+	if at.Location() == time.Local {
 		_, offset := at.Zone()
-		v.Set(reflect.ValueOf(at.In(time.FixedZone("", offset))).Convert(v.Type()))
+		*at = at.In(time.FixedZone("", offset))
 	}
 }
