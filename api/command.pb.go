@@ -90,6 +90,8 @@ const (
 	Turn_TURN_FIRST_OF_SEVERAL Turn = 4
 	// The same for a reader who holds the turns on the earlier keys. It gets every other turn, so that those do not run out.
 	Turn_TURN_NEXT_OF_SEVERAL Turn = 5
+	// The reader takes no turn, and only wants to know whether another has one or waits for one. It needs format 7.
+	Turn_TURN_ONLY_LOOK Turn = 6
 )
 
 // Enum value maps for Turn.
@@ -101,6 +103,7 @@ var (
 		3: "TURN_NOT_YET",
 		4: "TURN_FIRST_OF_SEVERAL",
 		5: "TURN_NEXT_OF_SEVERAL",
+		6: "TURN_ONLY_LOOK",
 	}
 	Turn_value = map[string]int32{
 		"TURN_UNSPECIFIED":      0,
@@ -109,6 +112,7 @@ var (
 		"TURN_NOT_YET":          3,
 		"TURN_FIRST_OF_SEVERAL": 4,
 		"TURN_NEXT_OF_SEVERAL":  5,
+		"TURN_ONLY_LOOK":        6,
 	}
 )
 
@@ -2815,14 +2819,15 @@ const file_api_command_proto_rawDesc = "" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +
-	"\x10CONSISTENCY_HINT\x10\x02*\x8e\x01\n" +
+	"\x10CONSISTENCY_HINT\x10\x02*\xa2\x01\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x10TURN_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTURN_IF_BUSY\x10\x01\x12\x17\n" +
 	"\x13TURN_AFTER_CONFLICT\x10\x02\x12\x10\n" +
 	"\fTURN_NOT_YET\x10\x03\x12\x19\n" +
 	"\x15TURN_FIRST_OF_SEVERAL\x10\x04\x12\x18\n" +
-	"\x14TURN_NEXT_OF_SEVERAL\x10\x05B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x14TURN_NEXT_OF_SEVERAL\x10\x05\x12\x12\n" +
+	"\x0eTURN_ONLY_LOOK\x10\x06B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_command_proto_rawDescOnce sync.Once

@@ -3939,38 +3939,46 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			}
 			choice := d.pools.workflowpb_Notice_MoreOrders.Take(d.round)
 			choice.MoreOrders, m.Kind = inner, choice
-		case 14<<3 | 2:
+		case 16<<3 | 2:
 			d.formats |= fieldFormats[439]
+			inner := d.workflowpbRooms(body)
+			if inner == nil || m.Kind != nil {
+				return nil
+			}
+			choice := d.pools.workflowpb_Notice_Needs.Take(d.round)
+			choice.Needs, m.Kind = inner, choice
+		case 14<<3 | 2:
+			d.formats |= fieldFormats[440]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[441]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[442]
 			inner := d.viewpbPermit(body)
 			if inner == nil {
 				return nil
 			}
 			m.Permits = d.pools.to_viewpb_Permit.Append(d.round, m.Permits, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[443]
 			m.Queue = body
 		case 130<<3 | 2:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[444]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.OrderPlace != nil {
 				return nil
 			}
 			m.OrderPlace = inner
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[445]
 			m.Predecessors = d.pools.bytes.Append(d.round, m.Predecessors, raw(body))
 		case 70<<3 | 2:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[446]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
@@ -4003,30 +4011,30 @@ func (d *Decoder) workflowpbProbe(s string) *workflowpb.Probe {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[447]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[448]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[449]
 			m.Site = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[450]
 			m.Returning = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[451]
 			inner := d.workflowpbVisit(body)
 			if inner == nil || m.Ended != nil {
 				return nil
 			}
 			m.Ended = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[452]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
@@ -4051,13 +4059,13 @@ func (d *Decoder) viewpbOrderPlace(s string) *viewpb.OrderPlace {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[453]
 			m.Job = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[454]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[455]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -4086,14 +4094,14 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		}
 		switch tag {
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[456]
 			inner := d.viewpbLoss(body)
 			if inner == nil {
 				return nil
 			}
 			m.Losses = d.pools.to_viewpb_Loss.Append(d.round, m.Losses, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[457]
 			m.MayDiffer = v != 0
 		default:
 			return nil
@@ -4122,21 +4130,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[458]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[459]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[460]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[461]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[462]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -4166,10 +4174,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[463]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[464]
 			m.End = v
 		default:
 			return nil
@@ -4198,7 +4206,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[465]
 			m.Lease = body
 		default:
 			return nil
@@ -4227,20 +4235,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[466]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[467]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[468]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[469]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[470]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -4269,10 +4277,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[471]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[472]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -4302,21 +4310,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[473]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[474]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[475]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[476]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[477]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -4345,13 +4353,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[478]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[479]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[480]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -4381,34 +4389,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[481]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[482]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[483]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[484]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[485]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[486]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[487]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[488]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[489]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[490]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -4437,16 +4445,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[491]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[492]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[493]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[494]
 			m.Route = body
 		default:
 			return nil
@@ -4475,7 +4483,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[495]
 			m.Lease = body
 		default:
 			return nil
@@ -4504,10 +4512,10 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[496]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[497]
 			m.LeaseMs = int64(v)
 		default:
 			return nil
@@ -4536,17 +4544,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[498]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[499]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[500]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[501]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -4575,37 +4583,37 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[502]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[503]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[504]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[505]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[506]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[507]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[508]
 			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[509]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[510]
 			m.Detached = v != 0
 		default:
 			return nil
@@ -4634,25 +4642,25 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[511]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[512]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[513]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[514]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[515]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[516]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[517]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
@@ -4685,23 +4693,23 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[518]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[519]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[520]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[521]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[522]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
@@ -4734,34 +4742,34 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[523]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[524]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[525]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[526]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[527]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[528]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[529]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[530]
 			m.DozeMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[531]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -4793,22 +4801,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[532]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[533]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[534]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[535]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -4816,7 +4824,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[536]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -4845,18 +4853,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[537]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[538]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[539]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -4864,11 +4872,11 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[540]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[541]
 			m.HasCompensations = v != 0
 		default:
 			return nil
@@ -4897,18 +4905,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[542]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[543]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[544]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -4916,11 +4924,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[545]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[546]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -4949,19 +4957,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[547]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[548]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[549]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[550]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[551]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4990,36 +4998,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[552]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[553]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[554]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[555]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[556]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[557]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[558]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[559]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -5048,26 +5056,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[560]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[561]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[562]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[563]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[564]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[565]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -5096,13 +5104,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[566]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[567]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[568]
 			m.FencingToken = v
 		default:
 			return nil
@@ -5131,19 +5139,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[569]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[570]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[571]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[572]
 			m.Uid = body
 		default:
 			return nil
@@ -5172,10 +5180,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[573]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[574]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -5208,13 +5216,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[575]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[576]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[577]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -5243,16 +5251,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[578]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[579]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[580]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[581]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -5281,32 +5289,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[582]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[583]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[584]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[585]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[586]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[587]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[588]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -5335,10 +5343,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[589]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[590]
 			m.Epoch = v
 		default:
 			return nil
@@ -5367,10 +5375,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[591]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[592]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -5399,19 +5407,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[593]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[594]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[595]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[596]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -5444,21 +5452,21 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[597]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[598]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[599]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[600]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[601]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5487,13 +5495,13 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[602]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[603]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[604]
 			m.Postponed = v != 0
 		default:
 			return nil
@@ -5522,16 +5530,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[605]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[606]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[607]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[608]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -5552,7 +5560,7 @@ func (d *Decoder) apiPutResult(s string) *api.PutResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[609]
 			m.Version = v
 		default:
 			return nil
@@ -5573,7 +5581,7 @@ func (d *Decoder) apiDeleteResult(s string) *api.DeleteResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[610]
 			m.Existed = v != 0
 		default:
 			return nil
@@ -5594,10 +5602,10 @@ func (d *Decoder) apiAddResult(s string) *api.AddResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[611]
 			m.Number = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[612]
 			m.Version = v
 		default:
 			return nil
@@ -5618,10 +5626,10 @@ func (d *Decoder) apiAppendResult(s string) *api.AppendResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[613]
 			m.FirstOffset = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[614]
 			m.End = v
 		default:
 			return nil
@@ -5650,7 +5658,7 @@ func (d *Decoder) apiPushResult(s string) *api.PushResult {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[615]
 			m.JobId = body
 		default:
 			return nil
@@ -5679,14 +5687,14 @@ func (d *Decoder) apiPopResult(s string) *api.PopResult {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[616]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[617]
 			m.Lost = uint32(v)
 		default:
 			return nil
@@ -5715,10 +5723,10 @@ func (d *Decoder) apiStartResult(s string) *api.StartResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[618]
 			m.Created = v != 0
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[619]
 			m.Uid = body
 		default:
 			return nil
@@ -5739,10 +5747,10 @@ func (d *Decoder) apiSignalResult(s string) *api.SignalResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[620]
 			m.Accepted = v != 0
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[621]
 			m.Started = v != 0
 		default:
 			return nil
@@ -5771,17 +5779,17 @@ func (d *Decoder) apiClaimResult(s string) *api.ClaimResult {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[622]
 			inner := d.apiActivation(body)
 			if inner == nil {
 				return nil
 			}
 			m.Runs = d.pools.to_api_Activation.Append(d.round, m.Runs, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[623]
 			m.Index = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[624]
 			m.Partition = uint32(v)
 		default:
 			return nil
@@ -5802,16 +5810,16 @@ func (d *Decoder) apiRenewResult(s string) *api.RenewResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[625]
 			m.Lease = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[626]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[627]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[628]
 			m.ShortHanded = v != 0
 		default:
 			return nil
@@ -5832,7 +5840,7 @@ func (d *Decoder) apiProbationResult(s string) *api.ProbationResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[629]
 			m.CancelRequested = v != 0
 		default:
 			return nil
@@ -5861,7 +5869,7 @@ func (d *Decoder) apiSyncGroupResult(s string) *api.SyncGroupResult {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[630]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
@@ -5894,20 +5902,20 @@ func (d *Decoder) apiRedriveResult(s string) *api.RedriveResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[631]
 			m.Jobs = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[632]
 			m.More = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[633]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[634]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -5928,7 +5936,7 @@ func (d *Decoder) apiSetLimitResult(s string) *api.SetLimitResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[635]
 			m.Version = v
 		default:
 			return nil
@@ -5949,10 +5957,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[636]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[637]
 			m.UpTo = v
 		default:
 			return nil
@@ -5981,71 +5989,71 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[638]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[639]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[640]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[641]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[642]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[643]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[644]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[645]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[646]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[647]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[648]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[649]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[650]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[651]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[652]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[653]
 			m.ResultApart = uint32(v)
 		default:
 			return nil
@@ -6074,14 +6082,14 @@ func (d *Decoder) apiChange(s string) *api.Change {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[654]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Key != nil {
 				return nil
 			}
 			m.Key = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[654]
+			d.formats |= fieldFormats[655]
 			m.Deleted = v != 0
 		default:
 			return nil
@@ -6110,13 +6118,13 @@ func (d *Decoder) apiRecord(s string) *api.Record {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[655]
+			d.formats |= fieldFormats[656]
 			m.Offset = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[656]
+			d.formats |= fieldFormats[657]
 			m.TimeMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[657]
+			d.formats |= fieldFormats[658]
 			m.Data = raw(body)
 		default:
 			return nil
@@ -6145,47 +6153,47 @@ func (d *Decoder) apiOpenStep(s string) *api.OpenStep {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[658]
+			d.formats |= fieldFormats[659]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[659]
+			d.formats |= fieldFormats[660]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[660]
+			d.formats |= fieldFormats[661]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[661]
+			d.formats |= fieldFormats[662]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[662]
+			d.formats |= fieldFormats[663]
 			m.ChildRunId = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[663]
+			d.formats |= fieldFormats[664]
 			m.WakeAtMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[664]
+			d.formats |= fieldFormats[665]
 			m.Attempts = uint32(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[665]
+			d.formats |= fieldFormats[666]
 			m.LastError = body
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[666]
+			d.formats |= fieldFormats[667]
 			m.Remote = v != 0
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[667]
+			d.formats |= fieldFormats[668]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[668]
+			d.formats |= fieldFormats[669]
 			m.ChildUid = body
 		case 110<<3 | 0:
-			d.formats |= fieldFormats[669]
+			d.formats |= fieldFormats[670]
 			m.Compensating = v != 0
 		default:
 			return nil
@@ -6214,16 +6222,16 @@ func (d *Decoder) apiGroupInfo_Stream(s string) *api.GroupInfo_Stream {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[670]
+			d.formats |= fieldFormats[671]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[671]
+			d.formats |= fieldFormats[672]
 			m.Offset = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[672]
+			d.formats |= fieldFormats[673]
 			m.Owner = body
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[673]
+			d.formats |= fieldFormats[674]
 			m.Epoch = v
 		default:
 			return nil
@@ -6252,43 +6260,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[674]
+			d.formats |= fieldFormats[675]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[675]
+			d.formats |= fieldFormats[676]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[676]
+			d.formats |= fieldFormats[677]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[677]
+			d.formats |= fieldFormats[678]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[678]
+			d.formats |= fieldFormats[679]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[679]
+			d.formats |= fieldFormats[680]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[680]
+			d.formats |= fieldFormats[681]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[681]
+			d.formats |= fieldFormats[682]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[682]
+			d.formats |= fieldFormats[683]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[683]
+			d.formats |= fieldFormats[684]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[684]
+			d.formats |= fieldFormats[685]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[685]
+			d.formats |= fieldFormats[686]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[686]
+			d.formats |= fieldFormats[687]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -6321,14 +6329,14 @@ func (d *Decoder) apiListSchedulesResult_Entry(s string) *api.ListSchedulesResul
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[687]
+			d.formats |= fieldFormats[688]
 			inner := d.apiSchedule(body)
 			if inner == nil || m.Schedule != nil {
 				return nil
 			}
 			m.Schedule = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[688]
+			d.formats |= fieldFormats[689]
 			m.NextAtMs = int64(v)
 		default:
 			return nil
@@ -6357,17 +6365,17 @@ func (d *Decoder) apiListQueuesResult_Entry(s string) *api.ListQueuesResult_Entr
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[689]
+			d.formats |= fieldFormats[690]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[690]
+			d.formats |= fieldFormats[691]
 			inner := d.apiQueueInfo(body)
 			if inner == nil || m.Jobs != nil {
 				return nil
 			}
 			m.Jobs = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[691]
+			d.formats |= fieldFormats[692]
 			m.OldestPushedAtMs = int64(v)
 		default:
 			return nil
@@ -6396,31 +6404,31 @@ func (d *Decoder) apiCountRunsResult_Entry(s string) *api.CountRunsResult_Entry 
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[692]
+			d.formats |= fieldFormats[693]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[693]
+			d.formats |= fieldFormats[694]
 			m.Ready = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[694]
+			d.formats |= fieldFormats[695]
 			m.Running = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[695]
+			d.formats |= fieldFormats[696]
 			m.Waiting = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[696]
+			d.formats |= fieldFormats[697]
 			m.Paused = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[697]
+			d.formats |= fieldFormats[698]
 			m.Failing = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[698]
+			d.formats |= fieldFormats[699]
 			m.Served = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[699]
+			d.formats |= fieldFormats[700]
 			m.Stuck = v
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[700]
+			d.formats |= fieldFormats[701]
 			m.Overcounted = v != 0
 		default:
 			return nil
@@ -6449,20 +6457,20 @@ func (d *Decoder) apiUsage(s string) *api.Usage {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[701]
+			d.formats |= fieldFormats[702]
 			inner := d.apiLimit(body)
 			if inner == nil || m.Limit != nil {
 				return nil
 			}
 			m.Limit = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[702]
+			d.formats |= fieldFormats[703]
 			m.Active = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[703]
+			d.formats |= fieldFormats[704]
 			m.Held = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[704]
+			d.formats |= fieldFormats[705]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
@@ -6494,34 +6502,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[705]
+			d.formats |= fieldFormats[706]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[706]
+			d.formats |= fieldFormats[707]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[707]
+			d.formats |= fieldFormats[708]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[708]
+			d.formats |= fieldFormats[709]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[709]
+			d.formats |= fieldFormats[710]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[710]
+			d.formats |= fieldFormats[711]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[711]
+			d.formats |= fieldFormats[712]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[712]
+			d.formats |= fieldFormats[713]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[713]
+			d.formats |= fieldFormats[714]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[714]
+			d.formats |= fieldFormats[715]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -6542,13 +6550,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[715]
+			d.formats |= fieldFormats[716]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[716]
+			d.formats |= fieldFormats[717]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[717]
+			d.formats |= fieldFormats[718]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -6580,31 +6588,31 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[718]
+			d.formats |= fieldFormats[719]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[719]
+			d.formats |= fieldFormats[720]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[720]
+			d.formats |= fieldFormats[721]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[721]
+			d.formats |= fieldFormats[722]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[722]
+			d.formats |= fieldFormats[723]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[723]
+			d.formats |= fieldFormats[724]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[724]
+			d.formats |= fieldFormats[725]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[725]
+			d.formats |= fieldFormats[726]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[726]
+			d.formats |= fieldFormats[727]
 			m.KnownUid = body
 		default:
 			return nil
@@ -6633,36 +6641,36 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[727]
+			d.formats |= fieldFormats[728]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[728]
+			d.formats |= fieldFormats[729]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[729]
+			d.formats |= fieldFormats[730]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[730]
+			d.formats |= fieldFormats[731]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[731]
+			d.formats |= fieldFormats[732]
 			m.Key = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[732]
+			d.formats |= fieldFormats[733]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[733]
+			d.formats |= fieldFormats[734]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[734]
+			d.formats |= fieldFormats[735]
 			m.NearLogTime = v != 0
 		default:
 			return nil
@@ -6691,20 +6699,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[735]
+			d.formats |= fieldFormats[736]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[736]
+			d.formats |= fieldFormats[737]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[737]
+			d.formats |= fieldFormats[738]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[738]
+			d.formats |= fieldFormats[739]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -6737,17 +6745,50 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[739]
+			d.formats |= fieldFormats[740]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[740]
+			d.formats |= fieldFormats[741]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[741]
+			d.formats |= fieldFormats[742]
 			m.End = v
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
+	m, i := d.pools.workflowpb_Rooms.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 2:
+			d.formats |= fieldFormats[743]
+			inner := d.workflowpbRoom(body)
+			if inner == nil {
+				return nil
+			}
+			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		default:
 			return nil
 		}
@@ -6767,13 +6808,13 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[742]
+			d.formats |= fieldFormats[744]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[743]
+			d.formats |= fieldFormats[745]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[744]
+			d.formats |= fieldFormats[746]
 			m.Number = v
 		default:
 			return nil
@@ -6802,36 +6843,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[745]
+			d.formats |= fieldFormats[747]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[746]
+			d.formats |= fieldFormats[748]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[747]
+			d.formats |= fieldFormats[749]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[748]
+			d.formats |= fieldFormats[750]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[749]
+			d.formats |= fieldFormats[751]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[750]
+			d.formats |= fieldFormats[752]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[751]
+			d.formats |= fieldFormats[753]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[752]
+			d.formats |= fieldFormats[754]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -6857,10 +6898,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[753]
+			d.formats |= fieldFormats[755]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[754]
+			d.formats |= fieldFormats[756]
 			m.Number = v
 		default:
 			return nil
@@ -6889,13 +6930,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[755]
+			d.formats |= fieldFormats[757]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[756]
+			d.formats |= fieldFormats[758]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[757]
+			d.formats |= fieldFormats[759]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -6924,22 +6965,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[758]
+			d.formats |= fieldFormats[760]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[759]
+			d.formats |= fieldFormats[761]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[760]
+			d.formats |= fieldFormats[762]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[761]
+			d.formats |= fieldFormats[763]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[762]
+			d.formats |= fieldFormats[764]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[763]
+			d.formats |= fieldFormats[765]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -6968,10 +7009,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[764]
+			d.formats |= fieldFormats[766]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[765]
+			d.formats |= fieldFormats[767]
 			m.Last = v != 0
 		default:
 			return nil
@@ -7000,20 +7041,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[766]
+			d.formats |= fieldFormats[768]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[767]
+			d.formats |= fieldFormats[769]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[768]
+			d.formats |= fieldFormats[770]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[769]
+			d.formats |= fieldFormats[771]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[770]
+			d.formats |= fieldFormats[772]
 			m.Provenance = body
 		default:
 			return nil
@@ -7034,10 +7075,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[771]
+			d.formats |= fieldFormats[773]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[772]
+			d.formats |= fieldFormats[774]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -7066,10 +7107,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[773]
+			d.formats |= fieldFormats[775]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[774]
+			d.formats |= fieldFormats[776]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -7098,102 +7139,102 @@ func (d *Decoder) apiActivation(s string) *api.Activation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[775]
+			d.formats |= fieldFormats[777]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[776]
+			d.formats |= fieldFormats[778]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[777]
+			d.formats |= fieldFormats[779]
 			m.Incarnation = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[778]
+			d.formats |= fieldFormats[780]
 			m.Input = raw(body)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[779]
+			d.formats |= fieldFormats[781]
 			inner := d.apiEvent(body)
 			if inner == nil {
 				return nil
 			}
 			m.History = d.pools.to_api_Event.Append(d.round, m.History, inner)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[780]
+			d.formats |= fieldFormats[782]
 			inner := d.apiOpenStep(body)
 			if inner == nil {
 				return nil
 			}
 			m.OpenSteps = d.pools.to_api_OpenStep.Append(d.round, m.OpenSteps, inner)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[781]
+			d.formats |= fieldFormats[783]
 			m.CancelRequested = v != 0
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[782]
+			d.formats |= fieldFormats[784]
 			inner := d.apiProbationTerms(body)
 			if inner == nil || m.Probation != nil {
 				return nil
 			}
 			m.Probation = inner
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[783]
+			d.formats |= fieldFormats[785]
 			m.News = v
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[784]
+			d.formats |= fieldFormats[786]
 			m.CreatedAtMs = int64(v)
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[785]
+			d.formats |= fieldFormats[787]
 			m.First = v != 0
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[786]
+			d.formats |= fieldFormats[788]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 13<<3 | 0:
-			d.formats |= fieldFormats[787]
+			d.formats |= fieldFormats[789]
 			m.Seen = uint32(v)
 		case 14<<3 | 0:
-			d.formats |= fieldFormats[788]
+			d.formats |= fieldFormats[790]
 			m.DueSinceMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[789]
+			d.formats |= fieldFormats[791]
 			m.Version = uint32(v)
 		case 71<<3 | 0:
-			d.formats |= fieldFormats[790]
+			d.formats |= fieldFormats[792]
 			m.NeedsVersion = uint32(v)
 		case 72<<3 | 0:
-			d.formats |= fieldFormats[791]
+			d.formats |= fieldFormats[793]
 			m.OpenCallsFirst = v != 0
 		case 73<<3 | 0:
-			d.formats |= fieldFormats[792]
+			d.formats |= fieldFormats[794]
 			m.NewestVersion = uint32(v)
 		case 77<<3 | 0:
-			d.formats |= fieldFormats[793]
+			d.formats |= fieldFormats[795]
 			m.SeenByNewer = d.pools.uint32.Take(d.round)
 			*m.SeenByNewer = uint32(v)
 		case 74<<3 | 0:
-			d.formats |= fieldFormats[794]
+			d.formats |= fieldFormats[796]
 			m.InputVersion = d.pools.uint32.Take(d.round)
 			*m.InputVersion = uint32(v)
 		case 75<<3 | 0:
-			d.formats |= fieldFormats[795]
+			d.formats |= fieldFormats[797]
 			m.OpenCommitsFirst = v != 0
 		case 76<<3 | 0:
-			d.formats |= fieldFormats[796]
+			d.formats |= fieldFormats[798]
 			m.RefuseNewCalls = v != 0
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[797]
+			d.formats |= fieldFormats[799]
 			inner := d.apiPrefetched(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetched = d.pools.to_api_Prefetched.Append(d.round, m.Prefetched, inner)
 		case 110<<3 | 0:
-			d.formats |= fieldFormats[798]
+			d.formats |= fieldFormats[800]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -7222,29 +7263,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[799]
+			d.formats |= fieldFormats[801]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[800]
+			d.formats |= fieldFormats[802]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[801]
+			d.formats |= fieldFormats[803]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[802]
+			d.formats |= fieldFormats[804]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[803]
+			d.formats |= fieldFormats[805]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[804]
+			d.formats |= fieldFormats[806]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[805]
+			d.formats |= fieldFormats[807]
 			m.Uid = body
 		default:
 			return nil
@@ -7273,28 +7314,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[806]
+			d.formats |= fieldFormats[808]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[807]
+			d.formats |= fieldFormats[809]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[808]
+			d.formats |= fieldFormats[810]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[809]
+			d.formats |= fieldFormats[811]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[810]
+			d.formats |= fieldFormats[812]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[811]
+			d.formats |= fieldFormats[813]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[812]
+			d.formats |= fieldFormats[814]
 			m.Queue = body
 		default:
 			return nil
@@ -7323,15 +7364,47 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[813]
+			d.formats |= fieldFormats[815]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[814]
+			d.formats |= fieldFormats[816]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
 			}
 			m.Follower = inner
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
+	m, i := d.pools.workflowpb_Room.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 2:
+			d.formats |= fieldFormats[817]
+			m.Workflow = body
+		case 2<<3 | 2:
+			d.formats |= fieldFormats[818]
+			m.Key = body
 		default:
 			return nil
 		}
@@ -7351,13 +7424,13 @@ func (d *Decoder) apiProbationTerms(s string) *api.ProbationTerms {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[815]
+			d.formats |= fieldFormats[819]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
 			m.Isolation = api.ProbationTerms_Isolation(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[816]
+			d.formats |= fieldFormats[820]
 			m.LengthMs = int64(v)
 		default:
 			return nil
@@ -7386,17 +7459,17 @@ func (d *Decoder) apiPrefetched(s string) *api.Prefetched {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[817]
+			d.formats |= fieldFormats[821]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Key != nil {
 				return nil
 			}
 			m.Key = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[818]
+			d.formats |= fieldFormats[822]
 			m.Turn = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[819]
+			d.formats |= fieldFormats[823]
 			m.Follows = v
 		default:
 			return nil
@@ -7610,6 +7683,7 @@ type pools struct {
 	workflowpb_Notice_Order          Pool[workflowpb.Notice_Order]
 	workflowpb_Notice_Left           Pool[workflowpb.Notice_Left]
 	workflowpb_Notice_MoreOrders     Pool[workflowpb.Notice_MoreOrders]
+	workflowpb_Notice_Needs          Pool[workflowpb.Notice_Needs]
 	to_viewpb_Permit                 Pool[*viewpb.Permit]
 	workflowpb_Probe                 Pool[workflowpb.Probe]
 	viewpb_OrderPlace                Pool[viewpb.OrderPlace]
@@ -7697,6 +7771,8 @@ type pools struct {
 	workflowpb_Arrival               Pool[workflowpb.Arrival]
 	workflowpb_CycleSearch           Pool[workflowpb.CycleSearch]
 	workflowpb_MoreOrders            Pool[workflowpb.MoreOrders]
+	workflowpb_Rooms                 Pool[workflowpb.Rooms]
+	to_workflowpb_Room               Pool[*workflowpb.Room]
 	workflowpb_Membership            Pool[workflowpb.Membership]
 	workflowpb_Visit                 Pool[workflowpb.Visit]
 	viewpb_Loss                      Pool[viewpb.Loss]
@@ -7711,6 +7787,7 @@ type pools struct {
 	api_EffectRecord                 Pool[api.EffectRecord]
 	api_Undelivered                  Pool[api.Undelivered]
 	workflowpb_Link                  Pool[workflowpb.Link]
+	workflowpb_Room                  Pool[workflowpb.Room]
 	api_ProbationTerms               Pool[api.ProbationTerms]
 	api_Prefetched                   Pool[api.Prefetched]
 }
@@ -8155,6 +8232,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.Notice.order",
 	"keelson.view.workflow.Notice.left",
 	"keelson.view.workflow.Notice.more_orders",
+	"keelson.view.workflow.Notice.needs",
 	"keelson.view.workflow.Notice.membership",
 	"keelson.view.workflow.Notice.uid",
 	"keelson.view.workflow.Notice.permits",
@@ -8458,6 +8536,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.MoreOrders.order",
 	"keelson.view.workflow.MoreOrders.from",
 	"keelson.view.workflow.MoreOrders.end",
+	"keelson.view.workflow.Rooms.rooms",
 	"keelson.view.workflow.Membership.slot",
 	"keelson.view.workflow.Membership.scope",
 	"keelson.view.workflow.Membership.number",
@@ -8531,6 +8610,8 @@ var fieldNames = [...]string{
 	"keelson.v1.Undelivered.queue",
 	"keelson.view.workflow.Link.run_id",
 	"keelson.view.workflow.Link.follower",
+	"keelson.view.workflow.Room.workflow",
+	"keelson.view.workflow.Room.key",
 	"keelson.v1.ProbationTerms.isolation",
 	"keelson.v1.ProbationTerms.length_ms",
 	"keelson.v1.Prefetched.key",

@@ -598,6 +598,7 @@ type Notice struct {
 	//	*Notice_Order
 	//	*Notice_Left
 	//	*Notice_MoreOrders
+	//	*Notice_Needs
 	Kind isNotice_Kind `protobuf_oneof:"kind"`
 	// With those three, and with the start of a child that is not detached.
 	Membership *Membership `protobuf:"bytes,14,opt,name=membership,proto3" json:"membership,omitempty"`
@@ -758,6 +759,15 @@ func (x *Notice) GetMoreOrders() *MoreOrders {
 	return nil
 }
 
+func (x *Notice) GetNeeds() *Rooms {
+	if x != nil {
+		if x, ok := x.Kind.(*Notice_Needs); ok {
+			return x.Needs
+		}
+	}
+	return nil
+}
+
 func (x *Notice) GetMembership() *Membership {
 	if x != nil {
 		return x.Membership
@@ -858,6 +868,11 @@ type Notice_MoreOrders struct {
 	MoreOrders *MoreOrders `protobuf:"bytes,15,opt,name=more_orders,json=moreOrders,proto3,oneof"`
 }
 
+type Notice_Needs struct {
+	// This goes to the follower: the run waits for others, which need these.
+	Needs *Rooms `protobuf:"bytes,16,opt,name=needs,proto3,oneof"`
+}
+
 func (*Notice_Start) isNotice_Kind() {}
 
 func (*Notice_Follow) isNotice_Kind() {}
@@ -877,6 +892,8 @@ func (*Notice_Order) isNotice_Kind() {}
 func (*Notice_Left) isNotice_Kind() {}
 
 func (*Notice_MoreOrders) isNotice_Kind() {}
+
+func (*Notice_Needs) isNotice_Kind() {}
 
 // MoreOrders has a scope go on with the members that its last batch of orders has not reached.
 type MoreOrders struct {
@@ -1213,7 +1230,7 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetition\x12%\n" +
-	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xc9\x06\n" +
+	"\x0estarted_before\x18\x06 \x03(\aR\rstartedBefore\"\xff\x06\n" +
 	"\x06Notice\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12;\n" +
 	"\bfollower\x18\x02 \x01(\v2\x1f.keelson.view.workflow.FollowerR\bfollower\x12)\n" +
@@ -1227,7 +1244,8 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05order\x18\f \x01(\v2\x13.keelson.v1.FailureH\x00R\x05order\x12\x14\n" +
 	"\x04left\x18\r \x01(\bH\x00R\x04left\x12D\n" +
 	"\vmore_orders\x18\x0f \x01(\v2!.keelson.view.workflow.MoreOrdersH\x00R\n" +
-	"moreOrders\x12A\n" +
+	"moreOrders\x124\n" +
+	"\x05needs\x18\x10 \x01(\v2\x1c.keelson.view.workflow.RoomsH\x00R\x05needs\x12A\n" +
 	"\n" +
 	"membership\x18\x0e \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12\x10\n" +
@@ -1301,9 +1319,10 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*api.Start)(nil),         // 19: keelson.v1.Start
 	(*api.Failure)(nil),       // 20: keelson.v1.Failure
 	(*Arrival)(nil),           // 21: keelson.view.workflow.Arrival
-	(*Membership)(nil),        // 22: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 23: keelson.view.Permit
-	(api.Failure_Kind)(0),     // 24: keelson.v1.Failure.Kind
+	(*Rooms)(nil),             // 22: keelson.view.workflow.Rooms
+	(*Membership)(nil),        // 23: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 24: keelson.view.Permit
+	(api.Failure_Kind)(0),     // 25: keelson.v1.Failure.Kind
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1330,22 +1349,23 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32
 	6,  // 21: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
 	20, // 22: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
 	5,  // 23: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
-	22, // 24: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	23, // 25: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	10, // 26: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	12, // 27: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	24, // 28: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	7,  // 29: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	7,  // 30: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	18, // 31: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	13, // 32: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 33: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	17, // 34: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 24: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
+	23, // 25: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	24, // 26: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	10, // 27: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	12, // 28: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	25, // 29: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	7,  // 30: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	7,  // 31: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	18, // 32: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	13, // 33: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 34: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	17, // 35: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }
@@ -1375,6 +1395,7 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Notice_Order)(nil),
 		(*Notice_Left)(nil),
 		(*Notice_MoreOrders)(nil),
+		(*Notice_Needs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1871,7 +1871,11 @@ type Child struct {
 	// The uid of the run that the start has used, if that is not the one that the row is named by.
 	Uid string `protobuf:"bytes,3,opt,name=uid,proto3" json:"uid,omitempty"`
 	// The run had permits when it started this child, and the child needs the room of none.
-	NeedsNoRoom   bool `protobuf:"varint,4,opt,name=needs_no_room,json=needsNoRoom,proto3" json:"needs_no_room,omitempty"`
+	NeedsNoRoom bool `protobuf:"varint,4,opt,name=needs_no_room,json=needsNoRoom,proto3" json:"needs_no_room,omitempty"`
+	// What the child needs, or a run that it has waited for.
+	Needs *Rooms `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`
+	// With needs_no_room: the run's compensations wait for the child.
+	Awaited       bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1934,6 +1938,118 @@ func (x *Child) GetNeedsNoRoom() bool {
 	return false
 }
 
+func (x *Child) GetNeeds() *Rooms {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *Child) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+// Rooms are what runs need under limits on concurrency.
+type Rooms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rooms         []*Room                `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rooms) Reset() {
+	*x = Rooms{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rooms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rooms) ProtoMessage() {}
+
+func (x *Rooms) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rooms.ProtoReflect.Descriptor instead.
+func (*Rooms) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Rooms) GetRooms() []*Room {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+type Room struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	// The run's fairness key, if that has a limit.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Room) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *Room) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // Scope stands for the unfinished children that a run's cancel, failure or termination reaches. It goes with the last of them.
 type Scope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1954,7 +2070,7 @@ type Scope struct {
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2082,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2095,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2039,7 +2155,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2167,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2180,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetRunId() string {
@@ -2107,7 +2223,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2235,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2248,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -2180,7 +2296,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2308,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2321,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Follower) GetRunId() string {
@@ -2292,7 +2408,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2420,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2433,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lease) GetWorker() string {
@@ -2394,7 +2510,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2522,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2535,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -2454,7 +2570,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2582,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2595,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -2538,7 +2654,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2666,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2679,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -2601,7 +2717,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2729,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2742,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -2846,12 +2962,19 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x03key\x182 \x01(\tR\x03key\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
-	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\x84\x01\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\xd2\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
 	"\x03uid\x18\x03 \x01(\tR\x03uid\x12\"\n" +
-	"\rneeds_no_room\x18\x04 \x01(\bR\vneedsNoRoom\"\xd0\x01\n" +
+	"\rneeds_no_room\x18\x04 \x01(\bR\vneedsNoRoom\x122\n" +
+	"\x05needs\x18\x05 \x01(\v2\x1c.keelson.view.workflow.RoomsR\x05needs\x12\x18\n" +
+	"\aawaited\x18\x06 \x01(\bR\aawaited\":\n" +
+	"\x05Rooms\x121\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\"4\n" +
+	"\x04Room\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xd0\x01\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
@@ -2925,7 +3048,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),                   // 0: keelson.view.workflow.Run
 	(*RefusedPlace)(nil),          // 1: keelson.view.workflow.RefusedPlace
@@ -2941,30 +3064,32 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Ending)(nil),                // 11: keelson.view.workflow.Ending
 	(*Arrival)(nil),               // 12: keelson.view.workflow.Arrival
 	(*Child)(nil),                 // 13: keelson.view.workflow.Child
-	(*Scope)(nil),                 // 14: keelson.view.workflow.Scope
-	(*Member)(nil),                // 15: keelson.view.workflow.Member
-	(*Membership)(nil),            // 16: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 17: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 18: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 19: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 20: keelson.view.workflow.Schedule
-	(*Recheck)(nil),               // 21: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 22: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 23: keelson.view.Doubt
-	(*api.Failure)(nil),           // 24: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 25: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 26: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 27: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 28: keelson.view.Loss
-	(*api.Place)(nil),             // 29: keelson.v1.Place
-	(api.RunStatus)(0),            // 30: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 31: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 32: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 33: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 34: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 35: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 36: keelson.v1.Schedule
-	(*api.ReleaseRunsResult)(nil), // 37: keelson.v1.ReleaseRunsResult
+	(*Rooms)(nil),                 // 14: keelson.view.workflow.Rooms
+	(*Room)(nil),                  // 15: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 16: keelson.view.workflow.Scope
+	(*Member)(nil),                // 17: keelson.view.workflow.Member
+	(*Membership)(nil),            // 18: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 19: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 20: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 21: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 22: keelson.view.workflow.Schedule
+	(*Recheck)(nil),               // 23: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 24: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 25: keelson.view.Doubt
+	(*api.Failure)(nil),           // 26: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 27: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 28: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 29: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 30: keelson.view.Loss
+	(*api.Place)(nil),             // 31: keelson.v1.Place
+	(api.RunStatus)(0),            // 32: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 33: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 34: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 35: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 36: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 37: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 38: keelson.v1.Schedule
+	(*api.ReleaseRunsResult)(nil), // 39: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -2974,51 +3099,53 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	4,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
 	4,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	9,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	17, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	23, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	19, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	25, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	2,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	24, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	24, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	26, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	26, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	11, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	25, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	26, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	27, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	27, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	28, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	29, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	28, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	30, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
 	8,  // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	1,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	16, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	18, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
 	8,  // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
-	29, // 23: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	23, // 24: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	29, // 25: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	31, // 23: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	25, // 24: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	31, // 25: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
 	8,  // 26: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	30, // 27: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	31, // 28: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	27, // 29: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	17, // 30: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	32, // 31: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	32, // 27: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	33, // 28: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	29, // 29: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	19, // 30: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	34, // 31: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
 	0,  // 32: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	16, // 33: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	33, // 34: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	34, // 35: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	23, // 36: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	30, // 37: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	24, // 38: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	24, // 39: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	27, // 40: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	18, // 33: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	35, // 34: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	36, // 35: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	25, // 36: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	32, // 37: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	26, // 38: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	26, // 39: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	29, // 40: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
 	8,  // 41: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	16, // 42: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	35, // 43: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	19, // 44: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	36, // 45: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	37, // 46: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	14, // 42: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	15, // 43: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	18, // 44: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	37, // 45: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	21, // 46: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	38, // 47: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	39, // 48: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -3033,7 +3160,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
