@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/binary"
 	"time"
 	"unicode/utf8"
 )
@@ -70,6 +71,13 @@ func (k *checker) names(prefix, after string) {
 }
 
 func printable(name string) bool {
+	// Most names are ASCII, and are passed over eight bytes at a time. Any byte outside ' ' to '~' leaves a high bit in one of the two sums.
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; len(name) >= 8; name = name[8:] {
+		if word := binary.LittleEndian.Uint64([]byte(name[:8])); ((word+ones)|(word-' '*ones))&highBits != 0 {
+			break
+		}
+	}
 	var bits byte
 	for _, b := range []byte(name) {
 		bits |= b

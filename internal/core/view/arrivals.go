@@ -2,6 +2,7 @@ package view
 
 import (
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/flat"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/core/view/workflow"
@@ -16,17 +17,17 @@ type Arrival struct {
 	step  *api.Step
 }
 
-// Arrivals finds them in a relay batch that has not been applied yet. They share its memory.
-func Arrivals(data []byte) (arrivals []Arrival) {
-	var batch viewpb.RelayBatch
-	if batch.UnmarshalVTUnsafe(data) != nil {
+// Arrivals finds them in a relay batch that has not been applied yet. They share its memory, and last until d is reset.
+func Arrivals(d *flat.Decoder, data []byte) (arrivals []Arrival) {
+	batch, err := d.RelayBatch(data)
+	if err != nil {
 		return nil
 	}
 	for _, message := range batch.Messages {
 		if message.View != viewpb.RelayMessage_VIEW_WORKFLOW {
 			continue
 		}
-		if outcome, topic := workflow.PeekOutcome(message.Namespace, message.Body); outcome != nil {
+		if outcome, topic := workflow.PeekOutcome(d, message.Namespace, message.Body); outcome != nil {
 			arrivals = append(arrivals, Arrival{topic, outcome.Event, outcome.Step})
 		}
 	}

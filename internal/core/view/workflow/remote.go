@@ -7,6 +7,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
+	"keelson.dev/keelson/internal/core/view/flat"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/relay"
@@ -92,7 +93,7 @@ func (r *run) sendRequest(site uint32, request *pb.Request) *api.StepOutcome {
 	message := state.Borrow[pb.Message](r.tx)
 	message.Origin, request.StartedBefore = r.stepOrigin(step, site)
 	message.Trace, message.Repetition, message.SentMs = r.Trace, r.repetition(step.Kind, step.Place), r.tx.Now
-	message.Kind = &pb.Message_Request{Request: request}
+	message.Kind = state.Lend(r.tx, pb.Message_Request{Request: request})
 	send(r.tx, site, message)
 	outcome := r.leaveOpen(step)
 	outcome.OpenAtSite = step.OpenAt != ""
@@ -163,11 +164,14 @@ func attemptRequest(tx *state.Tx, request *pb.Request, execute Executor) *pb.Out
 
 // PeekOutcome reads a message that is on its way into home's log. If it is a step's outcome, it gives
 // that, and the topic that the step was awaited on when it was sent.
-func PeekOutcome(namespace string, body []byte) (*pb.Outcome, state.Topic) {
+func PeekOutcome(d *flat.Decoder, namespace string, body []byte) (*pb.Outcome, state.Topic) {
 	// An outcome has no origin in front of it, so other messages need not be decoded.
 	const outcomeTag = 3<<3 | 2
-	var message pb.Message
-	if len(body) == 0 || body[0] != outcomeTag || message.UnmarshalVTUnsafe(body) != nil {
+	if len(body) == 0 || body[0] != outcomeTag {
+		return nil, 0
+	}
+	message, err := d.Message(body)
+	if err != nil {
 		return nil, 0
 	}
 	outcome := message.GetOutcome()
@@ -179,7 +183,7 @@ func sendHome(tx *state.Tx, outcome *pb.Outcome, execute Executor) {
 		takeOutcome(tx, outcome, execute)
 	} else {
 		message := state.Borrow[pb.Message](tx)
-		message.Kind = &pb.Message_Outcome{Outcome: outcome}
+		message.Kind = state.Lend(tx, pb.Message_Outcome{Outcome: outcome})
 		send(tx, home, message)
 	}
 }
