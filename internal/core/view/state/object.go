@@ -90,20 +90,23 @@ func (k *Kind[T]) Discard(tx *Tx, id ID) {
 	t := tx.objects.byTable[k.table].(*objectTable[T])
 	o := t.newObject(&id, t.hash(&id))
 	tx.meter.countRow(o.keyLen)
-	tx.store.NoteChange(o.Key(), 0)
+	o.noteChange(0)
 	t.newEdit(o).discards = true
 }
 
 // Object is a row, or the lack of one.
 type Object[T any] struct {
+	objectName
+	objectState
+	table *objectTable[T]
+	// These are its neighbours among the dirty objects.
+	older, newer *Object[T]
+
 	// Value is zero if the object does not exist. It may be changed only between Edit and Save.
 	//
 	// An edit is undone from a shallow copy. So assign to its fields and append to its slices, but never write to what it already
 	// points to. In return, its strings and bytes may be kept. It outlives the entry, so it must not point into a command or Scratch.
 	Value T
-
-	table *objectTable[T]
-	objectState
 }
 
 // Exists is true from a Save until a Delete.
@@ -162,8 +165,14 @@ func (o *Object[T]) save(size int, sum Sum) {
 		tx.inserted++
 	}
 	t.countListing(o, t.listedUnder(t.saved(o)), t.listedUnder(&o.Value))
-	tx.store.NoteChange(o.Key(), uint64(sum.Of(uint64(size)+1)))
+	o.noteChange(sum.Of(uint64(size) + 1))
 	t.commit(o, true, size)
+}
+
+func (o *Object[T]) noteChange(sum Sum) {
+	s := o.table.cache.tx.store
+	invariant.Assert(!s.Scanning(), "no object is changed during a Scan")
+	s.NoteSum(uint64(Sum(o.keySum).Of(uint64(sum))))
 }
 
 // Delete removes the row, and needs no Edit. The object can be edited and saved again.
@@ -171,7 +180,7 @@ func (o *Object[T]) Delete() {
 	tx := o.table.cache.tx
 	tx.meter.countRow(o.keyLen)
 	o.table.countListing(o, o.table.listedUnder(o.table.saved(o)), 0)
-	tx.store.NoteChange(o.Key(), 0)
+	o.noteChange(0)
 	o.Edit()
 	o.Value = *new(T)
 	o.table.commit(o, false, 0)

@@ -61,7 +61,7 @@ type objectCache struct {
 }
 
 func (c *objectCache) open(tx *Tx) {
-	c.tx, c.limit = tx, tx.store.OverlayBytes()
+	c.tx, c.limit, c.buffer = tx, tx.store.OverlayBytes(), make([]byte, keyRoom)
 	for table, newTable := range kinds {
 		if newTable != nil {
 			t := newTable(c)

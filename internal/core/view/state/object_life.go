@@ -75,7 +75,7 @@ func (t *objectTable[T]) followWriteBack(o *Object[T]) {
 
 // indexKey is valid until the cache's buffer is next used.
 func (t *objectTable[T]) indexKey(o *Object[T]) Key {
-	partsAt := 1 + (o.nameAt - o.keyLen) + 1
+	partsAt := o.namespace.end + 1
 	key := append(Key(t.cache.buffer[:0]), byte(t.life.Index.Table))
 	return key.Bytes(o.Key()[1:partsAt]...).Uint(o.listed).Bytes(o.Key()[partsAt:]...)
 }
@@ -87,15 +87,15 @@ func (t *objectTable[T]) isActive(o *Object[T]) bool {
 // review has the end of the item decide whether an object stays.
 func (t *objectTable[T]) review(o *Object[T]) {
 	if !o.inReview {
-		o.inReview, t.reviewed = true, append(t.reviewed, o.self)
+		o.inReview, t.reviewed = true, append(t.reviewed, o)
 		t.unsettle()
 	}
 }
 
 // dropInactive also drops what was only read, so that a listing leaves nothing behind.
 func (t *objectTable[T]) dropInactive() {
-	for _, h := range t.reviewed {
-		o := t.objects[h]
+	for i, o := range t.reviewed {
+		t.reviewed[i] = nil
 		if o.inReview = false; !o.dirty || !t.isActive(o) {
 			t.drop(o)
 		}

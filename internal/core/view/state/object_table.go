@@ -12,7 +12,7 @@ import (
 
 const (
 	// indexBytes is about what an object takes in its table's index.
-	indexBytes = 32
+	indexBytes = 56
 	// maxSpareObjects bounds the evicted objects whose memory a table keeps for the next misses.
 	maxSpareObjects = 64
 	// maxVisitors bounds the visitors of a table in one item, since they are searched one by one.
@@ -23,19 +23,55 @@ const (
 	maxKeptEdits = 256
 )
 
-// A handle is an object's place in its table, and 0 is none. Unlike a pointer, it costs the garbage collector nothing.
-type handle uint32
+// inlineNameBytes are enough for most keys.
+const inlineNameBytes = 56
 
-// objectState is the part of an Object that does not depend on its type.
+// objectName is all that a search looks at. It lies at the beginning of an Object, so that a hit waits for memory only once.
+type objectName struct {
+	// names has the row's key. The ID's namespace and name are found in that, or else follow it.
+	names           []byte
+	number          uint64
+	namespace, name span
+	slot, hash      uint32
+	generation      uint64
+	keyLen          int
+	// keySum is a hash that all replicas agree on.
+	keySum uint64
+	inline [inlineNameBytes]byte
+}
+
+type span struct{ from, end uint32 }
+
+func (n *objectName) text(s span) string {
+	return unsafe.String(unsafe.SliceData(n.names), len(n.names))[s.from:s.end]
+}
+
+func (n *objectName) is(id *ID) bool {
+	return n.number == id.Number && n.slot == id.Slot && n.text(n.name) == id.Name && n.text(n.namespace) == id.Namespace
+}
+
+func (n *objectName) set(key Key, id *ID, hash uint32) {
+	if n.names == nil {
+		n.names = n.inline[:0]
+	}
+	n.names, n.keyLen, n.keySum = append(n.names[:0], key...), len(key), xxhash.Sum64(key)
+	n.number, n.slot, n.hash = id.Number, id.Slot, hash
+	n.namespace = n.spanOf(id.Namespace, 1)
+	n.name = n.spanOf(id.Name, 1+len(id.Namespace)+1)
+}
+
+// spanOf adds a name, unless the key has it where most do.
+func (n *objectName) spanOf(name string, from int) span {
+	if end := from + len(name); end > n.keyLen || string(n.names[from:end]) != name {
+		from, n.names = len(n.names), append(n.names, name...)
+	}
+	return span{uint32(from), uint32(from + len(name))}
+}
+
+// objectState is the rest of an Object that does not depend on its type.
 type objectState struct {
 	// encoded is the row as it was last saved, or nil.
 	encoded []byte
-	// names has the row's key, and then the ID's namespace and name.
-	names          []byte
-	keyLen, nameAt int
-	number         uint64
-	slot           uint32
-
 	// exists and size are those of the row as it was last saved. stored says that the store has some row under the key.
 	exists, stored bool
 	// dirty says that the store may have another row than was last saved. used spares the object one eviction.
@@ -48,12 +84,9 @@ type objectState struct {
 	// listed is the number under which the store has it in its kind's Index.
 	listed uint64
 
-	// older and newer lead to its neighbours among the clean or the dirty.
-	self, older, newer handle
-
-	open       openEdits
-	hash       uint32
-	generation uint64
+	// place is its index in its table's objects.
+	place int
+	open  openEdits
 	// checksum is of the row as it was last saved, if invariant.Costly.
 	checksum uint64
 }
@@ -73,7 +106,7 @@ type edit[T any] struct {
 	discards bool
 }
 
-// objectTable has one Tx's objects of a Kind. Each is in the index and in one of the two queues, or is a visitor.
+// objectTable has one Tx's objects of a Kind. Each is in the index, or is a visitor.
 //
 // To cache a row that is used only once costs more than it saves, and pushes out others. So the first miss of a row only makes
 // a visitor, which is written back and dropped at the end of its item. A kind with a Life needs no such guess, and has no visitors.
@@ -84,21 +117,21 @@ type objectTable[T any] struct {
 	// The seed and the factor are secret, so that nobody can choose IDs that collide. No result depends on them.
 	seed   maphash.Seed
 	factor uint64
-	index  objectIndex
-	// objects are by their handles, and those of vacant are nil.
+	index  objectIndex[T]
+	// objects are all but the visitors. Eviction goes round them, and has come to hand.
 	objects []*Object[T]
-	vacant  []handle
+	hand    int
 	// lastHit spares the hashing when one object is wanted again and again.
 	lastHit *Object[T]
 
-	clean, dirty objectQueue[T]
-	bytes        usage
+	dirty objectQueue[T]
+	bytes usage
 	// generation rises when rows are written directly. An object of an earlier one must be read again.
 	generation uint64
 	edits      []edit[T]
 	spares     []*Object[T]
 	visitors   []*Object[T]
-	reviewed   []handle
+	reviewed   []*Object[T]
 	// unsettled says that the cache will call settle.
 	unsettled bool
 	// missed has parts of the hashes of the keys that were last missed.
@@ -108,7 +141,7 @@ type objectTable[T any] struct {
 func newObjectTable[T any](k *Kind[T], c *objectCache) *objectTable[T] {
 	seed := maphash.MakeSeed()
 	return &objectTable[T]{
-		Kind: *k, cache: c, seed: seed, factor: maphash.String(seed, "factor") | 1, index: newObjectIndex(leastIndexSlots), objects: []*Object[T]{nil},
+		Kind: *k, cache: c, seed: seed, factor: maphash.String(seed, "factor") | 1, index: newObjectIndex[T](leastIndexSlots),
 	}
 }
 
@@ -125,7 +158,7 @@ func (t *objectTable[T]) get(id *ID) *Object[T] {
 		t.add(o)
 		t.read(o)
 	case o.generation != t.generation:
-		t.dequeue(o)
+		t.uncount(o)
 		o.Value = *new(T)
 		t.read(o)
 	default:
@@ -144,11 +177,8 @@ func (t *objectTable[T]) hash(id *ID) uint32 {
 }
 
 func (t *objectTable[T]) find(hash uint32, id *ID) *Object[T] {
-	x := &t.index
-	for i := x.wrap(hash); x.slots[i].object != 0; i = x.wrap(i + 1) {
-		if slot := x.slots[i]; slot.hash == hash && t.objects[slot.object].is(id) {
-			return t.objects[slot.object]
-		}
+	if o := t.index.find(hash, id); o != nil {
+		return o
 	}
 	for _, o := range t.visitors {
 		if o.hash == hash && o.is(id) {
@@ -159,39 +189,28 @@ func (t *objectTable[T]) find(hash uint32, id *ID) *Object[T] {
 }
 
 func (t *objectTable[T]) add(o *Object[T]) {
-	o.used, o.visitor = false, t.life.Phase == nil && !t.missedBefore(o.Key()) && len(t.visitors) < maxVisitors
+	o.used, o.visitor = false, t.life.Phase == nil && !t.missedBefore(o.keySum) && len(t.visitors) < maxVisitors
 	if o.visitor {
 		t.visitors = append(t.visitors, o)
 		t.unsettle()
 		return
 	}
-	if n := len(t.vacant) - 1; n >= 0 {
-		o.self, t.vacant = t.vacant[n], t.vacant[:n]
-		t.objects[o.self] = o
-	} else {
-		o.self, t.objects = handle(len(t.objects)), append(t.objects, o)
-	}
-	t.index.add(indexSlot{o.hash, o.self})
+	o.place, t.objects = len(t.objects), append(t.objects, o)
+	t.index.add(indexSlot[T]{o, o.hash})
 	if t.life.Phase != nil {
 		t.review(o)
 	}
 }
 
 // missedBefore uses no secret hash, so that a simulation caches the same objects when it is replayed.
-func (t *objectTable[T]) missedBefore(key Key) bool {
+func (t *objectTable[T]) missedBefore(hash uint64) bool {
 	if t.missed == nil {
 		t.missed = new([missesRemembered]uint16)
 	}
-	hash := xxhash.Sum64(key)
 	place, mark := &t.missed[hash%missesRemembered], uint16(hash>>48)
 	before := *place
 	*place = mark
 	return before == mark
-}
-
-func (o *objectState) is(id *ID) bool {
-	return o.number == id.Number && o.slot == id.Slot &&
-		string(o.names[o.nameAt:]) == id.Name && string(o.names[o.keyLen:o.nameAt]) == id.Namespace
 }
 
 func (t *objectTable[T]) newObject(id *ID, hash uint32) (o *Object[T]) {
@@ -200,15 +219,11 @@ func (t *objectTable[T]) newObject(id *ID, hash uint32) (o *Object[T]) {
 	} else {
 		o = &Object[T]{table: t}
 	}
-	key := t.key(t.cache.tx.BareKey(t.table), *id)
-	o.keyLen, o.nameAt, o.number, o.slot = len(key), len(key)+len(id.Namespace), id.Number, id.Slot
-	o.hash = hash
-	names := slices.Grow(o.names[:0], o.nameAt+len(id.Name))
-	o.names = append(append(append(names, key...), id.Namespace...), id.Name...)
+	o.set(t.key(append(t.cache.buffer[:0], byte(t.table)), *id), id, hash)
 	return o
 }
 
-// read fills an object that has a zero value and is in no queue.
+// read fills an object that has a zero value and is not counted.
 func (t *objectTable[T]) read(o *Object[T]) {
 	s := t.cache.tx.store
 	invariant.Assert(s.HasOverlay(t.cache), "only the last Tx that was opened on a store is used")
@@ -220,7 +235,7 @@ func (t *objectTable[T]) read(o *Object[T]) {
 		o.size, o.listed = row.SizeVT(), t.listedUnder(&o.Value)
 	}
 	t.seal(o)
-	t.enqueue(o, false)
+	t.count(o, false)
 }
 
 // saved is an object's value as of its last Save.
@@ -250,9 +265,9 @@ func (t *objectTable[T]) changed(o *Object[T], size int) {
 		t.account(true, size-o.size)
 		o.size = size
 	default:
-		t.dequeue(o)
+		t.uncount(o)
 		o.size = size
-		t.enqueue(o, true)
+		t.count(o, true)
 	}
 	t.seal(o)
 }
@@ -298,8 +313,7 @@ func (t *objectTable[T]) endEdits() {
 }
 
 func (t *objectTable[T]) discard(name *Object[T]) {
-	names := unsafe.String(unsafe.SliceData(name.names), len(name.names))
-	id := ID{names[name.keyLen:name.nameAt], names[name.nameAt:], name.number, name.slot}
+	id := ID{name.text(name.namespace), name.text(name.name), name.number, name.slot}
 	if o := t.find(name.hash, &id); o != nil && o.generation == t.generation {
 		o.Value, o.exists = *new(T), false
 		t.changed(o, 0)
@@ -332,7 +346,7 @@ func (t *objectTable[T]) settle() {
 
 // writeBackOldest takes an active object for one whose burst is over.
 func (t *objectTable[T]) writeBackOldest() {
-	if o := t.objects[t.dirty.oldest]; t.life.Phase != nil {
+	if o := t.dirty.oldest; t.life.Phase != nil {
 		t.drop(o)
 	} else {
 		t.writeBack(o)
@@ -340,8 +354,8 @@ func (t *objectTable[T]) writeBackOldest() {
 }
 
 func (t *objectTable[T]) writeBackAll() {
-	for t.dirty.oldest != 0 {
-		t.writeBack(t.objects[t.dirty.oldest])
+	for t.dirty.oldest != nil {
+		t.writeBack(t.dirty.oldest)
 	}
 	t.writeBackVisitors()
 }
@@ -365,8 +379,8 @@ func (t *objectTable[T]) dropVisitors() {
 
 func (t *objectTable[T]) writeBack(o *Object[T]) {
 	t.writeRow(o)
-	t.dequeue(o)
-	t.enqueue(o, false)
+	t.uncount(o)
+	t.count(o, false)
 }
 
 func (t *objectTable[T]) writeRow(o *Object[T]) {
@@ -385,14 +399,20 @@ func (t *objectTable[T]) writeRow(o *Object[T]) {
 // evict gives a second chance to objects that were used, but only to so many that it takes no time to speak of.
 func (t *objectTable[T]) evict() {
 	const maxSpared = 16
-	o := t.objects[t.clean.oldest]
-	for spared := 0; o.used && spared < maxSpared; spared++ {
-		o.used = false
-		t.clean.remove(t.objects, o)
-		t.clean.add(t.objects, o)
-		o = t.objects[t.clean.oldest]
+	for spared := 0; ; {
+		if t.hand++; t.hand >= len(t.objects) {
+			t.hand = 0
+		}
+		switch o := t.objects[t.hand]; {
+		case o.dirty:
+		case o.used && spared < maxSpared:
+			o.used = false
+			spared++
+		default:
+			t.drop(o)
+			return
+		}
 	}
-	t.drop(o)
 }
 
 func (t *objectTable[T]) drop(o *Object[T]) {
@@ -400,9 +420,12 @@ func (t *objectTable[T]) drop(o *Object[T]) {
 	if t.verify(o); o.dirty {
 		t.writeRow(o)
 	}
-	t.dequeue(o)
-	t.index.remove(indexSlot{o.hash, o.self})
-	t.objects[o.self], t.vacant = nil, append(t.vacant, o.self)
+	t.uncount(o)
+	t.index.remove(o)
+	end := len(t.objects) - 1
+	last := t.objects[end]
+	t.objects[o.place], last.place = last, o.place
+	t.objects[end], t.objects = nil, t.objects[:end]
 	t.spare(o)
 }
 
@@ -415,33 +438,30 @@ func (t *objectTable[T]) spare(o *Object[T]) {
 }
 
 func (t *objectTable[T]) invalidate() {
-	invariant.Assert(t.dirty.oldest == 0, "a table is written back before its rows are written directly")
+	invariant.Assert(t.dirty.oldest == nil, "a table is written back before its rows are written directly")
 	t.generation++
 	t.lastHit = nil
 }
 
 func (t *objectTable[T]) usage() *usage { return &t.bytes }
 
-func (t *objectTable[T]) enqueue(o *Object[T], dirty bool) {
-	o.dirty = dirty
-	if !o.visitor {
-		t.queueOf(o).add(t.objects, o)
-		t.account(dirty, o.weight())
+// count begins to account for an object, and uncount ends that.
+func (t *objectTable[T]) count(o *Object[T], dirty bool) {
+	if o.dirty = dirty; o.visitor {
+		return
+	}
+	if t.account(dirty, o.weight()); dirty {
+		t.dirty.add(o)
 	}
 }
 
-func (t *objectTable[T]) dequeue(o *Object[T]) {
-	if !o.visitor {
-		t.queueOf(o).remove(t.objects, o)
-		t.account(o.dirty, -o.weight())
+func (t *objectTable[T]) uncount(o *Object[T]) {
+	if o.visitor {
+		return
 	}
-}
-
-func (t *objectTable[T]) queueOf(o *Object[T]) *objectQueue[T] {
-	if o.dirty {
-		return &t.dirty
+	if t.account(o.dirty, -o.weight()); o.dirty {
+		t.dirty.remove(o)
 	}
-	return &t.clean
 }
 
 func (t *objectTable[T]) account(dirty bool, bytes int) {
@@ -450,7 +470,9 @@ func (t *objectTable[T]) account(dirty bool, bytes int) {
 }
 
 // weight is about the memory that an object takes. Its row's size stands for all that its value points to.
-func (o *Object[T]) weight() int { return int(unsafe.Sizeof(*o)) + indexBytes + cap(o.names) + o.size }
+func (o *Object[T]) weight() int {
+	return int(unsafe.Sizeof(*o)) + indexBytes + max(cap(o.names)-inlineNameBytes, 0) + o.size
+}
 
 func (t *objectTable[T]) seal(o *Object[T]) {
 	if invariant.Costly {
@@ -467,29 +489,4 @@ func (t *objectTable[T]) verify(o *Object[T]) {
 func (t *objectTable[T]) checksum(o *Object[T]) uint64 {
 	row := t.row(t.saved(o))
 	return xxhash.Sum64(t.cache.encode(row, row.SizeVT()))
-}
-
-// objectQueue is linked through its objects, so that it allocates nothing.
-type objectQueue[T any] struct{ oldest, newest handle }
-
-func (q *objectQueue[T]) add(objects []*Object[T], o *Object[T]) {
-	if o.older, o.newer = q.newest, 0; o.older == 0 {
-		q.oldest = o.self
-	} else {
-		objects[o.older].newer = o.self
-	}
-	q.newest = o.self
-}
-
-func (q *objectQueue[T]) remove(objects []*Object[T], o *Object[T]) {
-	if o.older == 0 {
-		q.oldest = o.newer
-	} else {
-		objects[o.older].newer = o.newer
-	}
-	if o.newer == 0 {
-		q.newest = o.older
-	} else {
-		objects[o.newer].older = o.older
-	}
 }

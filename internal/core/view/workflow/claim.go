@@ -54,7 +54,7 @@ func (r *run) requeue(lane string) {
 		if lane == blockedLane {
 			fairnessKey = ""
 		}
-		r.Ticket = line(r.Workflow, lane).Add(r.tx, 0, fairnessKey, ready.Item{Subject: []byte(r.id), Slot: r.slot})
+		r.Ticket = line(r.Workflow, lane).AddBriefly(r.tx, 0, fairnessKey, ready.Item{Subject: asBytes(r.id), Slot: r.slot})
 		r.tx.Wake(state.WorkTopic(r.tx.Namespace))
 	}
 }
@@ -79,8 +79,15 @@ type supply struct {
 	size int
 }
 
+// Longer lists than these are allocated.
+const (
+	usualSupplies = 8
+	usualClaim    = 32
+)
+
 // supplies lists those that have work for any lease.
-func supplies(tx *state.Tx, c *api.Claim) (all []supply) {
+func supplies(tx *state.Tx, c *api.Claim) []supply {
+	all := state.Borrow[[usualSupplies]supply](tx)[:0]
 	for _, source := range c.Sources {
 		for _, lane := range [...]string{freshLane, wokenLane, backlogLane} {
 			if size := line(source.Workflow, lane).Len(tx); size > 0 {
@@ -113,6 +120,7 @@ type claim struct {
 	tx     *state.Tx
 	lease  uint64
 	result api.ClaimResult
+	runs   [usualClaim]*api.Activation
 	// skipped counts what it has taken that gave it no run.
 	skipped int
 	// began is Tx.Work at its beginning.
@@ -131,14 +139,15 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	if !leaseLives(tx, req.Lease) {
 		return nil, errLeaseEnded(req.Lease)
 	}
-	c := &claim{tx: tx, lease: req.Lease, began: tx.Work()}
+	c := state.Borrow[claim](tx)
+	c.tx, c.lease, c.began, c.result.Runs = tx, req.Lease, tx.Work(), c.runs[:0]
 	room := int(min(max(req.Limit, 1), api.MaxPage))
 	blocked, _ := blockedSupplies(tx, req)
 	all := append(supplies(tx, req), blocked...)
 	// A claim may have room for only one run, so each supply must sometimes be first. The counter
 	// moves with every run that is claimed, and scrambled it favours none.
 	first, rest := bits.Mul64(tx.Last()*0x9E3779B97F4A7C15, uint64(len(all)))
-	all = slices.Concat(all[first:], all[:first])
+	all = append(all[first:], all[:first]...)
 	var backlogs []supply
 	if turn, _ := bits.Mul64(rest, backlogTurn); turn != 0 {
 		all = slices.DeleteFunc(all, func(s supply) bool {
@@ -185,9 +194,9 @@ func (c *claim) take(s supply, n int) int {
 	if s.lane == blockedLane {
 		return c.takeBlocked(s.source, n)
 	}
-	var taken []*run
+	taken := make([]*run, 0, usualClaim)
 	line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
-		r := load(c.tx, string(item.Subject))
+		r := load(c.tx, briefText(c.tx, item.Subject))
 		if len(taken) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
 			return false
 		}

@@ -43,12 +43,12 @@ func (r *run) flowName() flowName {
 }
 
 func (n flowName) in(tx *state.Tx) state.Flow {
-	flow := state.FlowOf(Runs, tx.Namespace, n.workflow)
+	flow := tx.FlowOf(Runs, n.workflow)
 	if n.step != "" {
-		flow = flow.Within(n.step)
+		flow = tx.Within(flow, n.step)
 	}
 	if n.persistent {
-		flow = flow.Within("persistent")
+		flow = tx.Within(flow, "persistent")
 	}
 	if n.call {
 		flow = flow.WithRetryBudget()

@@ -2,6 +2,7 @@ package workflow
 
 import (
 	"bytes"
+	"unsafe"
 
 	"keelson.dev/keelson/internal/core/view/state"
 )
@@ -21,15 +22,26 @@ const (
 	leastGrowth = 128
 )
 
+// text and bytes are inlined, and need not look at what the draft still shares with the object.
 func (k *keeper) text(kept *string, now string) {
-	if *kept != now {
-		*kept = k.copyText(now)
+	if len(*kept) != len(now) || unsafe.StringData(*kept) != unsafe.StringData(now) {
+		k.otherText(kept, now)
 	}
 }
 
-func (k *keeper) copyText(s string) string { return asText(k.copy(asBytes(s))) }
-
 func (k *keeper) bytes(kept *[]byte, now []byte) {
+	if len(*kept) != len(now) || unsafe.SliceData(*kept) != unsafe.SliceData(now) {
+		k.otherBytes(kept, now)
+	}
+}
+
+func (k *keeper) otherText(kept *string, now string) {
+	if *kept != now {
+		*kept = asText(k.copy(asBytes(now)))
+	}
+}
+
+func (k *keeper) otherBytes(kept *[]byte, now []byte) {
 	if !bytes.Equal(*kept, now) {
 		*kept = k.copy(now)
 	}

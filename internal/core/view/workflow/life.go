@@ -11,7 +11,7 @@ import (
 func (r *run) start(s *api.Start, origin []byte) {
 	r.Workflow = s.Workflow
 	r.FairnessKey = s.FairnessKey
-	r.Incarnation, r.InputDigest = incarnationOf(origin, r.id), s.InputDigest
+	r.Incarnation, r.InputDigest = appendIncarnation(r.tx.Scratch(hashBytes), origin, r.id), s.InputDigest
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
 	r.Wanted, r.Trace = true, r.tx.Trace
 	_, r.NamedOrigins = state.CutNamed(origin)
@@ -75,16 +75,20 @@ func Finish(tx *state.Tx, f *api.Finish) *api.Error {
 }
 
 func (r *run) finish(f *api.Finish) {
+	ending := state.Borrow[pb.Ending](r.tx)
 	switch outcome := f.Outcome.(type) {
 	case *api.Finish_Result:
-		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: outcome.Result})
+		ending.Status, ending.Result = api.RunStatus_RUN_STATUS_COMPLETED, outcome.Result
 	case *api.Finish_Failure:
-		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_FAILED, Failure: outcome.Failure})
-		if outcome.Failure.GetKind() == api.Failure_KIND_CANCELED {
-			r.Ending.Status = api.RunStatus_RUN_STATUS_CANCELED
-		}
+		ending.Status, ending.Failure = api.RunStatus_RUN_STATUS_FAILED, outcome.Failure
 	case *api.Finish_ContinueAsNew:
-		r.end(&pb.Ending{Result: outcome.ContinueAsNew, HasCompensations: f.HasCompensations})
+		ending.Result, ending.HasCompensations = outcome.ContinueAsNew, f.HasCompensations
+	default:
+		return
+	}
+	r.end(ending)
+	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
+		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
 }
 

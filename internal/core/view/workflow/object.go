@@ -20,11 +20,6 @@ var runs = state.NewKind[runObject](Runs, state.ByName, nil).Living(state.Life[r
 	Index: state.Index[runObject]{Table: HeldRuns, Number: func(v *runObject) uint64 { return v.lease }},
 })
 
-// RunKey is the key of a run's row. Loading a run reads no other, so this is what to fetch into the store's cache ahead of a command.
-func RunKey(namespace, id string) state.Key {
-	return state.ByName(state.Key{byte(Runs)}, state.ID{Namespace: namespace, Name: id})
-}
-
 // runObject has the fields of pb.Run that most runs use, and the others encoded.
 type runObject struct {
 	createdAtMs, scheduledMs, endedAtMs, expiresAtMs, keptSinceMs int64
@@ -42,6 +37,8 @@ type runObject struct {
 	rare []byte
 	// room is where its next bytes go.
 	room []byte
+	// indexed spares a load from working it out, unless it is zero.
+	indexed indexState
 }
 
 type runFlags uint8
@@ -200,6 +197,16 @@ func (v *runObject) keep(r *pb.Run) state.Sum {
 		v.lossSeen, pair(v.steps, v.next), pair(v.version, v.newestVersion), pair(v.holderVersion, uint32(v.status)<<8|uint32(v.flags)))
 }
 
+// keepIndexState follows keep. It leaves out a state with the name of a step, which lies in the draft's memory.
+func (v *runObject) keepIndexState(s *indexState) {
+	if s.flow.step != "" {
+		v.indexed = indexState{}
+		return
+	}
+	v.indexed = *s
+	v.indexed.flow.workflow = v.workflow
+}
+
 func pair(a, b uint32) uint64 { return uint64(a)<<32 | uint64(b) }
 
 func (v *runObject) keepStep(k *keeper, o *pb.Open) {
@@ -216,8 +223,7 @@ func (v *runObject) keepStep(k *keeper, o *pb.Open) {
 
 // keepRare encodes what is left of a run without the fields that the object has taken. So a new field of pb.Run needs no code here.
 func (v *runObject) keepRare(k *keeper, r *pb.Run) {
-	var rest pb.Run
-	assign(&rest, r)
+	rest := shallowCopy(r)
 	rest.CreatedAtMs, rest.ScheduledMs, rest.EndedAtMs, rest.ExpiresAtMs, rest.KeptSinceMs = 0, 0, 0, 0, 0
 	rest.News, rest.Lease, rest.Epoch, rest.LossSeen = 0, 0, 0, 0
 	rest.Steps, rest.Next, rest.Version, rest.NewestVersion, rest.HolderVersion = 0, 0, 0, 0, 0
@@ -242,8 +248,8 @@ func (v *runObject) keepRare(k *keeper, r *pb.Run) {
 	}
 }
 
-// assign makes a shallow copy of a message that no other goroutine has.
-func assign[T any](to, from *T) { *to = *from }
+// shallowCopy is for a message that no other goroutine has.
+func shallowCopy[T any](m *T) T { return *m }
 
 var zeroRun [unsafe.Sizeof(pb.Run{})]byte
 

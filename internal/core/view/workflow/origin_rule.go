@@ -6,9 +6,11 @@ import (
 )
 
 // incarnationOf is that of the run which an origin starts. It is the same under either rule for the run's own steps.
-func incarnationOf(origin []byte, id string) []byte {
+func incarnationOf(origin []byte, id string) []byte { return appendIncarnation(nil, origin, id) }
+
+func appendIncarnation(to, origin []byte, id string) []byte {
 	bare, _ := state.CutNamed(origin)
-	return hash(bare, id)
+	return appendHash(to, bare, id)
 }
 
 // oldScheduleMs is how long after the raise a schedule of format 5 keeps that format's rule. Its times have no row of their own,

@@ -69,7 +69,9 @@ func load(tx *state.Tx, id string) *run {
 	r.object, r.key = object, object.Key()
 	if object.Exists() {
 		object.Value.open(&r.draft)
-		r.was = r.indexState()
+		if r.was = object.Value.indexed; !r.was.stored {
+			r.readIndexState(&r.was)
+		}
 	}
 	return r
 }
@@ -145,8 +147,10 @@ func (r *run) release(wanted bool) {
 	r.endProbation()
 }
 
-func (r *run) indexState() indexState {
-	s := indexState{stored: true, started: r.started(), agenda: state.Deadlines, lease: r.Lease, news: r.News, columns: r.columns()}
+// readIndexState fills a zero one. It may look at nothing but the row.
+func (r *run) readIndexState(s *indexState) {
+	s.stored, s.started, s.agenda = true, r.started(), state.Deadlines
+	s.lease, s.news, s.columns = r.Lease, r.News, r.columns()
 	s.lane, s.flow = r.lane(), r.flowName()
 	failing := s.columns&(1<<failingColumn) != 0
 	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
@@ -157,7 +161,6 @@ func (r *run) indexState() indexState {
 		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 && r.Scope == 0 &&
 			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartMarks.GetNumber() == 0
 	}
-	return s
 }
 
 func (r *run) save() {
@@ -177,12 +180,15 @@ func (r *run) save() {
 			"fork the run from an earlier step, or terminate it"))
 	}
 	r.settlePermits()
-	now := r.indexState()
+	var now indexState
+	r.readIndexState(&now)
 	r.reindex(now)
 	r.reschedule(now, r.nextDue())
 	r.requeue(now.lane)
 	r.object.Edit()
-	r.object.SaveSummed(r.object.Value.keep(&r.Run))
+	sum := r.object.Value.keep(&r.Run)
+	r.object.Value.keepIndexState(&now)
+	r.object.SaveSummed(sum)
 
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
@@ -218,6 +224,9 @@ func indexedRunID(key state.Key) string {
 	parts.Uint()
 	return parts.Name()
 }
+
+// dueRunID reads the last part of a key, and is valid until the next Enter.
+func dueRunID(tx *state.Tx, last state.Parts) string { return briefText(tx, last[:len(last)-1]) }
 
 // listKey sorts the newest first.
 func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
@@ -327,7 +336,7 @@ func expireListed(tx *state.Tx, listing state.Key, at int64) (rows int) {
 	if tx.MayBeEarlyRemoval(at) {
 		return load(tx, indexedRunID(listing)).expire()
 	}
-	runs.Discard(tx, tx.ID(indexedRunID(listing)))
+	runs.Discard(tx, tx.ID(dueRunID(tx, listing.Parts()[8:])))
 	tx.Delete(listing)
 	return 1
 }

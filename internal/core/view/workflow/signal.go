@@ -50,7 +50,8 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 	if err := r.checkSignal(s); err != nil {
 		return nil, err
 	}
-	result := &api.SignalResult{Accepted: true, Started: s.Start != nil && (!r.started() || r.ended())}
+	result := state.Borrow[api.SignalResult](r.tx)
+	result.Accepted, result.Started = true, s.Start != nil && (!r.started() || r.ended())
 	if result.Started {
 		r.begin(r.pendingStart(s.Start))
 	}
@@ -223,7 +224,7 @@ func (r *run) isDuplicate(name, key string) bool {
 		if tape == nil || tapeSize(tape) == 0 { // The usual signal is its run's first, and is not even hashed.
 			continue
 		}
-		sum := hashKey(name, key)
+		sum := r.hashKey(name, key)
 		for piece := range r.piecesBackward(tape) {
 			if indexOfKey(piece, sum) >= 0 {
 				return true
@@ -249,7 +250,7 @@ func (r *run) rememberKey(tape *pb.Tape, name, key string) {
 	if key == "" {
 		return
 	}
-	r.extendTape(tape, hashKey(name, key))
+	r.extendTape(tape, r.hashKey(name, key))
 	if tapeSize(tape) > maxSignalKeyBytes {
 		for sum := range slices.Chunk(r.chunk(tape, tape.First), hashBytes) {
 			r.keepOldKey(tape, sum)
@@ -299,7 +300,7 @@ func expireOldKey(tx *state.Tx, row state.Key) {
 
 // forgetKey lets a signal with this name and key be accepted again.
 func (r *run) forgetKey(name, key string) {
-	sum := hashKey(name, key)
+	sum := r.hashKey(name, key)
 	for _, tape := range r.keyTapes() {
 		if key == "" || tape == nil {
 			continue
@@ -320,13 +321,15 @@ func (r *run) forgetKey(name, key string) {
 
 // hashKey includes the signal's name. Senders often use one id, such as an order's, as the key of several kinds of
 // signal, and the second kind would otherwise be dropped as a duplicate of the first.
-func hashKey(name, key string) []byte {
-	return hash([]byte(name), key)
+func (r *run) hashKey(name, key string) []byte {
+	return appendHash(r.tx.Scratch(hashBytes), asBytes(name), key)
 }
 
-func hash(origin []byte, name string) []byte {
+func hash(origin []byte, name string) []byte { return appendHash(nil, origin, name) }
+
+func appendHash(to, origin []byte, name string) []byte {
 	var buffer [128]byte
 	// A name holds no zero byte, so no two pairs run together alike.
 	sum := sha256.Sum256(append(append(append(buffer[:0], name...), 0), origin...))
-	return sum[:hashBytes]
+	return append(to, sum[:hashBytes]...)
 }

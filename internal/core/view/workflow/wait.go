@@ -211,7 +211,8 @@ func (r *run) fireTimers() {
 			r.WakeAtMs, r.WakeDoubt = 0, nil
 		}
 	}
-	for _, o := range slices.Clone(r.Open) {
+	var few [4]*pb.Open
+	for _, o := range append(few[:0], r.Open...) { // Recording changes the list.
 		if o.UndecidedUntilMs != 0 && r.decideWait(o) != nil {
 			r.addNews()
 			continue

@@ -102,7 +102,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		scheduleDue(tx, parts.Name(), at)
 		return 1
 	}
-	return load(tx, parts.Name()).due(at)
+	return load(tx, dueRunID(tx, parts)).due(at)
 }
 
 // keysIn is Tx.Keys for the keys that begin with prefix, which must all be of one slot.
