@@ -276,3 +276,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [PY3-slow-codec](PY3-slow-codec.md) | A slow payload codec made dead letters that no handler had seen |
 | [a-deploy-undid-a-parents-failure](a-deploy-undid-a-parents-failure.md) | A deploy could undo a failure that had canceled children |
 | [large-results-block-or-fail](large-results-block-or-fail.md) | A test of large results raced the rule for full histories |
+| [a-call-for-a-job-that-the-run-has-lost](a-call-for-a-job-that-the-run-has-lost.md) | A call ran for a job that its run had lost |
+| [a-pipe-that-is-never-read](a-pipe-that-is-never-read.md) | `stream consume --limit` passed records that its reader never read |

@@ -149,3 +149,5 @@ In about the order of the work.
 | [object-table](object-table.md) | The object table |
 | [flat-commands](flat-commands.md) | Commands are decoded in one pass, into an arena |
 | [ci](ci.md) | CI in a third of the time |
+| [lean-leader](lean-leader.md) | A leader spends less on each request |
+| [transfers](transfers.md) | A snapshot is checked as it is sent |
