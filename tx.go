@@ -20,6 +20,9 @@ import (
 // eagerReruns is how often a Tx may lose a conflict before it starts to back off.
 const eagerReruns = 4
 
+// onlyLookSince is the format from which every leader knows TURN_ONLY_LOOK.
+const onlyLookSince = 7
+
 // A transaction's reads are only hints from the leader, and the log judges them. That holds for an outcome
 // without writes too: "the truck is full" may rest on an old value until its reads are checked.
 const hint = api.Consistency_CONSISTENCY_HINT
@@ -432,8 +435,12 @@ func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
 	}
 	c := tx.client
 	if !wantsTurn || tx.isRelayed(key) {
+		wish := api.Turn_TURN_NOT_YET
+		if !wantsTurn && c.driver.HasFormat(onlyLookSince) {
+			wish = api.Turn_TURN_ONLY_LOOK
+		}
 		reply, err := c.ask(tx.ctx, &api.Query{
-			Consistency: hint, Turn: api.Turn_TURN_NOT_YET, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
+			Consistency: hint, Turn: wish, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})
 		if wantsTurn {
 			tx.readBusyKey = reply.GetBusy()

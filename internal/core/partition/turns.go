@@ -67,8 +67,8 @@ func (t *turns) join(r *Request) bool {
 	if k == nil || len(k.line) >= turnsInLine {
 		return false
 	}
-	if r.query.Turn == api.Turn_TURN_NOT_YET {
-		r.keyIsBusy = true
+	if r.query.Turn == api.Turn_TURN_NOT_YET || r.query.Turn == api.Turn_TURN_ONLY_LOOK {
+		r.keyIsBusy = r.query.Turn == api.Turn_TURN_NOT_YET || len(k.line) > 0 || k.isHeld(t.host.Mono())
 		return false
 	}
 	if lost || len(k.writes) > 0 {

@@ -32,7 +32,9 @@ func TestSwapsInTurnNeedNotWaitForEachOthersCommits(t *testing.T) {
 	asked := d.reply(d.read(api.Turn_TURN_NOT_YET))
 	want(t, "busy, for one who only asks", asked.GetBusy() && asked.Turn == 0, true)
 	want(t, "answered out of turn", d.reply(b) != nil, false)
+	want(t, "busy at a look, while a turn is out", d.reply(d.read(api.Turn_TURN_ONLY_LOOK)).Busy, true)
 	swaps := []uint64{d.appendTo(a, 'a'), d.appendTo(b, 'b'), d.appendTo(c, 'c')}
+	want(t, "busy at a look, after the turns", d.reply(d.read(api.Turn_TURN_ONLY_LOOK)).Busy, false)
 	want(t, "a plain read before the commit", string(d.reply(d.read(0)).GetKey().Value), "")
 	d.commit()
 	for _, swap := range swaps {

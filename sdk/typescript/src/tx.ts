@@ -22,6 +22,8 @@ import { Pending, type Commit, type Committed, type WriteOptions } from "./scope
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
+/** The format from which every leader knows `ONLY_LOOK`. */
+const ONLY_LOOK_SINCE = 7;
 
 /** @internal What one execution of a Tx's function knows of those before it. */
 export class Contention {
@@ -504,7 +506,7 @@ export class Tx {
       if (!(taking instanceof Promise)) return taking;
       return taking.then((read) => ((this.#choseTurn = !!(read.turn ?? read.value.version)), read));
     }
-    const turn = Wish.NOT_YET;
+    const turn = !wantsTurn && driver.hasFormat(ONLY_LOOK_SINCE) ? Wish.ONLY_LOOK : Wish.NOT_YET;
     return driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal).then((reply) => {
       if (wantsTurn) this.#readBusyKey ||= reply.busy;
       else if (reply.busy) this.#outOfTurn.push(key);
