@@ -236,3 +236,25 @@ func TestAParentKeepsItsRoomWhileItWaitsForOtherChildren(t *testing.T) {
 		})
 	}
 }
+
+func TestAParentMakesRoomForARunThatItWaitsForThroughOthers(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	order, leg := keelson.NewWorkflow[int, int]("order"), keelson.NewWorkflow[int, int]("leg")
+	f.ok(order.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	chain := []keelson.Workflow[int, int]{order, leg, order, leg, leg, order}
+	descend := func(run *keelson.Run, depth int) (int, error) {
+		if depth++; depth == len(chain) {
+			return depth, nil
+		}
+		child, err := chain[depth].StartChild(run, "next", fmt.Sprint("run-", depth), depth)
+		if err != nil {
+			return 0, err
+		}
+		return child.Wait(run)
+	}
+	worker := keelson.NewWorker(f.client)
+	order.Handle(worker, descend)
+	leg.Handle(worker, descend)
+	f.background(worker.Run)
+	f.gives(len(chain))(order.Execute(f.ctx, f.client, "run-0", 0))
+}

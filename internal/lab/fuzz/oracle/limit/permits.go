@@ -61,6 +61,11 @@ func TakesRoomOf(tx *state.Tx, permits []*viewpb.Permit, workflow, key string) b
 	})
 }
 
+// BoundsRuns tells whether there is a limit on the concurrency of a workflow's runs with this key, or without one of all its runs.
+func BoundsRuns(tx *state.Tx, workflow, key string) bool {
+	return tx.Limited() && ruleFor(tx, &api.LimitScope{Workflow: workflow, Key: key}).Limit.GetConcurrency() > 0
+}
+
 // Asking tells whether the work waits for a grant.
 func Asking(permits []*viewpb.Permit) bool {
 	return len(permits) > 0 && permits[len(permits)-1].Ask != 0

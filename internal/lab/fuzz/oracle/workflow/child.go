@@ -43,7 +43,7 @@ func noticeSlot(namespace string, notice *pb.Notice) uint32 {
 	switch notice.Kind.(type) {
 	case *pb.Notice_Left, *pb.Notice_MoreOrders:
 		return notice.Membership.Slot
-	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall:
+	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall, *pb.Notice_Needs:
 		return api.NameSlot(namespace, notice.Follower.RunId)
 	}
 	return api.NameSlot(namespace, notice.RunId)
@@ -93,6 +93,8 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 		load(tx, notice.Follower.RunId).childEnded(notice.RunId, notice.Follower, kind.Ended)
 	case *pb.Notice_Search:
 		further = load(tx, notice.Follower.RunId).takeSearch(notice, kind.Search)
+	case *pb.Notice_Needs:
+		further = load(tx, notice.Follower.RunId).takeNeeds(notice, kind.Needs)
 	}
 	return further
 }
@@ -171,6 +173,7 @@ func (r *run) addFollower(follower *pb.Follower) {
 		return
 	}
 	r.outbox = append(r.outbox, r.searchMessage(follower, nil))
+	r.outbox = append(r.outbox, r.needsMessages(r.awaitedRooms(), follower)...)
 	r.save()
 }
 
@@ -214,10 +217,14 @@ func (r *run) callRoll() {
 	for _, f := range r.Followers {
 		if !f.Gone && f.LossMark != lossMark(r.tx) {
 			f.LossMark, f.Asked = lossMark(r.tx), true
-			asked := &pb.Follower{RunId: f.RunId, Ticket: f.Ticket, ChildUid: f.ChildUid, KnownId: f.KnownId}
-			r.outbox = append(r.outbox, noticeMessage(&pb.Notice{RunId: r.id, Follower: asked, Kind: &pb.Notice_RollCall{RollCall: true}}, nil))
+			r.outbox = append(r.outbox, noticeMessage(&pb.Notice{RunId: r.id, Follower: addressOf(f), Kind: &pb.Notice_RollCall{RollCall: true}}, nil))
 		}
 	}
+}
+
+// addressOf is as much of a follower as a notice needs to find its Child row.
+func addressOf(f *pb.Follower) *pb.Follower {
+	return &pb.Follower{RunId: f.RunId, Ticket: f.Ticket, ChildUid: f.ChildUid, KnownId: f.KnownId}
 }
 
 func (r *run) answerRollCall(id string, asked *pb.Follower) *pb.Message {
@@ -308,9 +315,9 @@ func (r *run) putChild(id, uid string, child *pb.Child) {
 	r.FirstChildTicket = cmp.Or(r.FirstChildTicket, child.Ticket)
 }
 
-// follow sends a start or a follow, and makes the row that its answer will find.
-func (r *run) follow(notice *pb.Notice, uid string, origin []byte, needsNoRoom bool) {
-	child := &pb.Child{Uid: notice.Uid, NeedsNoRoom: needsNoRoom}
+// follow sends a start or a follow, and makes the row that its answer will find. known, which may be nil, says what the child needs.
+func (r *run) follow(notice *pb.Notice, uid string, origin []byte, known *pb.Child) {
+	child := &pb.Child{Uid: notice.Uid, NeedsNoRoom: known.GetNeedsNoRoom(), Needs: known.GetNeeds(), Awaited: known.GetAwaited()}
 	r.putChild(notice.RunId, uid, child)
 	notice.Follower = r.asFollower(uid, child.Ticket)
 	r.outbox = append(r.outbox, noticeMessage(notice, origin))
@@ -331,7 +338,8 @@ func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
 	if !start.Detached {
 		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating}, sharesLimit)
 	}
-	r.follow(notice, uid, origin, len(r.Permits) > 0 && !sharesLimit)
+	keepsRoom := len(r.Permits) > 0 && !sharesLimit
+	r.follow(notice, uid, origin, &pb.Child{NeedsNoRoom: keepsRoom, Needs: r.roomsFor(start), Awaited: keepsRoom && !start.Detached && !compensating})
 }
 
 // takeOverChildren is for a fork, and the children whose starts it has copied. It takes the ends that its source has, and follows
@@ -343,7 +351,7 @@ func (r *run) takeOverChildren(source *run, copied []*api.Event) {
 		}
 		start := event.Effects[len(event.Effects)-1]
 		if child := source.child(start.Name, start.Uid); child.GetEnd() == nil {
-			r.follow(followNotice(start.Name, child), start.Uid, nil, child.GetNeedsNoRoom())
+			r.follow(followNotice(start.Name, child), start.Uid, nil, child)
 		} else {
 			r.tx.Delete(source.childKey(start.Name, start.Uid))
 			r.putChild(start.Name, start.Uid, child)
@@ -383,9 +391,10 @@ func (r *run) childsEnd(id, uid string) *pb.Arrival {
 	}
 	child := r.child(id, uid)
 	if child == nil {
-		r.follow(followNotice(id, nil), uid, nil, false)
+		r.follow(followNotice(id, nil), uid, nil, nil)
 	}
 	if child.GetEnd() == nil {
+		r.outbox = append(r.outbox, r.needsMessages(child.GetNeeds(), r.Followers...)...)
 		return nil
 	}
 	end := new(pb.Arrival)

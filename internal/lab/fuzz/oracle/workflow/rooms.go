@@ -1,0 +1,85 @@
+package workflow
+
+import (
+	"slices"
+
+	"keelson.dev/keelson/api"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/limit"
+)
+
+// A run may wait for a rival through other runs, and must then stand aside as it does for a child: see permits.go. So a run that
+// waits for a child under a limit on concurrency tells its followers what room that needs. Those that wait for it pass that on.
+
+// maxRooms is how many rooms are kept for one child. They are the latest, since those are what it may still be waiting for.
+const maxRooms = 8
+
+// roomsFor gives the room that a child needs, or nil if no limit on concurrency applies to it.
+func (r *run) roomsFor(child *api.Start) *pb.Rooms {
+	for _, key := range [...]string{child.FairnessKey, ""} {
+		if limit.BoundsRuns(r.tx, child.Workflow, key) {
+			return &pb.Rooms{Rooms: []*pb.Room{{Workflow: child.Workflow, Key: key}}}
+		}
+	}
+	return nil
+}
+
+// withRooms gives the rooms of both lists, and those of more that are new.
+func withRooms(known, more *pb.Rooms) (all, added *pb.Rooms) {
+	rooms := slices.DeleteFunc(slices.Clone(more.GetRooms()), func(a *pb.Room) bool {
+		return slices.ContainsFunc(known.GetRooms(), func(b *pb.Room) bool { return a.Workflow == b.Workflow && a.Key == b.Key })
+	})
+	if len(rooms) == 0 {
+		return known, nil
+	}
+	both := slices.Concat(known.GetRooms(), rooms)
+	return &pb.Rooms{Rooms: both[max(len(both)-maxRooms, 0):]}, &pb.Rooms{Rooms: rooms}
+}
+
+// needsMessages tell followers that the run waits for others which need these rooms, if there are any.
+func (r *run) needsMessages(rooms *pb.Rooms, followers ...*pb.Follower) (messages []*pb.Message) {
+	for _, f := range followers {
+		if rooms != nil && !f.Gone {
+			messages = append(messages, noticeMessage(&pb.Notice{RunId: r.id, Follower: addressOf(f), Kind: &pb.Notice_Needs{Needs: rooms}}, nil))
+		}
+	}
+	return messages
+}
+
+// awaitedRooms are those of the children that the run waits for.
+func (r *run) awaitedRooms() (rooms *pb.Rooms) {
+	for _, o := range r.Open {
+		if o.Step.ChildRunId != "" && r.tx.Limited() {
+			rooms, _ = withRooms(rooms, r.child(o.Step.ChildRunId, o.Step.ChildUid).GetNeeds())
+		}
+	}
+	return rooms
+}
+
+// takeNeeds is the follower's part, and returns the messages that it leads to.
+func (r *run) takeNeeds(notice *pb.Notice, rooms *pb.Rooms) (further []*pb.Message) {
+	id, uid := notice.RunId, notice.Follower.ChildUid
+	child := r.child(id, uid)
+	if child == nil || child.Ticket != notice.Follower.Ticket || child.End != nil || r.ended() {
+		return nil
+	}
+	if child.Needs, rooms = withRooms(child.Needs, rooms); rooms == nil {
+		return nil
+	}
+	if slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.ChildRunId == id && o.Step.ChildUid == uid }) {
+		further = r.needsMessages(rooms, r.Followers...)
+	}
+	isRival := slices.ContainsFunc(rooms.Rooms, func(room *pb.Room) bool { return limit.TakesRoomOf(r.tx, r.Permits, room.Workflow, room.Key) })
+	child.NeedsNoRoom = child.NeedsNoRoom && !isRival
+	r.tx.Save(r.childKey(id, uid), child)
+	if !isRival {
+		return further
+	}
+	if s := r.scope(); s != nil && child.Awaited {
+		s.SharesLimit = true
+		s.save()
+	}
+	r.SharesLimit = true
+	r.save()
+	return further
+}

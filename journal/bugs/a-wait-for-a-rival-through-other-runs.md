@@ -1,0 +1,14 @@
+# Under a full limit, A waited for ever for a B that waited for another A
+
+A parent stood aside only for its own child. Now a run that waits for a child under a limit on concurrency tells its followers which room that needs, and those that wait for it pass that on.
+One that holds such a room treats its child as a rival from then on. The state is in the Child rows, and nothing is sent where no limit applies.
+
+| option | verdict |
+|---|---|
+| Stand aside for every child. | A limit of one would no longer keep two runs apart. |
+| Hand the ancestors' limits down with each start. | It grows every run's row, and misses a start that uses an existing run. |
+| Tell at the inner run's start, and not at the wait. | A B that only starts the next A would let that run beside the first. |
+
+`TestAParentMakesRoomForARunThatItWaitsForThroughOthers` hung before.
+
+Left: compensations that wait for an inner A which B has started and never waited for. `stop-waiting` ends that. A wait for a signal names no sender, so nothing can know that it needs a rival.
