@@ -115,6 +115,12 @@ func (w *trial) checkLines(p *partition) map[string]int {
 			}
 		})
 	}
+	p.Each("lone-jobs", func(k state.Key, v []byte) {
+		lined[itemOf("job", v)]++
+		if _, ok := p.Store.Get(state.Key{byte(rows.Table("job-lines"))}.Bytes(k[1 : len(k)-2]...).In(state.WholePartition)); ok {
+			w.fail("line", "the route of the lone job %q has a line too", k)
+		}
+	})
 	if len(counts) > 0 {
 		w.fail("line", "items without a head: %v", counts)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,9 @@ type fetched struct {
 	shape         shape
 	known, exists bool
 	took          time.Duration
+	// For a range, end is where it ends, and rows how many are wanted.
+	end  []byte
+	rows int
 }
 
 func (a *ahead) forget() {
@@ -76,6 +80,13 @@ func (s *Store) Want(key []byte) {
 	a.rows[string(key)] = nil
 	a.bytes += aheadOverhead + len(key)
 	a.wanted = append(a.wanted, fetched{key: append([]byte(nil), key...), shape: s.table(key).files.shape})
+}
+
+// WantRange says that the first rows of [from, to) will soon be scanned. The next Fetch brings them into the block cache.
+func (s *Store) WantRange(from, to []byte, rows int) {
+	if a := &s.ahead; s.Cold() && len(a.wanted) < maxWanted && !s.disk.fileCache.crowded() {
+		a.wanted = append(a.wanted, fetched{key: bytes.Clone(from), shape: s.table(from).files.shape, end: bytes.Clone(to), rows: rows})
+	}
 }
 
 func (s *Store) inMemory(key []byte) bool {
@@ -150,7 +161,10 @@ func (r *fetched) read(d *disk) {
 	timer := readTimer{opened: time.Now()}
 	files := newFiles(d, &timer, int(r.key[0]), r.shape)
 	defer func() { closeAll(files.takeIterators(nil)) }()
-	if value, exists := files.get(r.key); len(value) <= maxKeptRow {
+	if r.end != nil {
+		files.budget.rows = r.rows
+		files.scan(r.key, r.end, func(_, _ []byte) bool { return true })
+	} else if value, exists := files.get(r.key); len(value) <= maxKeptRow {
 		r.value, r.exists, r.known = value, exists, true
 	}
 	r.took = timer.total

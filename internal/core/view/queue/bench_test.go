@@ -23,7 +23,7 @@ var (
 
 const jobsInEntry = 100
 
-// diskQueue is a queue in a store on disk, which is flushed in the background as a replica's is.
+// diskQueue is a queue in a store on disk, which is flushed and read ahead in the background as a replica's is.
 type diskQueue struct {
 	*testing.B
 	store   *store.Store
@@ -31,6 +31,7 @@ type diskQueue struct {
 	random  *rand.Rand
 	flush   *store.Flush
 	written chan error
+	fetched chan *store.Fetch
 }
 
 func (q *diskQueue) entry(apply func()) {
@@ -38,6 +39,16 @@ func (q *diskQueue) entry(apply func()) {
 	apply()
 	q.tx.RunDue(state.Deadlines, 256, queue.Due)
 	q.tx.End()
+	for len(q.fetched) > 0 {
+		(<-q.fetched).Finish()
+	}
+	if q.store.Wants() {
+		fetch := q.store.StartFetch()
+		go func() {
+			fetch.Read()
+			q.fetched <- fetch
+		}()
+	}
 	if len(q.written) > 0 || q.store.Dirty() > 64<<20 {
 		q.finishFlush()
 	}
@@ -97,7 +108,8 @@ func BenchmarkDrain(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer s.Close()
-	q := &diskQueue{B: b, store: s, tx: state.Open(s), random: rand.New(rand.NewPCG(1, 2)), written: make(chan error, 1)}
+	q := &diskQueue{B: b, store: s, tx: state.Open(s), random: rand.New(rand.NewPCG(1, 2))}
+	q.written, q.fetched = make(chan error, 1), make(chan *store.Fetch, 1024)
 	defer q.finishFlush()
 	var pushed, taken int
 	var pushing, taking time.Duration

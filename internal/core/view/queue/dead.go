@@ -3,7 +3,6 @@ package queue
 import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
-	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
 // ListDead lists some slots' dead letters by number.
@@ -72,10 +71,10 @@ func redrivePage(tx *state.Tx, redrive *api.Redrive) *api.RedriveResult {
 	if !result.More {
 		return result
 	}
-	var counts viewpb.QueueCounts
-	if tx.Load(countsKey(tx, redrive.Queue), &counts); after < counts.DeadFrom && skipped == 0 {
-		counts.DeadFrom = rest
-		tx.Save(countsKey(tx, redrive.Queue), &counts)
+	if counts := countsOf(tx, redrive.Queue); after < counts.Value.DeadFrom && skipped == 0 {
+		counts.Edit()
+		counts.Value.DeadFrom = rest
+		counts.Save()
 		if len(jobs) == 0 {
 			return result // Its scan has given up, so it is logged again.
 		}
@@ -102,8 +101,7 @@ func (j *job) redrive(tx *state.Tx, discard bool) {
 // scanDead visits a queue's dead letters above a number, under the rules of Tx.ScanAcross. If that gives up,
 // it returns the number that it has come to, and otherwise 0.
 func scanDead(tx *state.Tx, queue string, after uint64, visit func(*job) (more bool)) (gaveUpAt uint64) {
-	var counts viewpb.QueueCounts
-	tx.Load(countsKey(tx, queue), &counts)
+	counts := &countsOf(tx, queue).Value
 	if counts.Dead == 0 || after >= tx.Last() {
 		return 0
 	}

@@ -45,7 +45,7 @@ type job struct {
 	rest [2]byte
 }
 
-var _ = state.Sequenced(Jobs, 1)
+var _ = state.SequencedToKeep(Jobs, 1)
 
 // jobs are the namespace's, by their numbers. What is loaded from them is valid until the next Enter.
 func jobs(tx *state.Tx) *state.Sequence { return tx.Sequence(tx.Key(Jobs)) }
@@ -85,7 +85,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		item := ready.Item{Subject: subject, Slot: j.slot}
 		j.Ticket = j.line("").AddBriefly(tx, uint8(j.Priority), j.FairnessKey, item)
 		if j.ByRoute {
-			j.RouteTicket = j.line(j.Route).AddBriefly(tx, uint8(j.Priority), j.FairnessKey, item)
+			j.joinRoute(tx, item)
 		}
 		if len(j.Permits) > 0 {
 			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
@@ -109,7 +109,7 @@ func (j *job) leave(tx *state.Tx) {
 			j.line("").Remove(tx, j.Ticket)
 		}
 		if len(j.RouteTicket) > 0 {
-			j.line(j.Route).Remove(tx, j.RouteTicket)
+			j.leaveRoute(tx)
 		}
 		if j.IdleAtMs != 0 {
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)
@@ -137,9 +137,9 @@ func (j *job) line(route string) ready.Line {
 func (j *job) flow(tx *state.Tx) state.Flow { return tx.FlowOf(Jobs, j.Queue) }
 
 func (j *job) count(tx *state.Tx, delta int64) {
-	key := countsKey(tx, j.Queue)
-	counts := state.Borrow[viewpb.QueueCounts](tx)
-	existed := tx.Load(key, counts)
+	object := countsOf(tx, j.Queue)
+	object.Edit()
+	counts := &object.Value
 	switch j.State {
 	case stateLeased:
 		counts.Leased += delta
@@ -153,13 +153,10 @@ func (j *job) count(tx *state.Tx, delta int64) {
 	default:
 		counts.Waiting += delta
 	}
-	switch {
-	case counts.Waiting+counts.Held+counts.Leased+counts.Dead == 0:
-		tx.Delete(key)
-	case existed:
-		tx.Save(key, counts)
-	default:
-		tx.Create(key, counts)
+	if counts.Waiting+counts.Held+counts.Leased+counts.Dead == 0 {
+		object.Delete()
+	} else {
+		object.Save()
 	}
 }
 
@@ -304,8 +301,14 @@ func (j *job) orderKey(tx *state.Tx) state.Key {
 	return tx.Key(orders).Name(j.Queue).Name(j.OrderKey).In(j.slot)
 }
 
-func countsKey(tx *state.Tx, queue string) state.Key {
-	return tx.Key(Counts).Name(queue).In(state.WholePartition)
+var countsKind = state.NewKind(Counts, func(table state.Key, id state.ID) state.Key {
+	return table.Name(id.Namespace).Name(id.Name).In(state.WholePartition)
+}, func(c, _ *viewpb.QueueCounts) state.Sum {
+	return state.Sum(c.DeadFrom).Of(uint64(c.Waiting), uint64(c.Leased), uint64(c.Dead), uint64(c.Held))
+})
+
+func countsOf(tx *state.Tx, queue string) *state.Object[viewpb.QueueCounts] {
+	return countsKind.Get(tx, tx.ID(queue))
 }
 
 func (j *job) delay(tx *state.Tx, ms int64) {

@@ -116,8 +116,7 @@ func EndLease(tx *state.Tx, end *api.EndLease) *api.Error {
 func ListLeased(tx *state.Tx, slots state.Slots, q *api.ListLeased) *api.ListLeasedResult {
 	after, _, _ := api.ParseJobID(q.After)
 	result := new(api.ListLeasedResult)
-	var counts viewpb.QueueCounts
-	if tx.Load(countsKey(tx, q.Queue), &counts); counts.Leased == 0 || after >= tx.Last() {
+	if countsOf(tx, q.Queue).Value.Leased == 0 || after >= tx.Last() {
 		return result
 	}
 	last, page := q.After, tx.Page(q.Limit)

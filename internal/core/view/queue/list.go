@@ -4,7 +4,6 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/ready"
 	"keelson.dev/keelson/internal/core/view/state"
-	"keelson.dev/keelson/internal/core/view/viewpb"
 )
 
 // List lists the queues that have a job here.
@@ -37,8 +36,7 @@ func OldestPush(tx *state.Tx, queue string) (ms int64) {
 
 // Describe counts the partition's jobs of a queue. While none is ready, it gives the topic to wait on.
 func Describe(tx *state.Tx, slots state.Slots, q *api.DescribeQueue) (info *api.QueueInfo, wait state.Topic) {
-	var counts viewpb.QueueCounts
-	tx.Load(countsKey(tx, q.Queue), &counts)
+	counts := &countsOf(tx, q.Queue).Value
 	info = &api.QueueInfo{
 		Ready: uint64(Ready(tx, q.Queue, "")), Waiting: uint64(counts.Waiting), Leased: uint64(counts.Leased), Dead: uint64(counts.Dead),
 		Held: uint64(counts.Held), Overcounted: tx.Overcounts(state.WorkflowTables-1, slots),

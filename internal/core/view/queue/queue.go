@@ -31,7 +31,9 @@ const (
 // recalledLines have the ready jobs that have given their permits back, so that no pop has to pass them.
 const recalledLines = lines + ready.Tables
 
-// line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
+const loneJobs = retiredKeys + 1
+
+// line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too: see route.go.
 func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
 
 func recalledLine(queue, route string) ready.Line {
@@ -157,16 +159,16 @@ func Vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
 func Ready(tx *state.Tx, queue, route string) int {
-	return line(queue, route).Len(tx) + recalledLine(queue, route).Len(tx)
+	n := line(queue, route).Len(tx)
+	if n == 0 && route != "" && hasLoneJob(tx, queue, route) {
+		n = 1
+	}
+	return n + recalledLine(queue, route).Len(tx)
 }
 
 // takeReady takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
 // is held back when it comes to the front, so a backlog needs no work at the moment of the change.
 func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Seq[*job] {
-	sizeOf := func(item ready.Item) int {
-		size := state.Parts(item.Subject[8:])
-		return int(size.Uint())
-	}
 	fits := func(item ready.Item) bool {
 		met.noRoom = !tx.Room.Fits(sizeOf(item))
 		return !met.noRoom
@@ -175,7 +177,11 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 		askAgain(tx, queue, route, n)
 		// Each round after the first makes up for the jobs that the last one has held back.
 		for wanted, heldBack := n, 0; wanted > 0 && heldBack < state.StepRows; heldBack += wanted {
+			if route != "" && line(queue, route).Len(tx) == 0 {
+				seatLoneJob(tx, queue, route, api.RouteSlot(tx.Namespace, route))
+			}
 			items := line(queue, route).TakeWhile(tx, wanted, fits)
+			line(queue, route).LookAhead(tx, func(item ready.Item) { wantJob(tx, item) })
 			wanted = 0
 			for _, item := range items {
 				j := loadTaken(tx, item, route)
@@ -195,6 +201,19 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 				}
 			}
 		}
+	}
+}
+
+func sizeOf(item ready.Item) int {
+	size := state.Parts(item.Subject[8:])
+	return int(size.Uint())
+}
+
+func wantJob(tx *state.Tx, item ready.Item) {
+	key := tx.Key(Jobs).Bytes(item.Subject[:8]...).In(item.Slot)
+	if tx.Want(key); sizeOf(item) > inlineBytes {
+		key[0] = byte(payloads)
+		tx.Want(key)
 	}
 }
 

@@ -14,5 +14,6 @@ var Schemas = ready.WithLines(recalledLines, "recalled-job", ready.WithLines(lin
 	orders:      {Name: "order-keys", Parts: "nnn"},
 	Retired:     {Name: "unpopped-routes", Parts: "nnn"},
 	retiredKeys: {Name: "unpopped-keys", Parts: "nnn"},
+	loneJobs:    {Name: "lone-jobs", Parts: "nnn"},
 	deadLetters: {Name: "dead-letters", Parts: "nnu"},
 }))

@@ -72,3 +72,27 @@ func (l Line) Visit(tx *state.Tx, after uint64, limit int, accept func(Item) boo
 func ScanFew(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all bool) {
 	return tx.ScanFew(base+items, limit, func(key state.Key, value []byte) { visit(rowOf(ticketOf(key).place(), value).Item) })
 }
+
+// LookAhead shows want the items that will soon be taken, so that it can name their rows to Tx.Want. It may do nothing else.
+// LookAhead counts no work, and does nothing while the partition's rows are in memory.
+func (l Line) LookAhead(tx *state.Tx, want func(Item)) {
+	if !tx.Cold() {
+		return
+	}
+	tx.Unmetered(func() {
+		line := l.open(tx)
+		h := line.head.Value.levels()
+		if len(h) == 0 {
+			return
+		}
+		v := line.open(&h[0])
+		shares, share := v.shares(), state.Place{}
+		v.items.LookAhead(v.front(), func(at state.Place, value []byte) {
+			r := rowOf(at, value)
+			if want(r.Item); r.fairnessKey != "" {
+				share.Rest = share.Rest[:0].Name(r.fairnessKey).In(state.WholePartition)
+				shares.Want(share)
+			}
+		})
+	})
+}

@@ -62,9 +62,12 @@ func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) T
 
 // AddBriefly is Add for a ticket that is needed only until the next Enter.
 func (l Line) AddBriefly(tx *state.Tx, priority uint8, fairnessKey string, item Item) Ticket {
+	return l.add(tx, priority, fairnessKey, item, tx.Next())
+}
+
+func (l Line) add(tx *state.Tx, priority uint8, fairnessKey string, item Item, arrival uint64) Ticket {
 	line := l.open(tx)
 	h := line.levels(make(head, 0, usualLevels))
-	arrival := tx.Next()
 	i, existed := h.find(uint64(priority))
 	if !existed {
 		// No turn is above its arrival, so this is beyond the deleted rows of the level's earlier lives.

@@ -56,10 +56,10 @@ func (tx *Tx) Reschedule(agenda Table, row Key, from, to int64) {
 
 // namespaceOf is Key.Namespace, but allocates only if that differs from the last one.
 func (tx *Tx) namespaceOf(row Key) string {
-	if name := row[1:bytes.IndexByte(row, 0)]; string(name) != tx.sequences.due.namespace {
-		tx.sequences.due.namespace = string(name)
+	if name := row[1:bytes.IndexByte(row, 0)]; string(name) != tx.agendas.namespace {
+		tx.agendas.namespace = string(name)
 	}
-	return tx.sequences.due.namespace
+	return tx.agendas.namespace
 }
 
 // agendaStart is where an agenda's scan begins, so that it never walks over the rows it has deleted.
@@ -116,8 +116,15 @@ func (tx *Tx) RunDue(agenda Table, budget int, handle Due) {
 	tx.BeginPhase()
 	if agenda == Deadlines {
 		tx.runFlows(budget, handle)
-		return
+	} else {
+		tx.runInOrder(agenda, budget, handle)
 	}
+	if tx.Cold() {
+		tx.wantDue(agenda)
+	}
+}
+
+func (tx *Tx) runInOrder(agenda Table, budget int, handle Due) {
 	start := tx.agendaStart(agenda)
 	// A row with more to do schedules itself for now, and so comes again while the budget lasts.
 	for budget > 0 && !tx.PhaseSpent() && *start <= tx.agendaNow(agenda) {
@@ -177,21 +184,28 @@ func (tx *Tx) collectDue(agenda Table, limit int) (due []Place, next int64) {
 		horizon = math.MaxInt64 / 2 // NextDue adds to it.
 	}
 	from, to := timePlace(*tx.agendaStart(agenda)), timePlace(horizon)
-	tx.sequences.due.reset()
+	tx.agendas.due.reset()
 	for c := tx.agenda(agenda).seek(&from, &to); c.row != nil; c.next(&to) {
 		if at := c.row.time(); at > now || len(due) == limit {
 			return due, at
 		}
-		due = tx.sequences.due.add(c.row.Place)
+		due = tx.agendas.due.add(c.row.Place)
 	}
 	return due, horizon
 }
 
+// agendaMemory is what a Tx keeps for its agendas. No result depends on it.
+type agendaMemory struct {
+	due       dueList
+	namespace string
+	flowNames flowNames
+	lookouts  map[Flow]flowLookout
+}
+
 // dueList has copies of the places that were last collected, since those must outlive several items.
 type dueList struct {
-	places    []Place
-	rows      Key
-	namespace string
+	places []Place
+	rows   Key
 }
 
 func (l *dueList) reset() { l.places, l.rows = l.places[:0], l.rows[:0] }

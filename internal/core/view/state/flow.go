@@ -50,7 +50,7 @@ func (tx *Tx) FlowOf(table Table, name string) Flow {
 
 // Within is Flow.Within, but seldom has to hash.
 func (tx *Tx) Within(outer Flow, name string) Flow {
-	known := &tx.sequences.flowNames[(xxhash.Sum64String(name)+uint64(outer))%uint64(len(tx.sequences.flowNames))]
+	known := &tx.agendas.flowNames[(xxhash.Sum64String(name)+uint64(outer))%uint64(len(tx.agendas.flowNames))]
 	if known.flow == 0 || known.outer != outer || known.name != name {
 		known.outer, known.name, known.flow = outer, strings.Clone(name), outer.Within(name)
 	}
@@ -186,6 +186,9 @@ func (tx *Tx) runFlows(budget int, handle Due) {
 	left := tx.takeTurns(false, budget, handle)
 	tx.takeTurns(true, max(left, (budget+retriesShare-1)/retriesShare), handle)
 	head.LateFlows = slices.DeleteFunc(head.LateFlows, func(late *viewpb.LateFlow) bool {
+		if late.FromMs > tx.Now {
+			delete(tx.agendas.lookouts, Flow(late.Flow))
+		}
 		return late.FromMs > tx.Now && late.RefilledAtMs <= tx.Now
 	})
 	// The budget may not reach the last flows, so each must sometimes be the first.
@@ -257,7 +260,10 @@ func (tx *Tx) runLateFlow(late *viewpb.LateFlow, budget int, handle Due) (rows i
 	}
 	var due []Place
 	due, late.FromMs = tx.collectLate(late, budget)
-	rows, _ = tx.handleDue(Deadlines, due, &late.FromMs, budget, handle)
+	rows, left := tx.handleDue(Deadlines, due, &late.FromMs, budget, handle)
+	if handled := len(due) - len(left); handled > 0 && late.FromMs <= tx.Now {
+		tx.noteHandled(&due[handled-1])
+	}
 	if own.hasRetryBudget() && rows > 0 {
 		late.RefilledAtMs = max(late.RefilledAtMs, tx.Now) + int64(rows)*retryCostMs
 	}
@@ -288,7 +294,7 @@ func afterFlow(at int64, flow Flow) Place {
 // wanted, and otherwise the place to go on from. No other row that is wanted is due before next.
 func (tx *Tx) collectDeadlines(start, horizon int64, limit int, skipTo func(at int64, flow Flow) (Place, bool)) (due []Place, next int64) {
 	s, from, to := tx.agenda(Deadlines), timePlace(start), timePlace(horizon)
-	tx.sequences.due.reset()
+	tx.agendas.due.reset()
 	for c, seeks := s.seek(&from, &to), 0; c.row != nil; {
 		at := c.row.time()
 		if at > tx.Now || seeks == maxSeeks {
@@ -301,7 +307,7 @@ func (tx *Tx) collectDeadlines(start, horizon int64, limit int, skipTo func(at i
 		if len(due) == limit {
 			return due, at
 		}
-		due = tx.sequences.due.add(c.row.Place)
+		due = tx.agendas.due.add(c.row.Place)
 		c.next(&to)
 	}
 	return due, horizon

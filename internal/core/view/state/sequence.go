@@ -45,6 +45,8 @@ func (p *Place) is(q *Place) bool {
 	return p.Major == q.Major && p.Minor == q.Minor && bytes.Equal(p.Rest, q.Rest)
 }
 
+func (p *Place) clone() Place { return Place{p.Major, p.Minor, bytes.Clone(p.Rest)} }
+
 // set copies q into p's own memory.
 func (p *Place) set(q *Place) {
 	p.Major, p.Minor, p.Rest = q.Major, q.Minor, append(p.Rest[:0], q.Rest...)
@@ -56,11 +58,18 @@ var sequenceKinds []sequenceKind
 type sequenceKind struct {
 	table   Table
 	numbers int
+	keep    bool
 }
 
 // Sequenced declares a table of sequences whose places have 0, 1 or 2 numbers. It must initialize a package's variable.
 func Sequenced(table Table, numbers int) Table {
-	sequenceKinds = append(sequenceKinds, sequenceKind{table, numbers})
+	sequenceKinds = append(sequenceKinds, sequenceKind{table: table, numbers: numbers})
+	return table
+}
+
+// SequencedToKeep is Sequenced for rows that are read one by one, perhaps minutes after they were written: see Tx.Keep.
+func SequencedToKeep(table Table, numbers int) Table {
+	sequenceKinds = append(sequenceKinds, sequenceKind{table: table, numbers: numbers, keep: true})
 	return table
 }
 

@@ -32,6 +32,7 @@ type Sequence struct {
 
 	knownFrom, knownTo Place
 	stored, loadRows   int
+	lookout            lookout
 
 	hash     uint64
 	sameHash *Sequence
@@ -174,29 +175,31 @@ func (s *Sequence) forgetFrom(at *Place) {
 func (s *Sequence) load(to *Place) {
 	t := s.table
 	if s.stored >= maxStoredRows {
-		end := Place{s.knownTo.Major, s.knownTo.Minor, slices.Clone(s.knownTo.Rest)}
+		end := s.knownTo.clone()
 		s.knowNothingAt(&end)
 	}
 	t.writeDeletes()
 	t.bound = append(t.bound[:0], t.keyOf(s, to)...)
 	left := s.loadRows
 	s.loadRows = min(2*s.loadRows, maxLoadRows)
-	size := 0
+	size, full := 0, false
 	t.store().ScanUnder(t.keyOf(s, &s.knownTo), t.bound, func(key, value []byte) bool {
 		at, ok := s.placeOf(key)
 		if !ok {
 			return true
 		}
+		// It stops at the first row of the next load, which the store then need not search for.
+		if full = left == 0 || size > maxSequenceBytes/8; full {
+			s.knownTo.set(&at)
+			return false
+		}
 		h := t.newRow(s, &at, value)
 		t.rows[h].state = rowStored
 		s.link(s.search(&at), h)
-		if left, size = left-1, size+len(value); left == 0 || size > maxSequenceBytes/8 {
-			s.knownTo.set(&at)
-			s.knownTo.Rest, left = append(s.knownTo.Rest, 0), 0
-		}
-		return left > 0
+		left, size = left-1, size+len(value)
+		return true
 	})
-	if left > 0 {
+	if !full {
 		s.knownTo.set(to)
 	}
 	t.unsettle()
@@ -207,6 +210,13 @@ func (s *Sequence) knowNothingAt(at *Place) {
 	s.forgetFrom(&s.knownFrom)
 	s.knownFrom.set(at)
 	s.knownTo.set(at)
+}
+
+func (s *Sequence) appendKey(key Key, at *Place) Key {
+	if at.is(&LastPlace) {
+		return append(key, s.prefix.End()...)
+	}
+	return append(key, s.prefix...).Uint(at.Major).Uint(at.Minor)[:len(key)+s.keyLen].Bytes(at.Rest...)
 }
 
 // placeOf is false for a row that has the prefix, but is too short to be one of the sequence's.

@@ -65,10 +65,6 @@ type sequenceCache struct {
 	// changes are the present item's, and unsettled has the tables that it has changed or added to.
 	changes   []sequenceChange
 	unsettled []*sequenceTable
-
-	// These are the agendas'.
-	due       dueList
-	flowNames flowNames
 }
 
 type sequenceChange struct {
@@ -193,10 +189,7 @@ func takeLast[T any](stack *[]T) (last T, ok bool) {
 
 // keyOf is valid until its next call.
 func (t *sequenceTable) keyOf(s *Sequence, at *Place) Key {
-	if at.is(&LastPlace) {
-		return s.prefix.End()
-	}
-	t.key = append(t.key[:0], s.prefix...).Uint(at.Major).Uint(at.Minor)[:s.keyLen].Bytes(at.Rest...)
+	t.key = s.appendKey(t.key[:0], at)
 	return t.key
 }
 
@@ -288,6 +281,9 @@ func (t *sequenceTable) writeBack(h rowHandle) {
 	r := &t.rows[h]
 	s := r.sequence
 	t.tx.store.WriteBack(t.keyOf(s, &r.Place), r.value(), false, true)
+	if t.keep {
+		t.tx.store.KeepUnder(t.key)
+	}
 	if !s.knows(&r.Place) {
 		t.retire(s.unlink(s.search(&r.Place)))
 		return
@@ -370,7 +366,7 @@ func (t *sequenceTable) evict(i int) {
 	t.sequences[last], t.sequences = nil, t.sequences[:last]
 	t.unindex(s)
 	t.bytes -= s.weight()
-	s.table, t.lastHit = nil, nil
+	s.table, s.lookout, t.lastHit = nil, lookout{}, nil
 	if len(t.spareSequences) < maxSpareSequences && cap(s.order) <= maxSpareOrder {
 		t.spareSequences = append(t.spareSequences, s)
 	}

@@ -61,6 +61,7 @@ type Tx struct {
 
 	objects   objectCache
 	sequences sequenceCache
+	agendas   agendaMemory
 
 	// Decoder makes messages that are valid until the next Enter.
 	Decoder flat.Decoder
@@ -77,6 +78,7 @@ func Open(s *store.Store) *Tx {
 	tx := &Tx{store: s, arena: make([]byte, 0, arenaBytes)}
 	tx.objects.open(tx)
 	tx.sequences.open(tx)
+	tx.agendas.lookouts = map[Flow]flowLookout{}
 	tx.meter.beginItem()
 	tx.Load(headKey, &tx.head)
 	tx.Load(configKey, &tx.config)

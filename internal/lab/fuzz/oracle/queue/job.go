@@ -79,7 +79,7 @@ func (j *job) enter(tx *state.Tx, s viewpb.JobRow_State) {
 		item := ready.Item{Subject: subject, Slot: j.slot}
 		j.Ticket = j.line("").Add(tx, uint8(j.Priority), j.FairnessKey, item)
 		if j.ByRoute {
-			j.RouteTicket = j.line(j.Route).Add(tx, uint8(j.Priority), j.FairnessKey, item)
+			j.joinRoute(tx, item)
 		}
 		if len(j.Permits) > 0 {
 			j.IdleAtMs = limit.IdleAt(tx, j.Permits, j.Recalls)
@@ -103,7 +103,7 @@ func (j *job) leave(tx *state.Tx) {
 			j.line("").Remove(tx, j.Ticket)
 		}
 		if len(j.RouteTicket) > 0 {
-			j.line(j.Route).Remove(tx, j.RouteTicket)
+			j.leaveRoute(tx)
 		}
 		if j.IdleAtMs != 0 {
 			tx.RescheduleIn(j.flow(tx), j.key(tx, Jobs), j.IdleAtMs, 0)

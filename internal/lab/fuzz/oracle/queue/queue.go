@@ -31,6 +31,8 @@ const (
 // recalledLines have the ready jobs that have given their permits back, so that no pop has to pass them.
 const recalledLines = lines + ready.Tables
 
+const loneJobs = retiredKeys + 1
+
 // line holds a queue's ready jobs. Those that a pop can ask for by route stand in a second line too.
 func line(queue, route string) ready.Line { return ready.Line{Base: lines, Name: queue, Lane: route} }
 
@@ -157,7 +159,11 @@ func Vacate(tx *state.Tx, place *viewpb.OrderPlace) {
 
 // Ready counts a queue's ready jobs: those that a pop by this route would find, or with "" all.
 func Ready(tx *state.Tx, queue, route string) int {
-	return line(queue, route).Len(tx) + recalledLine(queue, route).Len(tx)
+	n := line(queue, route).Len(tx)
+	if route != "" && hasLoneJob(tx, queue, route) {
+		n++
+	}
+	return n + recalledLine(queue, route).Len(tx)
 }
 
 // takeReady takes up to n ready jobs, and uses their permits. A job that was ready before its limit was set
@@ -175,6 +181,9 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 		askAgain(tx, queue, route, n)
 		// Each round after the first makes up for the jobs that the last one has held back.
 		for wanted, heldBack := n, 0; wanted > 0 && heldBack < state.StepRows; heldBack += wanted {
+			if route != "" {
+				seatLoneJob(tx, queue, route, api.RouteSlot(tx.Namespace, route))
+			}
 			items := line(queue, route).TakeWhile(tx, wanted, fits)
 			wanted = 0
 			for _, item := range items {

@@ -57,9 +57,12 @@ func (t Ticket) place() place {
 
 // Add puts an item in the line. It copies the subject, and wakes nobody.
 func (l Line) Add(tx *state.Tx, priority uint8, fairnessKey string, item Item) Ticket {
+	return l.add(tx, priority, fairnessKey, item, tx.Next())
+}
+
+func (l Line) add(tx *state.Tx, priority uint8, fairnessKey string, item Item, arrival uint64) Ticket {
 	h := l.load(tx, make(head, 0, usualLevels))
 	existed := len(h) > 0
-	arrival := tx.Next()
 	i, ok := h.find(uint64(priority))
 	if !ok {
 		// No turn is above its arrival, so this is beyond the deleted rows of the level's earlier lives.
