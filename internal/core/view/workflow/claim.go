@@ -125,6 +125,8 @@ type claim struct {
 	skipped int
 	// began is Tx.Work at its beginning.
 	began int
+	// run is the one at hand. One draft for each would not stay in the processor's cache.
+	run run
 }
 
 // spent tells whether the claim has done enough work. The room in its reply is no bound on that, since
@@ -194,16 +196,17 @@ func (c *claim) take(s supply, n int) int {
 	if s.lane == blockedLane {
 		return c.takeBlocked(s.source, n)
 	}
-	taken := make([]*run, 0, usualClaim)
-	line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
-		r := load(c.tx, briefText(c.tx, item.Subject))
-		if len(taken) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
+	objects := make([]*state.Object[runObject], 0, usualClaim)
+	taken := line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
+		r := c.run.reload(c.tx, asText(item.Subject))
+		if len(objects) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
 			return false
 		}
-		taken = append(taken, r)
+		objects = append(objects, r.object)
 		return true
 	})
-	for _, r := range taken {
+	for i, item := range taken {
+		r := c.run.redraw(c.tx, asText(item.Subject), objects[i])
 		r.Ticket = nil
 		c.give(r, s.source)
 	}
@@ -226,7 +229,7 @@ func (c *claim) startJob(job queue.Taken, source *api.Claim_Source) {
 		c.skipped++
 		return
 	}
-	r := load(c.tx, start.RunId)
+	r := c.run.reload(c.tx, start.RunId)
 	if r.started() {
 		r.startFor(notice(), start, job.Origin) // which cannot create one
 		c.skipped++
@@ -325,21 +328,23 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 		return api.Errorf(api.Code_CODE_LEASE_LOST,
 			"the claim took runs that have since gone in a split: give the lease up, and open a new one")
 	}
-	size, began := 0, tx.Work()
+	size, began, spare := 0, tx.Work(), state.Borrow[run](tx)
 	tooLarge := func() bool { return size > maxClaimBytes || tx.Work()-began > maxClaimWork }
 	result.Runs = slices.DeleteFunc(result.Runs, func(a *api.Activation) bool {
 		if tooLarge() {
 			return true
 		}
-		r, err := loadClaimed(tx, a.Hold)
-		if err != nil {
+		r := spare.reload(tx, a.Hold.RunId)
+		if r.hasLeft(a.Hold) {
 			return true
 		}
 		size += r.activationBytes()
 		a.Workflow = r.Workflow
 		a.Incarnation = r.Incarnation
 		a.Input = r.readTape(r.Input)
-		a.OpenSteps = r.stepsToResume()
+		if a.OpenSteps = r.stepsToResume(); len(a.OpenSteps) > 0 { // They may lie in the draft.
+			spare = state.Borrow[run](tx)
+		}
 		a.CancelRequested = r.Cancel != nil
 		a.News = r.News
 		a.Version, a.NeedsVersion, a.NewestVersion = r.Version, r.NeedsVersion, r.NewestVersion

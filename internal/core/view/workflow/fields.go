@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"keelson.dev/keelson/internal/core/view/state"
 )
 
 // noField is above the number of every field.
@@ -145,9 +143,4 @@ func (w *fieldWriter) end(message nested) {
 	}
 	binary.PutUvarint(w.data[message.from-1:], uint64(len(body)))
 	w.other.number = message.otherNumber
-}
-
-// briefText is a string that is valid until the next Enter.
-func briefText(tx *state.Tx, data []byte) string {
-	return asText(append(tx.Scratch(len(data)), data...))
 }

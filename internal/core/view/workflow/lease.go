@@ -60,10 +60,14 @@ func loadHeld(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
 // loadClaimed also passes a hold that was revoked, which its worker has yet to yield.
 func loadClaimed(tx *state.Tx, hold *api.Hold) (*run, *api.Error) {
 	r := load(tx, hold.RunId)
-	if r.Lease == 0 || r.Epoch != hold.Epoch || !leaseLives(tx, r.Lease) {
+	if r.hasLeft(hold) {
 		return nil, errNotHeld(hold)
 	}
 	return r, nil
+}
+
+func (r *run) hasLeft(hold *api.Hold) bool {
+	return r.Lease == 0 || r.Epoch != hold.Epoch || !leaseLives(r.tx, r.Lease)
 }
 
 func errNotHeld(hold *api.Hold) *api.Error {

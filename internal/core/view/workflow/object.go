@@ -134,14 +134,7 @@ func (v *runObject) open(d *draft) {
 	if len(v.rare) > 0 {
 		state.Decode(v.rare, &d.Run)
 	}
-	d.CreatedAtMs, d.ScheduledMs = v.createdAtMs, v.scheduledMs
-	d.EndedAtMs, d.ExpiresAtMs, d.KeptSinceMs = v.endedAtMs, v.expiresAtMs, v.keptSinceMs
-	d.News, d.Lease, d.Epoch, d.LossSeen = v.news, v.lease, v.epoch, v.lossSeen
-	d.Steps, d.Next = v.steps, v.next
-	d.Version, d.NewestVersion, d.HolderVersion = v.version, v.newestVersion, v.holderVersion
-	d.Wanted, d.Begun, d.FromBacklog, d.NamedOrigins = v.has(isWanted), v.has(hasBegun), v.has(isFromBacklog), v.has(hasNamedOrigins)
-	d.Workflow, d.FairnessKey = v.workflow, v.fairnessKey
-	d.Incarnation, d.InputDigest, d.Ticket = v.incarnation, v.inputDigest, v.ticket
+	v.openHeader(&d.Run)
 	v.input.open(d.Input)
 	v.history.open(d.History)
 	v.signalKeys.open(d.SignalKeys)
@@ -159,8 +152,19 @@ func (v *runObject) open(d *draft) {
 	}
 }
 
+func (v *runObject) openHeader(r *pb.Run) {
+	r.CreatedAtMs, r.ScheduledMs = v.createdAtMs, v.scheduledMs
+	r.EndedAtMs, r.ExpiresAtMs, r.KeptSinceMs = v.endedAtMs, v.expiresAtMs, v.keptSinceMs
+	r.News, r.Lease, r.Epoch, r.LossSeen = v.news, v.lease, v.epoch, v.lossSeen
+	r.Steps, r.Next = v.steps, v.next
+	r.Version, r.NewestVersion, r.HolderVersion = v.version, v.newestVersion, v.holderVersion
+	r.Wanted, r.Begun, r.FromBacklog, r.NamedOrigins = v.has(isWanted), v.has(hasBegun), v.has(isFromBacklog), v.has(hasNamedOrigins)
+	r.Workflow, r.FairnessKey = v.workflow, v.fairnessKey
+	r.Incarnation, r.InputDigest, r.Ticket = v.incarnation, v.inputDigest, v.ticket
+}
+
 // keep makes the object say what a run does, and sums up the change.
-func (v *runObject) keep(r *pb.Run) state.Sum {
+func (v *runObject) keep(tx *state.Tx, r *pb.Run) state.Sum {
 	k := &keeper{room: v.room}
 	v.createdAtMs, v.scheduledMs = r.CreatedAtMs, r.ScheduledMs
 	v.endedAtMs, v.expiresAtMs, v.keptSinceMs = r.EndedAtMs, r.ExpiresAtMs, r.KeptSinceMs
@@ -190,7 +194,7 @@ func (v *runObject) keep(r *pb.Run) state.Sum {
 	} else {
 		v.step = openStep{}
 	}
-	v.keepRare(k, r)
+	v.keepRare(tx, k, r)
 	v.room = k.room
 	return k.sum.Of(
 		uint64(v.createdAtMs), uint64(v.scheduledMs), uint64(v.endedAtMs), uint64(v.expiresAtMs), uint64(v.keptSinceMs), v.news, v.lease, v.epoch,
@@ -222,34 +226,28 @@ func (v *runObject) keepStep(k *keeper, o *pb.Open) {
 }
 
 // keepRare encodes what is left of a run without the fields that the object has taken. So a new field of pb.Run needs no code here.
-func (v *runObject) keepRare(k *keeper, r *pb.Run) {
-	rest := shallowCopy(r)
-	rest.CreatedAtMs, rest.ScheduledMs, rest.EndedAtMs, rest.ExpiresAtMs, rest.KeptSinceMs = 0, 0, 0, 0, 0
-	rest.News, rest.Lease, rest.Epoch, rest.LossSeen = 0, 0, 0, 0
-	rest.Steps, rest.Next, rest.Version, rest.NewestVersion, rest.HolderVersion = 0, 0, 0, 0, 0
-	rest.Wanted, rest.Begun, rest.FromBacklog, rest.NamedOrigins = false, false, false, false
-	rest.Workflow, rest.FairnessKey, rest.Incarnation, rest.InputDigest, rest.Ticket = "", "", nil, nil, nil
-	rest.Input, rest.History, rest.SignalKeys = nil, nil, nil
+func (v *runObject) keepRare(tx *state.Tx, k *keeper, r *pb.Run) {
+	input, history, signalKeys, ending, open := r.Input, r.History, r.SignalKeys, r.Ending, r.Open
+	noRun.openHeader(r)
+	r.Input, r.History, r.SignalKeys = nil, nil, nil
 	if v.has(hasPlainEnding) {
-		rest.Ending = nil
+		r.Ending = nil
 	}
-	if v.has(hasPlainStep) || len(r.Open) == 0 {
-		rest.Open = nil
+	if v.has(hasPlainStep) || len(open) == 0 {
+		r.Open = nil
 	}
 	var rare []byte
-	if !isZero(&rest) {
-		var err error
-		if rare, err = rest.MarshalVT(); err != nil {
-			panic(err)
-		}
+	if !isZero(r) {
+		rare = tx.Encode(r)
 	}
-	if !bytes.Equal(rare, v.rare) {
-		v.rare, k.sum = rare, k.sum.Bytes(rare)
+	if len(rare)+len(v.rare) > 0 && !bytes.Equal(rare, v.rare) {
+		v.rare, k.sum = bytes.Clone(rare), k.sum.Bytes(rare)
 	}
+	v.openHeader(r)
+	r.Input, r.History, r.SignalKeys, r.Ending, r.Open = input, history, signalKeys, ending, open
 }
 
-// shallowCopy is for a message that no other goroutine has.
-func shallowCopy[T any](m *T) T { return *m }
+var noRun runObject
 
 var zeroRun [unsafe.Sizeof(pb.Run{})]byte
 

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/core/view/state/statetest"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
@@ -71,7 +73,7 @@ func changes() iter.Seq2[protoreflect.FieldDescriptor, func(*pb.Run)] {
 	}
 }
 
-func checkObject(t *testing.T, what any, v *runObject, r *pb.Run) {
+func checkObject(t *testing.T, tx *state.Tx, what any, v *runObject, r *pb.Run) {
 	t.Helper()
 	want, data := api.Encode(r), make([]byte, v.SizeVT())
 	n, err := v.MarshalToSizedBufferVT(data)
@@ -87,40 +89,41 @@ func checkObject(t *testing.T, what any, v *runObject, r *pb.Run) {
 	if read.open(&d); !proto.Equal(&d.Run, r) {
 		t.Fatalf("%v: read back, it is %v, and should be %v", what, &d.Run, r)
 	}
-	if kept := *v; read.keep(usualRun()) != kept.keep(usualRun()) {
+	if kept := *v; read.keep(tx, usualRun()) != kept.keep(tx, usualRun()) {
 		t.Fatalf("%v: the next sum shows whether it was read back", what)
 	}
 }
 
 func TestAnObjectKeepsAndSumsEveryFieldOfARun(t *testing.T) {
 	t.Parallel()
+	tx := statetest.New(t)
 	var usual, all runObject
-	usual.keep(usualRun())
+	usual.keep(tx, usualRun())
 	withAll := usualRun()
 	for field, change := range changes() {
 		r, v, same := usualRun(), usual, usual
 		change(r)
-		if v.keep(r) == same.keep(usualRun()) {
+		if v.keep(tx, r) == same.keep(tx, usualRun()) {
 			t.Errorf("the digest does not cover %s", field.FullName())
 		}
-		checkObject(t, field.FullName(), &v, r)
+		checkObject(t, tx, field.FullName(), &v, r)
 		if len(v.rare) == 0 {
 			change(withAll)
 		}
 	}
-	all.keep(withAll)
-	checkObject(t, "all of its own fields", &all, withAll)
+	all.keep(tx, withAll)
+	checkObject(t, tx, "all of its own fields", &all, withAll)
 }
 
 func TestAUsualRunIsOpenedAndKeptWithoutAllocating(t *testing.T) {
-	v, d := new(runObject), new(draft)
-	v.keep(usualRun())
+	tx, v, d := statetest.New(t), new(runObject), new(draft)
+	v.keep(tx, usualRun())
 	if n := testing.AllocsPerRun(10, func() {
 		*d = draft{}
 		d.prepare()
 		v.open(d)
 		d.Steps++
-		v.keep(&d.Run)
+		v.keep(tx, &d.Run)
 	}); n != 0 {
 		t.Errorf("that takes %v allocations", n)
 	}
@@ -131,7 +134,9 @@ func FuzzRunRow(f *testing.F) {
 	two.Open, two.Paused = append(two.Open, two.Open[0]), true
 	f.Add(api.Encode(usualRun()))
 	f.Add(api.Encode(two))
+	tx := statetest.New(f)
 	f.Fuzz(func(t *testing.T, row []byte) {
+		tx.Enter("")
 		_ = new(runObject).UnmarshalVTUnsafe(row) // It may be damaged, but must not cause a panic.
 		var d draft
 		d.prepare()
@@ -140,7 +145,7 @@ func FuzzRunRow(f *testing.F) {
 			return
 		}
 		var v runObject
-		v.keep(&d.Run)
-		checkObject(t, "the run", &v, &d.Run)
+		v.keep(tx, &d.Run)
+		checkObject(t, tx, "the run", &v, &d.Run)
 	})
 }

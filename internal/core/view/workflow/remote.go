@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/core/view/flat"
+	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/relay"

@@ -220,8 +220,8 @@ func (r *run) retire() {
 	r.forgetChildren()
 	r.settlePermits()
 	r.requeue("")
-	r.reindex(indexState{})
-	r.moveOnAgenda(r.was, 0)
+	r.reindex(new(indexState))
+	r.moveOnAgenda(&r.was, 0)
 	if r.was.lease != 0 {
 		tx.Wake(stepTopic(tx.Namespace, r.id))
 	}

@@ -48,26 +48,36 @@ type indexState struct {
 }
 
 // live is true from a run's start to its end.
-func (s indexState) live() bool { return s.columns != 0 }
+func (s *indexState) live() bool { return s.columns != 0 }
 
 // borrowRun gives an empty run, which cannot be saved.
 func borrowRun(tx *state.Tx, id string) *run {
-	return borrowRunIn(tx, id, api.NameSlot(tx.Namespace, id))
-}
-
-func borrowRunIn(tx *state.Tx, id string, slot uint32) *run {
 	r := state.Borrow[run](tx)
-	r.tx, r.id, r.slot = tx, id, slot
+	r.tx, r.id, r.slot = tx, id, api.NameSlot(tx.Namespace, id)
 	r.prepare()
 	return r
 }
 
 // load gives an empty run if there is no row.
 func load(tx *state.Tx, id string) *run {
-	object := runs.Get(tx, tx.ID(id))
-	r := borrowRunIn(tx, id, object.Key().Slot())
-	r.object, r.key = object, object.Key()
-	if object.Exists() {
+	return state.Borrow[run](tx).draw(tx, id, runs.Get(tx, tx.ID(id)))
+}
+
+// reload is load for a caller that goes through many runs, and is done with this one and all that it points to.
+func (r *run) reload(tx *state.Tx, id string) *run { return r.redraw(tx, id, runs.Get(tx, tx.ID(id))) }
+
+func (r *run) redraw(tx *state.Tx, id string, object *state.Object[runObject]) *run {
+	if r.tx != nil {
+		*r = run{}
+	}
+	return r.draw(tx, id, object)
+}
+
+// draw makes a zero run a draft of an object.
+func (r *run) draw(tx *state.Tx, id string, object *state.Object[runObject]) *run {
+	r.tx, r.id, r.object, r.key = tx, id, object, object.Key()
+	r.slot = r.key.Slot()
+	if r.prepare(); object.Exists() {
 		object.Value.open(&r.draft)
 		if r.was = object.Value.indexed; !r.was.stored {
 			r.readIndexState(&r.was)
@@ -182,11 +192,11 @@ func (r *run) save() {
 	r.settlePermits()
 	var now indexState
 	r.readIndexState(&now)
-	r.reindex(now)
-	r.reschedule(now, r.nextDue())
+	r.reindex(&now)
+	r.reschedule(&now, r.nextDue())
 	r.requeue(now.lane)
 	r.object.Edit()
-	sum := r.object.Value.keep(&r.Run)
+	sum := r.object.Value.keep(r.tx, &r.Run)
 	r.object.Value.keepIndexState(&now)
 	r.object.SaveSummed(sum)
 
@@ -198,7 +208,7 @@ func (r *run) save() {
 	}
 }
 
-func (r *run) reindex(now indexState) {
+func (r *run) reindex(now *indexState) {
 	r.tx.Count(Runs, r.Workflow, r.was.columns, now.columns)
 	r.updateCohort(r.was.live(), now.live())
 	r.relist(Listed, r.was.started, now.started)
@@ -225,8 +235,8 @@ func indexedRunID(key state.Key) string {
 	return parts.Name()
 }
 
-// dueRunID reads the last part of a key, and is valid until the next Enter.
-func dueRunID(tx *state.Tx, last state.Parts) string { return briefText(tx, last[:len(last)-1]) }
+// dueRunID reads the last part of a due row's key, and is valid as long as that.
+func dueRunID(last state.Parts) string { return asText(last[:len(last)-1]) }
 
 // listKey sorts the newest first.
 func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
@@ -244,14 +254,14 @@ func (r *run) nextDue() int64 {
 	return due
 }
 
-func (r *run) reschedule(now indexState, at int64) {
+func (r *run) reschedule(now *indexState, at int64) {
 	if r.was.stored && (r.was.agenda != now.agenda || r.was.byListing != now.byListing || r.was.flow != now.flow) {
-		r.moveOnAgenda(r.was, 0)
+		r.moveOnAgenda(&r.was, 0)
 	}
 	r.moveOnAgenda(now, at)
 }
 
-func (r *run) moveOnAgenda(s indexState, to int64) {
+func (r *run) moveOnAgenda(s *indexState, to int64) {
 	switch {
 	case r.ScheduledMs == to:
 	case s.agenda == state.Deadlines:
@@ -262,7 +272,7 @@ func (r *run) moveOnAgenda(s indexState, to int64) {
 	r.ScheduledMs = to
 }
 
-func (r *run) dueRow(s indexState) state.Key {
+func (r *run) dueRow(s *indexState) state.Key {
 	if s.byListing {
 		return r.listing(Listed)
 	}
@@ -322,7 +332,7 @@ func (r *run) expire() (rows int) {
 
 // remove deletes all that is left of a run that has ended, or that never started.
 func (r *run) remove() (rows int) {
-	r.reindex(indexState{})
+	r.reindex(new(indexState))
 	r.object.Delete()
 	r.closeMailbox(&r.Signals)
 	rows = 1 + r.eraseTape(r.Input) + r.eraseHistory() + r.eraseTape(r.SignalKeys) + r.forgetChildren()
@@ -336,7 +346,7 @@ func expireListed(tx *state.Tx, listing state.Key, at int64) (rows int) {
 	if tx.MayBeEarlyRemoval(at) {
 		return load(tx, indexedRunID(listing)).expire()
 	}
-	runs.Discard(tx, tx.ID(dueRunID(tx, listing.Parts()[8:])))
+	runs.Discard(tx, tx.ID(dueRunID(listing.Parts()[8:])))
 	tx.Delete(listing)
 	return 1
 }

@@ -10,7 +10,7 @@
 //   - A wait has one winner, which the view picks and records without a worker.
 //   - A signal that was accepted is read by exactly one run, or becomes a dead letter of api.UndeliveredQueue.
 //
-// Begin with run.go: every operation loads a run's row, changes it and saves it. Then:
+// Begin with run.go: every operation loads a run, changes it and saves it. object.go keeps it in between. Then:
 //
 //   - life.go starts and ends runs, control.go and fork.go have what operators do to them, and
 //     schedule.go starts them by the clock. reuse.go decides what happens to a start whose id is taken,
@@ -102,7 +102,7 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 		scheduleDue(tx, parts.Name(), at)
 		return 1
 	}
-	return load(tx, dueRunID(tx, parts)).due(at)
+	return load(tx, dueRunID(parts)).due(at)
 }
 
 // keysIn is Tx.Keys for the keys that begin with prefix, which must all be of one slot.
