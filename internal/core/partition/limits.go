@@ -41,12 +41,18 @@ const (
 	// Entries that are not full are between these times apart. See pacer.
 	minGatherTime = 500 * time.Microsecond
 	EntryInterval = 3 * time.Millisecond
-	// An entry of payingRequests costs each so little that it need not wait for more. A leader remembers how many
+	// An entry of payingRequests or payingBytes costs each so little that it need not wait for more. A leader remembers how many
 	// callers it has for one to two times crowdMemory entries.
 	payingRequests = 96
+	payingBytes    = 128 << 10
 	crowdMemory    = 32
 	// A wait for a turn on a key is seldom alone, so a leader hurries for this long after one.
 	contentionMemory = 3 * EntryInterval
+	// A leader takes up its host's beat after steadyEntries that waited for the budget, and leaves it after idleBeats
+	// without an entry. It waits for no beat longer than beatPatience.
+	steadyEntries = 4
+	idleBeats     = 3
+	beatPatience  = idleBeats * EntryInterval
 	// The interval of ripe entries, times the requests of one, is at least gatherTotal. And no more than entriesPerCommit
 	// entries are made in the time that the quickest take.
 	gatherTotal      = 36 * time.Millisecond

@@ -30,6 +30,10 @@ type pacer struct {
 
 	// crowd is the most requests that were unanswered at an entry of this run of crowdMemory, and lastCrowd of the run before.
 	entries, crowd, lastCrowd int
+
+	// steady follows steadiness, and is set while the load suits a beat. beats counts those since the last entry.
+	steady            bool
+	steadiness, beats int
 }
 
 func (p *pacer) interval() time.Duration {
@@ -44,22 +48,31 @@ func (p *pacer) congested() bool { return p.queueing >= EntryInterval }
 type demand struct {
 	// queued counts the requests for the next entry, and unanswered those and the ones in flight.
 	queued, unanswered int
+	bytes              int // of the queued
 	entriesInFlight    int
 	// contended is set if a reader has lately had to wait for its turn on a busy key.
 	contended bool
+	// onBeat is set while the host's clock says when entries are made.
+	onBeat bool
 }
 
 // isRipe is true of an entry that has enough requests to pay for it. It is also true once as many requests are unanswered as
 // have lately ever been. Callers who each wait for an answer before they go on are then all here, and no company is coming.
 func (p *pacer) isRipe(d demand) bool {
-	return d.queued >= payingRequests || d.unanswered >= max(p.crowd, p.lastCrowd) || d.contended
+	return d.queued >= payingRequests || d.unanswered >= max(p.crowd, p.lastCrowd) || d.bytes >= payingBytes
 }
 
 // nextAt is when the next entry may be made, unless it is full. When none is in flight, a few requests need
 // not wait for others: a lone client's next one is logged as soon as it arrives.
 func (p *pacer) nextAt(d demand) time.Duration {
+	if d.onBeat {
+		if p.beats > 0 {
+			return p.lastAt
+		}
+		return p.lastAt + beatPatience
+	}
 	wait := EntryInterval
-	if p.isRipe(d) {
+	if p.isRipe(d) || d.contended {
 		wait = p.interval()
 	}
 	if d.entriesInFlight == 0 {
@@ -70,7 +83,10 @@ func (p *pacer) nextAt(d demand) time.Duration {
 
 // proposed takes the demand that an entry has met.
 func (p *pacer) proposed(now time.Duration, d demand) {
-	p.lastAt, p.lastSize = now, d.queued
+	p.lastAt, p.lastSize, p.beats = now, d.queued, 0
+	if !d.contended {
+		p.noteSteadiness(d)
+	}
 	if p.entries++; p.entries%crowdMemory == 0 {
 		p.lastCrowd, p.crowd = p.crowd, 0
 	}
@@ -96,9 +112,9 @@ func (l *leader) noteContention(now time.Duration) {
 	l.contended = now < l.contendedUntil
 }
 
-// demand is for a next entry of so many requests.
-func (l *leader) demand(queued int) demand {
-	d := demand{queued: queued, unanswered: queued, entriesInFlight: len(l.inFlight), contended: l.contended}
+// demand is for a next entry of so many requests and bytes.
+func (l *leader) demand(queued, bytes int) demand {
+	d := demand{queued: queued, unanswered: queued, bytes: bytes, entriesInFlight: len(l.inFlight), contended: l.contended, onBeat: l.isOnBeat()}
 	for _, b := range l.inFlight {
 		d.unanswered += b.requests()
 	}

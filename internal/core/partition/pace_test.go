@@ -118,3 +118,33 @@ func TestAnEntryThatHoldsUpATurnIsNotHeldToTheBudget(t *testing.T) {
 		t.Errorf("an entry waits for %v, and for %v if it holds up a turn", plain, turn)
 	}
 }
+
+func TestOnlyALoadThatKeepsWaitingForTheBudgetSuitsABeat(t *testing.T) {
+	for name, arrivals := range map[string]func(int) int{
+		"a trickle": atRandom(1000), "a flood": atRandom(100_000), "a lone caller": inTurn(1), "callers who wait": inTurn(48),
+	} {
+		var p pacer
+		if paceForASecond(&p, atRandom(18_000)); !p.steady {
+			t.Fatal("a steady load does not suit it")
+		}
+		p.lastAt = 0
+		if paceForASecond(&p, arrivals); p.steady {
+			t.Errorf("it still suits %s", name)
+		}
+	}
+}
+
+func TestOnTheBeatAnEntryWaitsForItButNotForEver(t *testing.T) {
+	p, d := pacer{steady: true, steadiness: steadyEntries, crowd: 80}, demand{queued: 40, unanswered: 40, onBeat: true}
+	p.proposed(time.Second, d)
+	before := p.nextAt(d)
+	if p.beat(); before != time.Second+beatPatience || p.nextAt(d) > time.Second || !p.steady {
+		t.Errorf("the next entry is due at %v before the beat, and at %v after it", before, p.nextAt(d))
+	}
+	for range idleBeats {
+		p.beat()
+	}
+	if p.steady {
+		t.Error("an idle leader keeps the clock running")
+	}
+}

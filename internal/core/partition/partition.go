@@ -39,6 +39,7 @@ type Partition struct {
 	fetchLayout func(done func(error))
 	// admission may be nil.
 	admission Admission
+	hasBeat   bool
 
 	reads  reads
 	leader *leader // nil on a follower

@@ -80,7 +80,11 @@ func (r *Replica) startWrite() {
 	w.kept = mark.Index
 	var took time.Duration
 	stagedAt := w.stagedAt
-	r.background(func() error {
+	start := r.cfg.WriteLog
+	if start == nil {
+		start = r.host.Go
+	}
+	r.backgroundBy(start, func() error {
 		began := r.host.Mono()
 		err := write.Run()
 		took = r.host.Mono() - began

@@ -1,7 +1,8 @@
 // Package gateway lets any node answer for every partition. It takes calls, sorts them by slot and
 // forwards them in batches, without decoding them.
 //
-// client.go reads a client's calls, and served.go counts their memory. Forward sorts them, and a route (route.go) keeps each until it is answered.
+// intake.go reads a client's calls, or lets the node's clock do so (rest.go), and served.go counts their memory.
+// Forward sorts them, and a route (route.go) keeps each until it is answered.
 // link.go finds and keeps a route's way to the leader. wire.go is either end of a connection,
 // and local.go takes its place for a replica in this process.
 package gateway
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/beat"
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
@@ -49,6 +51,8 @@ type Sender interface {
 type Gateway struct {
 	// Now is the node's wall clock. It may be replaced before the first client comes.
 	Now func() time.Time
+	// Clock is the beat of the node's busy leaders, by which their clients are read.
+	Clock beat.Clock
 	// logTimeMs is the latest that NoteLogTime was told.
 	logTimeMs atomic.Int64
 

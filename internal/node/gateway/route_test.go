@@ -268,7 +268,7 @@ func newTrio(t *testing.T, zones ...string) trio {
 }
 
 func (g trio) grant(node uint32) *Local {
-	link := NewLocal()
+	link := new(Gateway).NewLocal()
 	g.grants[node] <- link
 	return link
 }
@@ -391,7 +391,7 @@ func TestStaleReadsGoToAReplicaInTheGatewaysZone(t *testing.T) {
 }
 
 func TestALocalLinkWhoseReplicaTakesNothingIsClosed(t *testing.T) {
-	link, calls := NewLocal(), []*api.Call{{Tag: 1, Command: make([]byte, 1<<20)}}
+	link, calls := new(Gateway).NewLocal(), []*api.Call{{Tag: 1, Command: make([]byte, 1<<20)}}
 	for range transport.MaxQueuedBytes>>20 + 1 {
 		link.send(calls)
 	}

@@ -47,7 +47,7 @@ type served struct {
 
 // reserve waits for the memory to decode and keep the calls in some messages, and returns how much that is.
 // Nothing is read from the client meanwhile.
-func (s *served) reserve(ctx context.Context, messages [][]byte) (cost int, err error) {
+func (s *served) reserve(ctx context.Context, messages [][]byte, mayWait bool) (cost int, err error) {
 	for _, message := range messages {
 		cost += costOf(uint32(len(message) + framingBytes))
 	}
@@ -57,13 +57,19 @@ func (s *served) reserve(ctx context.Context, messages [][]byte) (cost int, err 
 	case len(messages[0]) > transport.LargeBytes:
 		s.Memory.Hold(cost) // It has waited for its buffer, which the connection gives back before it reads again.
 	default:
-		err = s.await(ctx, cost)
+		err = s.await(ctx, cost, mayWait)
 	}
 	return cost, err
 }
 
-func (s *served) await(ctx context.Context, cost int) error {
+func (s *served) await(ctx context.Context, cost int, mayWait bool) error {
 	if s.Memory == nil || cost <= 0 {
+		return nil
+	}
+	if !mayWait {
+		if s.Memory.Scarce() || !s.Memory.TryReserve(cost) {
+			return errMustWait
+		}
 		return nil
 	}
 	if !s.Memory.Fits(cost) {
@@ -102,14 +108,19 @@ func NamespaceOf(call *api.Call) string {
 
 // bytesField finds one field of an encoded message, or gives nil.
 func bytesField(body []byte, field protowire.Number) []byte {
+	value, _ := protowire.ConsumeBytes(rawField(body, field, protowire.BytesType))
+	return value
+}
+
+// rawField is bytesField for any type, and leaves the value encoded.
+func rawField(body []byte, field protowire.Number, wanted protowire.Type) []byte {
 	for {
 		number, kind, size := protowire.ConsumeField(body)
 		if size < 0 {
 			return nil
 		}
-		if number == field && kind == protowire.BytesType {
-			value, _ := protowire.ConsumeBytes(body[protowire.SizeTag(number):])
-			return value
+		if number == field && kind == wanted {
+			return body[protowire.SizeTag(number):]
 		}
 		body = body[size:]
 	}

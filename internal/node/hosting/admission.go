@@ -96,16 +96,16 @@ var errNamespaceQueued = api.Errorf(api.Code_CODE_OVERLOADED,
 var decoding = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // decode refuses a long command unread if its namespace has no room, since a flood of those would take all of the CPU to decode.
-func (l *loop) decode(link gateway.ReplicaEnd, call *api.Call) *partition.Request {
+func (l *loop) decode(decoder *partition.Decoder, link gateway.ReplicaEnd, call *api.Call) *partition.Request {
 	if len(call.Command) <= longCommandBytes {
-		return partition.Decode(link, call)
+		return decoder.Decode(link, call)
 	}
 	decoding <- struct{}{}
 	defer func() { <-decoding }()
 	if l.MayQueue(gateway.NamespaceOf(call)) {
-		return partition.Decode(link, call)
+		return decoder.Decode(link, call)
 	}
-	r := partition.Decode(link, &api.Call{Tag: call.Tag, Client: call.Client})
+	r := decoder.Decode(link, &api.Call{Tag: call.Tag, Client: call.Client})
 	r.Refuse(errNamespaceQueued)
 	return r
 }

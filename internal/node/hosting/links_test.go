@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/beat"
 	"keelson.dev/keelson/internal/node/gateway"
 )
 
@@ -29,6 +30,8 @@ func (l *lingeringLink) Receive() ([]*api.Call, error) {
 	}
 	return nil, io.EOF
 }
+
+func (l *lingeringLink) Rest(*beat.Readers, func([]*api.Call) bool) {}
 
 func (l *lingeringLink) Answer(answers []*api.Answer) { l.answered.Add(int32(len(answers))) }
 func (l *lingeringLink) Close() error                 { return nil }

@@ -61,7 +61,7 @@ func (l *loop) beginTurn() {
 	w := &l.stopwatch
 	runtime.LockOSThread()
 	w.began, w.before = l.Mono(), l.usage()
-	due := l.alarmAt
+	due := l.dueAt
 	if nudged := time.Duration(w.nudgedAt.Swap(0)); nudged != 0 {
 		due = min(due, nudged)
 	}

@@ -28,6 +28,8 @@ type WaitingBudget struct {
 	changed, flushing, log atomic.Int64
 	writes                 admission
 	memory                 resources.Memory
+	// logWrites counts those that the replicas have begun.
+	logWrites atomic.Uint64
 }
 
 // NewWaitingBudget is for a node with that memory.

@@ -99,7 +99,7 @@ func (m *Member) linkLocally(ctx context.Context, to gateway.Target) (gateway.Li
 	if hosted == nil {
 		return nil, errNoReplica
 	}
-	link := gateway.NewLocal()
+	link := m.Gateway.NewLocal()
 	if err := m.link(ctx, hosted, to, func() (gateway.ReplicaEnd, error) { return link, nil }); err != nil {
 		return nil, err
 	}

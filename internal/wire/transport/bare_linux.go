@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -15,6 +16,8 @@ type bareSocket struct {
 	net.Conn
 	raw         syscall.RawConn
 	read, write rawCall
+	readOnce    func(fd uintptr)
+	lowWater    int // as wakeAt has set it, or 0
 }
 
 // rawCall holds a call's arguments and results, so that making it allocates nothing.
@@ -37,6 +40,7 @@ func bare(socket net.Conn) eagerSocket {
 	}
 	s := &bareSocket{Conn: socket, raw: raw}
 	s.read.try = func(fd uintptr) bool { return s.read.do(syscall.SYS_READ, fd) != syscall.EAGAIN }
+	s.readOnce = func(fd uintptr) { s.read.try(fd) }
 	s.write.try = func(fd uintptr) bool {
 		_ = s.write.do(syscall.SYS_WRITE, fd) // tryWrite never waits, and needs only the count
 		return true
@@ -56,11 +60,36 @@ func (c *rawCall) do(trap, fd uintptr) syscall.Errno {
 
 func (s *bareSocket) Read(buf []byte) (int, error) {
 	s.read.buf = buf
-	err := s.raw.Read(s.read.try)
+	return s.endRead(s.raw.Read(s.read.try))
+}
+
+func (s *bareSocket) tryRead(buf []byte) (int, error) {
+	s.read.buf = buf
+	return s.endRead(s.raw.Control(s.readOnce))
+}
+
+// wakeAt sets the low-water mark. A read that may not wait still takes whatever there is.
+func (s *bareSocket) wakeAt(bytes int) error {
+	if bytes == max(s.lowWater, 1) {
+		return nil
+	}
+	var refusal error
+	err := s.raw.Control(func(fd uintptr) {
+		refusal = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
+	})
+	if err = cmp.Or(err, refusal); err == nil {
+		s.lowWater = bytes
+	}
+	return err
+}
+
+func (s *bareSocket) endRead(err error) (int, error) {
 	s.read.buf = nil
 	switch {
 	case err != nil:
 		return 0, err
+	case s.read.errno == syscall.EAGAIN:
+		return 0, nil
 	case s.read.errno != 0:
 		return 0, os.NewSyscallError("read", s.read.errno)
 	case s.read.n == 0:

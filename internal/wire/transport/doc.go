@@ -7,7 +7,7 @@
 // # Where to look
 //
 //	a connection        conn.go; upgrade.go makes one
-//	messages            send.go, ahead.go, receive.go, reader.go
+//	messages            send.go, receive.go, reader.go; poll.go reads without waiting
 //	is the peer there   ping.go; pace.go and rest.go make that cheap where little happens
 //	the socket          socket.go, bare_linux.go; tls.go and sealed.go encrypt it
 package transport

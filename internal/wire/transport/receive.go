@@ -35,17 +35,7 @@ func (c *Conn) OnHeadway(f func(age time.Duration)) { c.in.onHeadway = f }
 
 func (c *Conn) receive(borrow bool) ([][]byte, error) {
 	for {
-		resting, slow := c.in.resting, c.in.slow
-		msgs, err := c.in.split(borrow)
-		if c.inSlow.Load() && c.in.begunAt.IsZero() {
-			c.inSlow.Store(false)
-		}
-		if c.in.resting != resting {
-			c.hearRest(c.in.resting)
-		}
-		if slow && !c.in.slow {
-			c.hearPace(false)
-		}
+		msgs, err := c.split(borrow)
 		if len(msgs) > 0 {
 			return msgs, nil
 		}
@@ -62,6 +52,22 @@ func (c *Conn) receive(borrow bool) ([][]byte, error) {
 		c.in.noteHeadway()
 		c.in.err = c.read()
 	}
+}
+
+// split takes whole messages from what has been read, and heeds the pings among them.
+func (c *Conn) split(borrow bool) ([][]byte, error) {
+	resting, slow := c.in.resting, c.in.slow
+	msgs, err := c.in.split(borrow)
+	if c.inSlow.Load() && c.in.begunAt.IsZero() {
+		c.inSlow.Store(false)
+	}
+	if c.in.resting != resting {
+		c.hearRest(c.in.resting)
+	}
+	if slow && !c.in.slow {
+		c.hearPace(false)
+	}
+	return msgs, err
 }
 
 // noteSlowMessage is called after each read that leaves a message unfinished, or brings nothing.

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
+	"os"
 )
 
 // sealedSocket gives a TLS connection the ways of a bare one. Left to itself, TLS makes a system call
@@ -27,6 +29,20 @@ func (s *sealedSocket) Read(buf []byte) (int, error) {
 	s.carrier.noWait = false
 	return n, err
 }
+
+func (s *sealedSocket) tryRead(buf []byte) (n int, err error) {
+	s.carrier.polled = pollable(s.eagerSocket)
+	for more := 0; err == nil && n < len(buf); n += more {
+		more, err = s.tls.Read(buf[n:])
+	}
+	s.carrier.polled, s.carrier.noWait = nil, false
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil
+	}
+	return n, err
+}
+
+func (s *sealedSocket) wakeAt(bytes int) error { return pollable(s.eagerSocket).wakeAt(bytes) }
 
 func (s *sealedSocket) Write(buf []byte) (n int, err error) {
 	for n < len(buf) {

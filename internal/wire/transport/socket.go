@@ -12,6 +12,23 @@ type eagerSocket interface {
 	tryWrite([]byte) int
 }
 
+// polledSocket can be read without the risk of waiting.
+type polledSocket interface {
+	// tryRead gives 0 and no error if nothing has arrived.
+	tryRead([]byte) (int, error)
+	// wakeAt sets how many bytes must have arrived before the kernel wakes a thread for them.
+	wakeAt(bytes int) error
+}
+
+// pollable gives nil for a socket that is not.
+func pollable(socket eagerSocket) polledSocket {
+	if sealed, ok := socket.(*sealedSocket); ok && pollable(sealed.eagerSocket) == nil {
+		return nil
+	}
+	polled, _ := socket.(polledSocket)
+	return polled
+}
+
 // plainSocket is one that may always wait, as a pipe does.
 type plainSocket struct{ net.Conn }
 

@@ -72,6 +72,8 @@ type carrier struct {
 	handshaking bool      // on a listener, which holds it to maxHandshakeBytes
 	received    int       // by the handshake
 	noWait      bool      // reads fail at once, as if their deadline had passed
+	// polled takes the place of in during a tryRead, until it is drained.
+	polled polledSocket
 
 	// mu is needed because TLS may also write as it reads, to answer a change of keys.
 	mu      sync.Mutex
@@ -87,6 +89,13 @@ var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
 func (c *carrier) Read(buf []byte) (int, error) {
 	if c.noWait {
 		return 0, os.ErrDeadlineExceeded
+	}
+	if c.polled != nil {
+		n, err := c.polled.tryRead(buf)
+		if c.noWait = n < len(buf); n == 0 && err == nil {
+			err = os.ErrDeadlineExceeded
+		}
+		return n, err
 	}
 	n, err := c.in.Read(buf)
 	if c.handshaking {

@@ -1,0 +1,75 @@
+package beat
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// rest starts a reader, and gives what tells whether it has got up.
+func rest(r *Readers, interrupt chan struct{}, poll func() bool) (isUp func() bool) {
+	var up atomic.Bool
+	go func() {
+		r.Rest(interrupt, poll)
+		up.Store(true)
+	}()
+	synctest.Wait()
+	return func() bool {
+		synctest.Wait()
+		return up.Load()
+	}
+}
+
+func TestAReaderIsPolledOnlyWhileItRests(t *testing.T) {
+	for _, end := range []string{"its poll", "an interrupt", "rousing"} {
+		synctest.Test(t, func(t *testing.T) {
+			var readers Readers
+			polls, stay, interrupt := 0, true, make(chan struct{})
+			poll := func() bool { polls++; return stay }
+			if !rest(&readers, nil, poll)() {
+				t.Fatal("a reader rests without being admitted")
+			}
+			readers.Admit(true)
+			isUp := rest(&readers, interrupt, poll)
+			if readers.Sweep(); polls != 1 || isUp() {
+				t.Fatalf("after a sweep there were %d polls", polls)
+			}
+			switch end {
+			case "its poll":
+				stay = false
+				readers.Sweep()
+			case "an interrupt":
+				close(interrupt)
+			default:
+				readers.Rouse()
+			}
+			up, before := isUp(), polls
+			if readers.Sweep(); !up || polls != before {
+				t.Errorf("%s has not ended the rest", end)
+			}
+		})
+	}
+}
+
+// The bubble would not end if the clock went on.
+func TestTheClockSweepsBeforeItStrikesAndStopsWithItsLastFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var clock Clock
+		events := make(chan string, 16)
+		clock.Clients.Admit(true)
+		isUp := rest(&clock.Clients, nil, func() bool { events <- "poll"; return true })
+		clock.Follow(7, func() { events <- "strike" })
+		if got := []string{<-events, <-events, <-events, <-events}; !slices.Equal(got, []string{"poll", "strike", "poll", "strike"}) {
+			t.Errorf("two beats were %q", got)
+		}
+		if !clock.IsFollowedBy(7) || clock.IsFollowedBy(8) {
+			t.Error("it does not know who follows it")
+		}
+		if clock.Leave(7); !isUp() || clock.Clients.IsAdmitting() {
+			t.Error("readers may rest, and nobody sweeps")
+		}
+		time.Sleep(2 * Interval)
+	})
+}
