@@ -114,26 +114,24 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 // readRuns lists the runs that were created before a time, or with 0 all, but for the oldest, which
 // an earlier call has seen to end.
 func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consistency api.Consistency) error {
-	partitions := src.Driver.Layout().DataPartitions()
-	settled := make([]int64, len(partitions))
-	err := parallel.Count(len(partitions), readWidth, func(i int) error {
-		p, list := partitions[i], &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
+	settled, err := driver.EachPartition(ctx, src.Driver, func(ctx context.Context, slot, end uint32) (settled int64, _ error) {
+		list := &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
 		for {
-			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
+			query := &api.Query{Namespace: src.Namespace, Slot: slot, SlotEnd: end, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
 			reply, err := src.Driver.Ask(ctx, query)
 			if err != nil {
-				return fmt.Errorf("list the runs of partition %d: %w", p.Id, err)
+				return 0, fmt.Errorf("list the runs from slot %d: %w", slot, err)
 			}
 			// The newest comes first, and more may yet be created in its millisecond.
 			for _, run := range reply.GetListRuns().GetRuns() {
 				a.noteRun(run)
-				if settled[i] == 0 || !run.Status.Ended() {
-					settled[i] = run.CreatedAtMs - 1
+				if settled == 0 || !run.Status.Ended() {
+					settled = run.CreatedAtMs - 1
 				}
 			}
 			list.Page = reply.GetListRuns().GetNextPage()
 			if len(list.Page) == 0 {
-				return nil
+				return settled, nil
 			}
 		}
 	})
