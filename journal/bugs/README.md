@@ -278,3 +278,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [large-results-block-or-fail](large-results-block-or-fail.md) | A test of large results raced the rule for full histories |
 | [a-call-for-a-job-that-the-run-has-lost](a-call-for-a-job-that-the-run-has-lost.md) | A call ran for a job that its run had lost |
 | [a-pipe-that-is-never-read](a-pipe-that-is-never-read.md) | `stream consume --limit` passed records that its reader never read |
+| [a-wait-for-a-rival-through-other-runs](a-wait-for-a-rival-through-other-runs.md) | Under a full limit, A waited for ever for a B that waited for another A |
+| [rivals-that-read-another-key-first](rivals-that-read-another-key-first.md) | A slow transaction starved behind rivals that read another key first |
