@@ -66,11 +66,6 @@ func eachPart[T any](ctx context.Context, d *Driver, s span, fn func(context.Con
 	return slices.Concat(results...), err
 }
 
-// EachPartition calls fn for the slots of every partition, all at once, and again for the halves of one that has been split.
-func EachPartition[T any](ctx context.Context, d *Driver, fn func(ctx context.Context, slot, end uint32) (T, error)) ([]T, error) {
-	return eachPart(ctx, d, span{0, api.Slots}, func(ctx context.Context, s span) (T, error) { return fn(ctx, s.slot, s.end) })
-}
-
 // askSpan is Ask for a query that covers s.
 func (d *Driver) askSpan(ctx context.Context, namespace string, s span, q *api.Query) (*api.Reply, error) {
 	q.Namespace, q.Slot, q.SlotEnd = namespace, s.slot, s.end

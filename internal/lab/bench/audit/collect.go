@@ -114,27 +114,32 @@ func (a *Audit) Judge(ctx context.Context, src Source, observed Observed) error 
 // readRuns lists the runs that were created before a time, or with 0 all, but for the oldest, which
 // an earlier call has seen to end.
 func (a *Audit) readRuns(ctx context.Context, src Source, beforeMs int64, consistency api.Consistency) error {
-	settled, err := driver.EachPartition(ctx, src.Driver, func(ctx context.Context, slot, end uint32) (settled int64, _ error) {
-		list := &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
+	partitions := src.Driver.Layout().DataPartitions()
+	settled := make([]int64, len(partitions))
+	err := parallel.Count(len(partitions), readWidth, func(i int) error {
+		p, list := partitions[i], &api.ListRuns{CreatedAfterMs: a.settledMs, CreatedBeforeMs: beforeMs, Limit: api.MaxPage}
 		for {
-			query := &api.Query{Namespace: src.Namespace, Slot: slot, SlotEnd: end, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
+			query := &api.Query{Namespace: src.Namespace, Slot: p.Slot, SlotEnd: p.SlotEnd, Consistency: consistency, Kind: &api.Query_ListRuns{ListRuns: list}}
 			reply, err := src.Driver.Ask(ctx, query)
 			if err != nil {
-				return 0, fmt.Errorf("list the runs from slot %d: %w", slot, err)
+				return fmt.Errorf("list the runs of partition %d: %w", p.Id, err)
 			}
 			// The newest comes first, and more may yet be created in its millisecond.
 			for _, run := range reply.GetListRuns().GetRuns() {
 				a.noteRun(run)
-				if settled == 0 || !run.Status.Ended() {
-					settled = run.CreatedAtMs - 1
+				if settled[i] == 0 || !run.Status.Ended() {
+					settled[i] = run.CreatedAtMs - 1
 				}
 			}
 			list.Page = reply.GetListRuns().GetNextPage()
 			if len(list.Page) == 0 {
-				return settled, nil
+				return nil
 			}
 		}
 	})
+	if refusal, _ := errors.AsType[*api.Error](err); refusal.GetCode() == api.Code_CODE_MOVED && len(src.Driver.Layout().DataPartitions()) > len(partitions) {
+		return a.readRuns(ctx, src, beforeMs, consistency) // One has been split.
+	}
 	if err == nil {
 		a.settledMs = max(a.settledMs, slices.Min(settled))
 	}
