@@ -65,7 +65,8 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 		*field = &pb.Mailbox{Number: number, Keys: new(pb.Tape)}
 	}
 	m := *field
-	arrival := &pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key}
+	arrival := state.Borrow[pb.Arrival](tx)
+	*arrival = pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key}
 	if tx.Uncertain() {
 		arrival.UncertainUpToMs, arrival.AgingMs = tx.UncertainUpTo(), tx.Aging()
 		arrival.NearLogTime = tx.HasSmallLag()

@@ -14,10 +14,12 @@ func beginNextWait(tx *state.Tx, call *api.Step, outcome *api.StepOutcome) {
 	if outcome.Event == nil || outcome.Yielded || outcome.Event.SizeVT() > maxCarrierBytes {
 		return
 	}
-	cmd := &api.Command{Step: &api.Step{
-		Hold: call.Hold, Place: &api.Place{Number: call.Place.Number + 1}, Name: call.ThenName, Kind: api.StepKind_STEP_KIND_WAIT,
+	cmd, wait, place := state.Borrow[api.Command](tx), state.Borrow[api.Step](tx), state.Borrow[api.Place](tx)
+	*wait = api.Step{
+		Hold: call.Hold, Place: place, Name: call.ThenName, Kind: api.StepKind_STEP_KIND_WAIT,
 		Wait: call.ThenWait, Yield: call.Yield, Stay: call.Stay, Compensating: call.Compensating, NeedsVersion: call.NeedsVersion,
-	}}
+	}
+	cmd.Step, place.Number = wait, call.Place.Number+1
 	var next *api.StepOutcome
 	refusal := tx.Atomically(func() (err *api.Error) {
 		next, err = oneStep(tx, cmd, nil)

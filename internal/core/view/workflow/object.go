@@ -87,16 +87,16 @@ func (k *keeper) chunks(kept *chunkRange, t *pb.Tape) {
 
 // openStep is a pb.Open that isPlain.
 type openStep struct {
-	name, signal                               string
-	wakeAtMs                                   int64
-	beganInTerm, stayEpoch, request, recovered uint64
-	number, version, reservedBytes, site       uint32
-	kind                                       api.StepKind
+	name, signal, lastError                        string
+	wakeAtMs                                       int64
+	beganInTerm, stayEpoch, request, recovered     uint64
+	number, attempts, version, reservedBytes, site uint32
+	kind                                           api.StepKind
 }
 
 func isPlain(o *pb.Open) bool {
 	s := o.Step
-	return s.Place.Branch == "" && s.ChildRunId == "" && s.ChildUid == "" && s.LastError == "" && s.Attempts == 0 && !s.Compensating &&
+	return s.Place.Branch == "" && s.ChildRunId == "" && s.ChildUid == "" && !s.Compensating &&
 		o.Refusal == nil && o.Doubt == nil && !o.Compensating && !o.Doubtful && o.NeededBytes == 0 &&
 		o.Probe|o.LostUnder|o.LostAt == 0 && o.BeganMs|o.UndecidedUntilMs == 0
 }
@@ -146,6 +146,7 @@ func (v *runObject) open(d *draft) {
 		o, s, from := &d.parts.open, &d.parts.step, &v.step
 		d.Open, o.Step, s.Place = append(d.Open, o), s, &d.parts.place
 		s.Place.Number, s.Name, s.Kind, s.Signal = from.number, from.name, from.kind, from.signal
+		s.Attempts, s.LastError = from.attempts, from.lastError
 		s.WakeAtMs, s.Version, s.Remote = from.wakeAtMs, from.version, v.has(stepIsRemote)
 		o.ReservedBytes, o.Site, o.Request, o.Recovered = from.reservedBytes, from.site, from.request, from.recovered
 		o.BeganInTerm, o.StayEpoch, o.Relative = from.beganInTerm, from.stayEpoch, v.has(stepIsRelative)
@@ -218,11 +219,12 @@ func (v *runObject) keepStep(k *keeper, o *pb.Open) {
 	v.flags |= hasPlainStep | stepIsRemote.when(s.Remote) | stepIsRelative.when(o.Relative)
 	k.text(&to.name, s.Name)
 	k.text(&to.signal, s.Signal)
-	to.number, to.kind, to.wakeAtMs, to.version = s.Place.Number, s.Kind, s.WakeAtMs, s.Version
+	k.text(&to.lastError, s.LastError)
+	to.number, to.kind, to.wakeAtMs, to.attempts, to.version = s.Place.Number, s.Kind, s.WakeAtMs, s.Attempts, s.Version
 	to.reservedBytes, to.site, to.request, to.recovered = o.ReservedBytes, o.Site, o.Request, o.Recovered
 	to.beganInTerm, to.stayEpoch = o.BeganInTerm, o.StayEpoch
 	k.sum = k.sum.Of(uint64(to.wakeAtMs), to.beganInTerm, to.stayEpoch, to.request, to.recovered,
-		pair(to.number, to.version), pair(to.reservedBytes, to.site), uint64(to.kind))
+		pair(to.number, to.version), pair(to.reservedBytes, to.site), pair(to.attempts, uint32(to.kind)))
 }
 
 // keepRare encodes what is left of a run without the fields that the object has taken. So a new field of pb.Run needs no code here.

@@ -22,7 +22,7 @@ func (v *runObject) SizeVT() int {
 	size := maxHeaderBytes + len(v.workflow) + len(v.fairnessKey) + len(v.incarnation) + len(v.inputDigest) + len(v.ticket) + len(v.result) +
 		v.input.size() + v.history.size() + v.signalKeys.size() + len(v.rare)
 	if v.has(hasPlainStep) {
-		size += maxStepBytes + len(v.step.name) + len(v.step.signal)
+		size += maxStepBytes + len(v.step.name) + len(v.step.signal) + len(v.step.lastError)
 	}
 	return size
 }
@@ -97,6 +97,8 @@ func (v *runObject) writeStep(w *fieldWriter) {
 	w.number(3, uint64(s.kind))
 	w.text(4, s.signal)
 	w.number(6, uint64(s.wakeAtMs))
+	w.number(7, uint64(s.attempts))
+	w.text(8, s.lastError)
 	w.flag(9, v.has(stepIsRemote))
 	w.number(70, uint64(s.version))
 	w.end(step)
@@ -230,6 +232,7 @@ func (v *runObject) readStep(data []byte) bool {
 	s := openStep{
 		number: uint32(place.numberOf(2)), name: asText(step.bytesOf(2)), kind: api.StepKind(step.numberOf(3)),
 		signal: asText(step.bytesOf(4)), wakeAtMs: int64(step.numberOf(6)),
+		attempts: uint32(step.numberOf(7)), lastError: asText(step.bytesOf(8)),
 	}
 	flags := hasPlainStep | stepIsRemote.when(step.numberOf(9) != 0)
 	s.version = uint32(step.numberOf(70))

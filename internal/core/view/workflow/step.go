@@ -297,6 +297,7 @@ func applyAtSite(tx *state.Tx, request *pb.Request, execute Executor) (event *ap
 		}
 		const framing = 5
 		size := 0
+		event.Effects = state.Borrow[[4]*api.EffectRecord](tx)[:0]
 		for i, result := range results {
 			event.Effects = append(event.Effects, effectRecord(tx, request.Effects[i], result))
 			size += framing + event.Effects[i].SizeVT()

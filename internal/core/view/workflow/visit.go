@@ -25,8 +25,10 @@ func visitKey(tx *state.Tx, step *api.Step, slot uint32) state.Key {
 
 func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
 	step, key := request.Step, visitKey(tx, request.Step, slot)
-	visit := &pb.Visit{
-		Step: &api.Step{Hold: step.Hold, Place: step.Place}, Origin: tx.Origin, StartedBefore: request.StartedBefore, Repetition: tx.Repetition,
+	visit, name := state.Borrow[pb.Visit](tx), state.Borrow[api.Step](tx)
+	name.Hold, name.Place = step.Hold, step.Place
+	*visit = pb.Visit{
+		Step: name, Origin: tx.Origin, StartedBefore: request.StartedBefore, Repetition: tx.Repetition,
 		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(), Request: request.Number,
 	}
 	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
@@ -48,9 +50,10 @@ func admits(tx *state.Tx, visit *pb.Visit, hold *api.Hold) bool {
 // attemptInVisit is an attempt at a step that is open here.
 func attemptInVisit(tx *state.Tx, cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	step, key := cmd.Step, visitKey(tx, cmd.Step, cmd.Slot)
-	var visit pb.Visit
-	tx.Load(key, &visit)
-	if !admits(tx, &visit, step.Hold) {
+	visit, name := state.Borrow[pb.Visit](tx), state.Borrow[api.Step](tx)
+	visit.Step, name.Hold, name.Place = name, state.Borrow[api.Hold](tx), state.Borrow[api.Place](tx)
+	tx.LoadBriefly(key, visit)
+	if !admits(tx, visit, step.Hold) {
 		return nil, api.Errorf(api.Code_CODE_LEASE_LOST, "step %q of run %q is not open at its site", step.Name, step.Hold.RunId)
 	}
 	step.Place, tx.Origin = barePlace(tx, step.Place), visit.Origin
