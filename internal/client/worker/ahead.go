@@ -9,8 +9,8 @@ import (
 // pendingCall is a call of the main line whose outcome the code has been given ahead of its record.
 //
 // The partition records a call's outcome as it is sent, and code between steps may do nothing that
-// can be seen. So the code goes on until it shows what comes next. If that is the run's end, the
-// record and the end are one command. Anything else waits for the record first: the next step, a
+// can be seen. So the code goes on until it shows what comes next. If that is the run's end or a wait,
+// it shares a command with the record. Anything else waits for the record first: any other step, a
 // panic, a mismatch. If the record is refused, the code has gone on from an outcome that will never
 // be, and the run is replayed.
 type pendingCall struct {
@@ -41,9 +41,8 @@ func (b *Branch) recordPending() {
 }
 
 func (p *pendingCall) record() {
-	outcome := p.send(p.cmd)
-	p.lastMs = max(p.lastMs, p.eventOf(outcome).TimeMs)
-	if outcome.Refusal != nil {
+	p.lastMs = max(p.lastMs, p.complete(p.send(p.cmd), nil).TimeMs)
+	if p.machine.Refusal() != nil {
 		p.run.leave(p.run.handBack())
 	}
 }
@@ -56,12 +55,33 @@ func (b *Branch) recordPendingAndFinish(finish *api.Finish) (finished bool) {
 	}
 	defer call.release()
 	call.cmd.Step.Finish = finish
-	outcome := call.do(call.cmd)
-	call.cmd.Step.Finish = nil
-	if outcome.Refusal != nil {
-		call.record() // Sent apart, they show which of the two was refused.
+	call.record()
+	return call.answer.GetYielded()
+}
+
+// recordPendingBefore is recordPending for code that has come to its next step. If that is a wait, one command does for both.
+func (b *Branch) recordPendingBefore(next *step) {
+	call := b.pending.Swap(nil)
+	if call == nil {
+		return
+	}
+	defer call.release()
+	if call.mayCarry(next) {
+		call.cmd.Step.ThenName, call.cmd.Step.ThenWait = next.name, next.wait
+	}
+	call.record()
+	if answer := call.answer; answer.GetWaitBegan() { // The answer lies in the call's memory.
+		next.carried = &api.StepOutcome{WaitBegan: true, WaitEvent: answer.WaitEvent, Yielded: answer.Yielded, News: answer.News}
+		next.inMemory = call.inMemory
+	}
+}
+
+// mayCarry tells whether the next step is a wait that may begin, and that agrees with the call in what they would have to share.
+// An observer is promised every step. If this worker died before the answer, the next would take the call for one that has been seen.
+func (p *pendingCall) mayCarry(next *step) bool {
+	if w := p.run.worker; next.wait == nil || w.Observe != nil || !w.Driver.HasFormat(waitShortcutsSince) || p.run.mustStandDown() || panicking() {
 		return false
 	}
-	call.eventOf(outcome)
-	return outcome.Yielded
+	version, _ := p.run.versions.need()
+	return version == p.cmd.Step.NeedsVersion && next.compensating == p.cmd.Step.Compensating && api.CheckStepName(next.name) == nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/worker/steps"
 )
 
 // Policy says how a step's code is tried. Only MaxAttempts may be 0, for no limit.
@@ -63,44 +64,31 @@ type Attempt struct {
 	heldUp bool
 }
 
-// attemptUntilRecorded sends attempts until one is recorded, or is sure to be. An attempt gives its command, or
-// else its outcome, if it is already known to have lost.
-func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) (*api.Command, *api.StepOutcome)) *api.Event {
+// attemptUntilRecorded makes attempts until one is recorded, or is sure to be.
+func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Action) *api.Event {
 	defer s.endAttempt(nil) // The run may stop in the middle of one.
-	var outcome *api.StepOutcome
-	switch {
-	case s.open.GetRemote():
-		outcome = s.await(s.run.News, remotePatience)
-	case s.open.GetWakeAtMs() != 0:
-		outcome = s.await(s.run.News, s.patienceUntil(s.open.WakeAtMs))
-	}
-	for {
-		refusal := outcome.GetRefusal()
-		if refusal.GetCode() == api.Code_CODE_CONFLICT {
+	return s.complete(s.begin(), func(conflict *api.Error) steps.Action {
+		if conflict != nil {
 			s.conflicts++
-		} else if refusal != nil || outcome.GetEvent() != nil {
-			return s.eventOf(outcome)
 		}
 		s.leaveIfStopping()
-		if s.Canceled() && !s.compensating {
-			return s.record(s.failed(canceledFailure()))
+		switch {
+		case s.Canceled() && !s.compensating:
+			return s.send(s.failed(canceledFailure()))
+		case s.run.worker.executions.hasTooManyAbandoned(s.name):
+			return s.submit(s.postponed(s.name, "the worker has too many attempts whose code has outlasted its time-out and not returned"), false)
 		}
-		var cmd *api.Command
-		if s.run.worker.executions.hasTooManyAbandoned(s.name) {
-			cmd = s.postponed(s.name, "the worker has too many attempts whose code has outlasted its time-out and not returned")
-		} else {
-			cmd, outcome = attempt(refusal)
-		}
-		if cmd != nil {
-			s.run.crashPoint(s, beforeRecord)
-			if event := s.runAhead(cmd); event != nil {
-				return event
-			}
-			outcome = s.confirmRefusal(cmd, s.send(cmd))
-		}
-		s.reads.Store(nil)
-		s.endAttempt(outcome.Refusal)
+		return attempt(conflict)
+	})
+}
+
+// submit gives the machine an attempt's command, unless the code may run ahead of it.
+func (s *step) submit(cmd *api.Command, readBusyKey bool) steps.Action {
+	s.run.crashPoint(s, beforeRecord)
+	if event := s.runAhead(cmd); event != nil {
+		return steps.Action{Kind: ranAhead, Event: event}
 	}
+	return s.machine.Attempted(steps.Attempt{Command: cmd, ReadBusyKey: readBusyKey, Bulky: steps.IsBulky(cmd)})
 }
 
 // try runs the step's code once.
@@ -117,7 +105,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	}
 	attempt := s.execute(policy, code)
 	s.attempted(attempt)
-	s.turn, s.readBusyKey = attempt.Turn, attempt.ReadBusyKey
+	s.turn = attempt.Turn
 	s.endFirstReads(&attempt)
 	r.leaveIfStopped()
 	return attempt

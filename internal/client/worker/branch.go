@@ -152,7 +152,7 @@ func (b *Branch) occupy(s *step, do func() *api.Event) Outcome {
 	s.Branch = b
 	b.inStep.Store(true)
 	defer b.inStep.Store(false)
-	b.recordPending()
+	b.recordPendingBefore(s)
 	if refusal := api.CheckStepName(s.name); refusal != nil {
 		b.Bug(refusal.Message)
 	}

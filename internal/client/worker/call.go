@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/worker/steps"
 )
 
 // Call does a step that acts outside of Keelson. Every attempt gets the same idempotency key.
@@ -16,37 +17,40 @@ func (b *Branch) Call(name string, policy Policy, code func(ctx context.Context,
 	return b.doStep(s, func() *api.Event {
 		key := s.idempotencyKey()
 		s.checkWithHome()
-		if b.run.historyFull.Load() && !s.mayHaveCalled() && !b.compensating {
-			return s.eventOf(&api.StepOutcome{Refusal: api.Errorf(api.Code_CODE_TOO_LARGE,
+		if b.run.historyFull.Load() && !s.MayHaveCalled() && !b.compensating {
+			return s.record(s.failed(api.Errorf(api.Code_CODE_TOO_LARGE,
 				"the call %q of run %q was not made, since it would take its history over %d steps or over %d bytes: "+
 					"keep large values in keys, or continue as new",
-				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes)})
+				name, b.RunID(), api.MaxHistorySteps, api.MaxHistoryBytes).AsFailure()))
 		}
-		return s.attemptUntilRecorded(func(*api.Error) (*api.Command, *api.StepOutcome) {
-			if failure := s.confirmJobs(); failure != nil {
-				return s.failed(failure), nil
-			}
-			if cmd := s.openFirst(); cmd != nil {
-				return cmd, nil
-			}
-			if !s.beginCall() {
-				return s.postponed(name, "the worker has too many calls in progress"), nil
-			}
-			defer b.run.worker.calls.give(name)
-			defer s.endCall()
-			defer s.keepJobs()()
-			if !s.called {
-				s.called = true
-				b.run.unrecordedCalls.Add(1)
-			}
-			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
-			return s.commandFor(policy, attempt), nil
-		})
+		return s.attemptUntilRecorded(func(*api.Error) steps.Action { return s.submit(s.tryCall(policy, code, key), false) })
 	})
 }
 
-// mayHaveCalled tells whether the step is a call whose code has been run, or may have been by a former holder.
-func (s *step) mayHaveCalled() bool {
+// tryCall makes one attempt at a call, if it may begin, and gives the command that is to follow.
+func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string) Attempt, key string) *api.Command {
+	if failure := s.confirmJobs(); failure != nil {
+		return s.failed(failure)
+	}
+	if cmd := s.openFirst(); cmd != nil {
+		return cmd
+	}
+	if !s.beginCall() {
+		return s.postponed(s.name, "the worker has too many calls in progress")
+	}
+	defer s.run.worker.calls.give(s.name)
+	defer s.endCall()
+	defer s.keepJobs()()
+	if !s.called {
+		s.called = true
+		s.run.unrecordedCalls.Add(1)
+	}
+	attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, key) })
+	return s.commandFor(policy, attempt)
+}
+
+// MayHaveCalled tells whether the step is a call whose code has been run, or may have been by a former holder.
+func (s *step) MayHaveCalled() bool {
 	return s.kind == api.StepKind_STEP_KIND_CALL && (s.called || !s.advanced && (s.open != nil || !s.run.RefuseNewCalls))
 }
 
@@ -118,7 +122,7 @@ func (s *step) checkWithHome() bool {
 		r.leave(r.handBack())
 	}
 	s.answeredBySite, s.heard = nil, time.Now()
-	s.decided(reply.GetStep())
+	r.noteNews(reply.GetStep())
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/stack"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/worker/steps"
 )
 
 // keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
@@ -84,7 +85,6 @@ func (l *lease) letGo(r *run) {
 	l.runs.add(-1)
 }
 
-
 // release tells the partition how the worker's hold on a run has ended.
 func (l *lease) release(r *run) {
 	if r.exit == nil || l.ctx.Err() != nil {
@@ -104,7 +104,7 @@ func (l *lease) release(r *run) {
 		r.exit.GetYield().Settled = r.unrecordedCalls.Load() == 0
 		err = l.tell(r.exit)
 	}
-	if err != nil && !isGone(driver.Refusal(err)) {
+	if err != nil && !steps.IsGone(driver.Refusal(err)) {
 		l.end(err)
 	}
 }
@@ -116,7 +116,7 @@ func (l *lease) finish(r *run, finish *api.Finish) error {
 	if refusal.TooNew() {
 		return l.tell(r.awaitingUpgrade(refusal))
 	}
-	if err != nil && isFinal(refusal) && !isGone(refusal) {
+	if err != nil && steps.IsFinal(refusal) && !steps.IsGone(refusal) {
 		finish.Outcome = &api.Finish_Failure{Failure: refusal.AsFailure()}
 		err = l.tell(r.exit)
 	}

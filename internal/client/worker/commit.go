@@ -8,6 +8,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/worker/steps"
 )
 
 const (
@@ -27,21 +28,21 @@ func (b *Branch) Commit(
 	s := newStep(api.StepKind_STEP_KIND_COMMIT, name)
 	return b.doStep(s, func() *api.Event {
 		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
-		return s.attemptUntilRecorded(func(conflict *api.Error) (*api.Command, *api.StepOutcome) {
+		return s.attemptUntilRecorded(func(conflict *api.Error) steps.Action {
 			if s.run.OpenCommitsFirst && s.path != "" && s.open == nil && s.opening == nil { // Its code may be what kills the run's workers.
-				return s.commandToOpen(), nil
+				return s.submit(s.commandToOpen(), false)
 			}
 			if conflict != nil {
 				if why := s.awaitRerun(conflict, lost); why != "" {
-					return s.postponed(cmp.Or(conflict.Current.GetKey(), name), why), nil
+					return s.submit(s.postponed(cmp.Or(conflict.Current.GetKey(), name), why), false)
 				}
 			}
-			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.site, api.Route(s.RunID())))
+			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.machine.Site(), api.Route(s.RunID())))
 			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) })
 			if lost := s.confirmFailure(policy, attempt); lost != nil {
-				return nil, lost
+				return s.machine.Lost(lost, attempt.Conditions, attempt.ReadBusyKey)
 			}
-			return s.commandFor(policy, attempt), nil
+			return s.submit(s.commandFor(policy, attempt), attempt.ReadBusyKey)
 		})
 	})
 }
@@ -73,47 +74,13 @@ func (s *step) confirm() *api.Error {
 	return refusal
 }
 
-// confirmFailure gives the outcome of an attempt that has panicked or would be retried, if it had read something stale.
+// confirmFailure gives the conflict of an attempt that has panicked or would be retried, if it had read something stale.
 // A failure that is final needs no such check, since its record carries the conditions.
-func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.StepOutcome {
-	conflict := attempt.Conflict
+func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.Error {
 	if attempt.Failure != nil && !attempt.heldUp && !attempt.Permanent && !policy.isLast(s.failures) {
-		conflict = s.confirm()
+		return s.confirm()
 	}
-	if conflict == nil {
-		return nil
-	}
-	return s.afterLosing(conflict, attempt.Conditions)
-}
-
-// afterLosing gives the outcome of an attempt whose reads were found stale. If its busy key is in another partition,
-// it asks for a visit, since without a turn there the next attempt would lose as well.
-func (s *step) afterLosing(conflict *api.Error, reads []*api.Condition) *api.StepOutcome {
-	if s.site == "" && s.readBusyKey {
-		cmd := s.command()
-		for _, condition := range reads { // A mistaken attempt may have read other routes too.
-			if key := conflict.Current.GetKey(); key == "" || condition.Route() == api.Route(key) {
-				cmd.Conditions = append(cmd.Conditions, condition)
-			}
-		}
-		if outcome := s.beginVisit(cmd); outcome != nil {
-			return outcome
-		}
-	}
-	return &api.StepOutcome{Refusal: conflict}
-}
-
-// confirmRefusal turns the refusal of an attempt's command into a conflict, if the command was made from something stale.
-func (s *step) confirmRefusal(cmd *api.Command, outcome *api.StepOutcome) *api.StepOutcome {
-	if driver.OverflowsByTurn(cmd, outcome.Refusal) {
-		return &api.StepOutcome{Refusal: driver.TurnTooLarge}
-	}
-	if driver.SkipsConditions(outcome.Refusal) {
-		if conflict := s.confirm(); conflict != nil {
-			return s.afterLosing(conflict, cmd.Conditions)
-		}
-	}
-	return outcome
+	return attempt.Conflict
 }
 
 // awaitRerun returns when a step that has lost may try again, or with why it should be put off.

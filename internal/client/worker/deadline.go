@@ -53,7 +53,6 @@ func (c *attemptClock) Deadline() (time.Time, bool) {
 	return deadline, true
 }
 
-
 var networkAskers pathVerdicts
 
 // isAskedByNetwork looks at the caller of Deadline, past the contexts that only hand the question on. It goes by names,

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/client/driver"
 )
 
 // execution is a step's code while it runs, and is the context that the code is given.
@@ -203,10 +202,11 @@ func (e *execution) watch() {
 		}
 		if s.kind == api.StepKind_STEP_KIND_CALL && r.ctx.Err() == nil {
 			asking, cancel := context.WithTimeout(r.ctx, min(leaseTime, e.untilAbandoned()))
-			_, err := s.askOutcome(asking, 0, false)
+			question := &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: r.Hold, Place: &s.place}}
+			_, refusal := r.ask(asking, &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: question})
 			cutOff := asking.Err() != nil && r.lease.timeLeft() < -cutOffGrace
 			cancel()
-			if !isClosed(e.left) && (cutOff || driver.Refusal(err).GetCode() == api.Code_CODE_LEASE_LOST) {
+			if !isClosed(e.left) && (cutOff || refusal.GetCode() == api.Code_CODE_LEASE_LOST) {
 				r.stop(r.handBack())
 			}
 		}
@@ -235,8 +235,6 @@ func (e *execution) replaceBranch() {
 		s.standDown() // The attempt does not count, and the next activation makes another.
 	}
 	r.leaveIfStopped()
-	if outcome := s.send(s.commandFor(e.policy, attempt)); outcome.Event != nil || outcome.Refusal != nil {
-		s.eventOf(outcome)
-	}
+	s.complete(s.send(s.commandFor(e.policy, attempt)), nil)
 	s.standDown()
 }

@@ -7,17 +7,6 @@ import (
 	"keelson.dev/keelson/internal/client/driver"
 )
 
-// isGone tells whether a refusal means that the worker does not hold the run.
-func isGone(refusal *api.Error) bool {
-	return refusal.Code == api.Code_CODE_LEASE_LOST || refusal.Code == api.Code_CODE_NOT_FOUND
-}
-
-// isFinal tells whether a request was not applied, for a reason that lies in the request itself.
-func isFinal(refusal *api.Error) bool {
-	return !refusal.OutcomeUnknown && !refusal.Code.Retryable() && refusal.Code != api.Code_CODE_TOO_OLD &&
-		refusal.Code != api.Code_CODE_UNAUTHENTICATED
-}
-
 // awaitingUpgrade is the exit of a run whose code uses something that the cluster does not have yet.
 func (r *run) awaitingUpgrade(refusal *api.Error) *api.Effect {
 	return r.blocked(api.Failure_KIND_MISMATCH, refusal.Message+"; the run goes on once the cluster is upgraded")

@@ -7,11 +7,12 @@
 //   - chooser.go decides which partitions to serve, and lease.go keeps a lease on each.
 //   - claim.go takes runs under a lease, within the bounds of credit.go, and lets go of them again.
 //   - run.go is one activation of a run, and branch.go matches its code with the steps in history.go.
-//   - step.go sends a new step, and waits for its outcome. attempt.go repeats one that has code, which
-//     is a commit (commit.go) or a call (call.go).
+//   - step.go begins a new step. Package steps decides how that gets its outcome, and host.go makes the requests.
+//     attempt.go runs the code of a step that has some, which is a commit (commit.go) or a call (call.go).
+//   - stay.go decides which runs wait in memory, and bounds them.
 //   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
-//   - prefetch.go, ahead.go and visit.go are short cuts: for a run's first reads, its last call, and a step on a busy key.
+//   - prefetch.go and ahead.go are short cuts: for a run's first reads, and for a call before a wait or the end.
 //   - execution.go watches a step's code that takes long, and stuck.go the code between steps.
 //   - deadline.go and stray.go keep a step's waits for the cluster from counting toward its time-out.
 //   - probation.go isolates a run that may have killed a worker.
@@ -103,6 +104,7 @@ type worker struct {
 	branches   watchedBranches
 	isolation  isolation
 	prefetcher prefetcher
+	stays      stays
 	// postponements says when the steps that are put off come back.
 	postponements postponements
 	// running counts the goroutines of partitions and of leases.
@@ -124,6 +126,8 @@ func Run(ctx context.Context, config Config) error {
 	w.executions.abandoned = map[string]int{}
 	w.isolation.init()
 	w.prefetcher.init(config.Handlers)
+	w.stays.most = config.MaxRuns / 4
+	context.AfterFunc(ctx, w.stays.close)
 	return newChooser(w, stop).run(ctx)
 }
 

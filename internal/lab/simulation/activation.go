@@ -18,6 +18,9 @@ type activation struct {
 	left  bool
 	// ending is set once the main line has come to its last step.
 	ending *api.Finish
+	// following is the main line's step after the present one, if any. carried is the outcome of a call that has begun it.
+	following *step
+	carried   *api.StepOutcome
 }
 
 func (t *task) activate(l *lease, claimed *api.Activation) {
@@ -36,7 +39,9 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 	}
 	for i, s := range steps {
 		if i == len(steps)-1 {
-			a.ending = finish
+			a.ending, a.following = finish, nil
+		} else {
+			a.following = steps[i+1]
 		}
 		if a.ending != nil && s.kind == call {
 			t.c.noteEnding(r)
@@ -44,7 +49,7 @@ func (t *task) activate(l *lease, claimed *api.Activation) {
 		}
 		event := a.take(t, s, &api.Place{Number: uint32(i)})
 		if event.GetFailure().GetKind() == api.Failure_KIND_CANCELED {
-			finish.Outcome = &api.Finish_Failure{Failure: event.Failure}
+			finish.Outcome, a.following = &api.Finish_Failure{Failure: event.Failure}, nil
 			a.take(t, r.undo, &api.Place{Number: uint32(i + 1)})
 			break
 		}
@@ -88,8 +93,10 @@ func (a *activation) take(t *task, s *step, place *api.Place) *api.Event {
 		a.fork(t, s, place)
 	}
 	live := &liveStep{task: t, activation: a, step: s, place: place}
-	i := slices.IndexFunc(a.OpenSteps, func(o *api.OpenStep) bool { return proto.Equal(o.Place, place) })
-	return live.complete(i >= 0 && (a.OpenSteps[i].WakeAtMs != 0 || a.OpenSteps[i].Kind == api.StepKind_STEP_KIND_WAIT))
+	if i := slices.IndexFunc(a.OpenSteps, func(o *api.OpenStep) bool { return proto.Equal(o.Place, place) }); i >= 0 {
+		return live.complete(a.OpenSteps[i])
+	}
+	return live.complete(nil)
 }
 
 func (a *activation) fork(t *task, s *step, place *api.Place) {

@@ -1,83 +1,129 @@
 package simulation
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/worker/steps"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
-// liveStep is a step that an activation is working on.
+// liveStep is a step that an activation is working on. It is the host of the same machine that a real worker runs.
 type liveStep struct {
 	*task
 	*activation
 	*step
-	place *api.Place
-	// lost is set after a conflict, and atSite while attempts go straight to the step's site.
-	lost, atSite bool
+	place   *api.Place
+	machine steps.Machine
+	// lost is set after a conflict.
+	lost bool
 	// busy is set if the last attempt has read a busy key without a turn.
 	busy bool
 }
 
-// complete sends attempts until one is recorded. It begins by waiting if the step is already open.
-func (s *liveStep) complete(open bool) *api.Event {
-	var outcome *api.StepOutcome
-	if open {
-		outcome = s.await()
+var stepKinds = map[stepKind]api.StepKind{
+	reserve: api.StepKind_STEP_KIND_COMMIT, call: api.StepKind_STEP_KIND_CALL, startChild: api.StepKind_STEP_KIND_CHILD, inParallel: api.StepKind_STEP_KIND_JOIN,
+	sleep: api.StepKind_STEP_KIND_WAIT, awaitSignal: api.StepKind_STEP_KIND_WAIT, awaitChild: api.StepKind_STEP_KIND_WAIT,
+}
+
+func (s *liveStep) Command() *api.Command {
+	return &api.Command{Step: &api.Step{
+		Hold: s.Hold, Place: s.place, Name: s.run.nameOf(s.step), Kind: stepKinds[s.kind], Compensating: s.step == s.run.undo,
+	}}
+}
+
+func (s *liveStep) IsRemote(route string) bool {
+	return s.owner(api.RouteSlot(namespace, route)) != s.owner(api.NameSlot(namespace, s.run.id))
+}
+
+func (s *liveStep) MayHaveCalled() bool { return s.kind == call }
+
+// complete carries out what the machine asks for, until the step has its event or the worker has left the run.
+func (s *liveStep) complete(open *api.OpenStep) *api.Event {
+	m := &s.machine
+	action := m.Begin(s, s.Activation, s.place, open)
+	if s.carried != nil {
+		action, s.carried = m.Carried(s.carried), nil
 	}
-	for !s.left && outcome.GetEvent() == nil {
-		if !s.checkLease(s.lease) {
+	for action.Kind != steps.Done && !s.left {
+		switch action.Kind {
+		case steps.Try:
+			if s.lost = action.Refusal != nil; !s.checkLease(s.lease) || s.left {
+				s.left = true
+				break
+			}
+			cmd := s.attempt()
+			action = m.Attempted(steps.Attempt{Command: cmd, ReadBusyKey: s.busy, Bulky: s.bulky})
+		case steps.Send:
+			action = m.Answered(s.send(action.Command))
+		case steps.Ask, steps.Await:
+			action = m.Answered(s.askAbout(action))
+		case steps.Pause:
+			s.backOff(int(action.Repeats))
+			action = m.Paused()
+		case steps.Drop:
 			s.left = true
-		}
-		if !s.left {
-			outcome = s.send(s.attempt())
-			s.lost = outcome.GetRefusal() != nil
+		default:
+			s.c.require(action.Kind == steps.HandBack, protocol, "a step of %s has come to %+v", s.run.id, action)
+			s.handBack(s.task)
 		}
 	}
-	return outcome.GetEvent()
+	return action.Event
 }
 
 // attempt runs the step's code.
 func (s *liveStep) attempt() *api.Command {
-	c, step := s.c, &api.Step{Hold: s.Hold, Place: s.place, Name: s.run.nameOf(s.step), Compensating: s.step == s.run.undo}
-	cmd := &api.Command{Step: step}
-	if s.began == 0 {
-		s.began = c.Now()
-	}
+	c, cmd := s.c, s.Command()
+	step := cmd.Step
+	s.began = cmp.Or(s.began, c.Now())
 	switch s.kind {
 	case reserve:
-		step.Kind = api.StepKind_STEP_KIND_COMMIT
 		s.reserve(cmd)
 	case call:
-		step.Kind, step.Result = api.StepKind_STEP_KIND_CALL, []byte(s.execute().token)
+		step.Result = []byte(s.execute().token)
 		s.sleep(c.upTo(300 * time.Millisecond))
 		if c.Chance(0.5) {
 			step.Result, step.Retry = nil, &api.Retry{Error: "try again", AfterMs: c.upTo(time.Second).Milliseconds()}
 		} else if s.ending != nil && s.place.Branch == "" {
 			step.Finish = s.ending
 			c.counts["calls that finish their run"]++
+		} else if next := s.following; next != nil && next.wait() != nil && s.place.Branch == "" && c.hasNewestFormat() && c.Chance(0.7) {
+			step.ThenName, step.ThenWait, next.began = s.run.nameOf(next), next.wait(), cmp.Or(next.began, c.Now())
 		}
-	case sleep:
-		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ForMs: new(s.delay.Milliseconds())}
-	case awaitSignal:
-		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{Signal: "go", ForMs: new(s.delay.Milliseconds())}
 	case startChild:
-		step.Kind, step.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{s.childStart()}
-	case awaitChild:
-		step.Kind, step.Wait = api.StepKind_STEP_KIND_WAIT, &api.Wait{ChildRunId: s.child.id, ChildUid: s.child.uid}
-	case inParallel:
-		step.Kind = api.StepKind_STEP_KIND_JOIN
+		step.Sent = []*api.Effect{s.childStart()}
+	default:
+		step.Wait = s.wait()
 	}
-	step.Yield = (step.Wait != nil || step.Retry != nil) && s.place.Branch == "" && c.Chance(0.5)
+	waits := step.Wait != nil || step.ThenWait != nil
+	step.Yield = (waits || step.Retry != nil) && s.place.Branch == "" && c.Chance(0.5)
+	step.Stay = waits && !step.Yield && c.hasNewestFormat() && c.Chance(0.5)
 	return cmd
+}
+
+func (c *cluster) hasNewestFormat() bool { return !c.lastRelease || c.unraised() == "" }
+
+// wait is what the step waits for, or nil if it is no wait.
+func (s *step) wait() *api.Wait {
+	switch s.kind {
+	case sleep:
+		return &api.Wait{ForMs: new(s.delay.Milliseconds())}
+	case awaitSignal:
+		return &api.Wait{Signal: "go", ForMs: new(s.delay.Milliseconds())}
+	case awaitChild:
+		return &api.Wait{ChildRunId: s.child.id, ChildUid: s.child.uid}
+	default:
+		return nil
+	}
 }
 
 // childStart settles at the first attempt how the child is tied to its parent, since that depends on the format.
 func (s *liveStep) childStart() *api.Effect {
 	child := s.child
 	if !child.sent {
-		hasScopes := !s.c.lastRelease || s.c.unraised() == ""
+		hasScopes := s.c.hasNewestFormat()
 		child.sent, child.detached = true, hasScopes && child.wantsToDetach
 		child.inScope = hasScopes && !child.detached
 	}
@@ -102,16 +148,12 @@ func numberOf(kv *api.KeyValue) int {
 	return n
 }
 
-func (s *liveStep) atHome() bool {
-	return s.owner(api.RouteSlot(namespace, s.site)) == s.owner(api.NameSlot(namespace, s.run.id))
-}
-
 // reserve reads the site's counter, and fills in the command that raises it.
 func (s *liveStep) reserve(cmd *api.Command) {
 	c, e := s.c, s.execute()
 	read := &api.Query{Consistency: api.Consistency_CONSISTENCY_HINT, Kind: get(counterOf(s.site))}
 	read.Turn = api.Turn_TURN_NOT_YET
-	if s.atSite || s.atHome() {
+	if s.machine.Site() != "" || !s.IsRemote(s.site) {
 		read.Turn = api.Turn_TURN_IF_BUSY
 		if s.lost {
 			read.Turn = api.Turn_TURN_AFTER_CONFLICT
@@ -152,95 +194,53 @@ func (s *liveStep) takePrefetched(key string) *api.Reply {
 	return &api.Reply{Turn: p.Turn, Kind: &api.Reply_Key{Key: p.Key}}
 }
 
-// send returns once the step has an event or may be tried again, or the worker has left.
-func (s *liveStep) send(cmd *api.Command) *api.StepOutcome {
-	if !s.atSite && (s.busy || s.bulky && !s.atHome()) {
-		s.c.counts["visits asked for"]++
-		opening := &api.Step{Hold: s.Hold, Place: s.place, Name: cmd.Step.Name, Kind: cmd.Step.Kind, Compensating: cmd.Step.Compensating, OpenAt: s.site}
-		outcome := s.sendHome(&api.Command{Step: opening})
-		if !s.atSite || s.busy {
-			return outcome
-		}
-	}
-	if s.atSite {
-		if outcome := s.sendToSite(cmd); outcome != nil {
-			return outcome
-		}
-	}
-	return s.sendHome(cmd)
-}
-
-func (s *liveStep) sendHome(cmd *api.Command) *api.StepOutcome {
-	outcome := s.commit(cmd)
-	if outcome.Refusal.GetCode() == leaseLost {
-		s.c.counts["fenced steps"]++
-		s.handBack(s.task)
-	}
-	if !s.decided(outcome) {
-		outcome = s.await()
-	}
-	s.atSite = outcome.GetOpenAtSite()
-	return outcome
-}
-
-// sendToSite returns nil once the step has closed at its site with nothing applied.
-func (s *liveStep) sendToSite(cmd *api.Command) *api.StepOutcome {
-	outcome := s.commitAtSite(cmd)
-	if outcome.Event != nil && s.decided(outcome) || outcome.Refusal.GetCode() == api.Code_CODE_CONFLICT {
-		return outcome
-	}
-	outcome = s.await()
-	s.atSite = false
-	if outcome.GetEvent() == nil {
-		return nil
-	}
-	return outcome
-}
-
-// commitAtSite sends an attempt again if it may have overtaken the message that opens the step.
-func (s *liveStep) commitAtSite(cmd *api.Command) *api.StepOutcome {
-	s.c.counts["attempts at the site"]++
-	cmd.Step.AtSite = true
-	defer func() { cmd.Step.AtSite = false }()
-	outcome := s.commit(cmd)
-	for n := 0; outcome.Refusal.GetCode() == leaseLost; n++ {
-		s.backOff(n)
-		if reply := s.askOutcome(0); reply.Error != nil || s.decided(reply.GetStep()) {
-			break
-		}
-		if n == 0 || !s.isTooEarly(&api.Query{Slot: cmd.Slot, SlotEnd: cmd.Slot + 1}, &api.AwaitStep{AtSite: true}) {
-			outcome = s.commit(cmd)
-		}
-	}
-	return outcome
-}
-
-// commit sends a command again for as long as it is too early.
-func (s *liveStep) commit(cmd *api.Command) *api.StepOutcome {
-	outcome := s.commitOnce(cmd)
-	for n := 0; outcome.TooEarly; n++ {
-		s.backOff(n)
-		if n == 0 || s.left || !s.isTooEarly(&api.Query{WaitMs: 500}, &api.AwaitStep{Early: true}) {
-			outcome = s.commitOnce(cmd)
-		}
-	}
-	return outcome
-}
-
-func (s *liveStep) commitOnce(cmd *api.Command) *api.StepOutcome {
-	if s.left {
-		return new(api.StepOutcome)
-	}
+func (s *liveStep) send(cmd *api.Command) (*api.StepOutcome, *api.Error) {
+	c, step := s.c, cmd.Step
 	superseded := s.run.epoch > s.Hold.Epoch
 	reply := s.do(cmd, leaseLost, api.Code_CODE_CONFLICT)
-	s.c.require(!superseded || reply.Error.GetCode() == leaseLost, stepsOnce, "a former holder of %s was not fenced: %v", s.run.id, reply)
-	if reply.Error != nil {
-		return &api.StepOutcome{Refusal: reply.Error}
+	outcome, fenced := reply.GetStep(), reply.Error.GetCode() == leaseLost
+	c.require(!superseded || fenced, stepsOnce, "a former holder of %s was not fenced: %v", s.run.id, reply)
+	for what, happened := range map[string]bool{
+		"visits asked for": step.OpenAt != "", "attempts at the site": step.AtSite, "fenced steps": fenced && !step.AtSite,
+		"steps too early": outcome.GetTooEarly(), "calls that carry a wait": outcome.GetWaitBegan(), "waits in memory": step.Stay,
+	} {
+		if happened {
+			c.counts[what]++
+		}
 	}
-	if reply.GetStep().TooEarly {
-		s.c.counts["steps too early"]++
+	s.sawOutcome(outcome)
+	s.left = s.left || outcome.GetYielded()
+	if outcome.GetWaitBegan() {
+		s.carried = outcome
 	}
-	return reply.GetStep()
+	return outcome, reply.Error
+}
+
+func (s *liveStep) sawOutcome(outcome *api.StepOutcome) {
+	for _, event := range []*api.Event{outcome.GetEvent(), outcome.GetWaitEvent()} {
+		if event != nil {
+			s.sawEvent(s.run, event)
+		}
+	}
+}
+
+// askAbout makes the query of an Ask or an Await. Where it has waited before, it may yield the run instead.
+func (s *liveStep) askAbout(action steps.Action) (*api.StepOutcome, *api.Error) {
+	c, query, expected := s.c, action.Query, []api.Code{leaseLost, api.Code_CODE_NOT_FOUND}
+	if question := query.GetAwaitStep(); question.Early || question.AtSite {
+		c.counts["waits for a message"]++
+		query.WaitMs, expected = min(query.WaitMs, 500), expected[:1]
+	}
+	if action.Kind == steps.Await {
+		if action.Repeats > 0 && s.place.Branch == "" && c.Chance(15*s.run.restless) {
+			s.activation.yield(s.task, &api.Yield{Reason: &api.Yield_Waiting{Waiting: action.News}})
+			return nil, nil
+		}
+		query.WaitMs = pick(c, []uint32{10, 500})
+	}
+	reply := s.ask(query, expected...)
+	s.sawOutcome(reply.GetStep())
+	return reply.GetStep(), reply.Error
 }
 
 // backOff is the pause after a step has been ahead of a message n+1 times in a row. The first ones are of any length, so
@@ -252,42 +252,4 @@ func (s *liveStep) backOff(n int) {
 	}
 	bound := min(2*time.Millisecond<<min(n, 8), 250*time.Millisecond)
 	s.sleep(s.c.Draw(virtual.Span{Min: bound / 4, Max: bound}))
-}
-
-func (s *liveStep) isTooEarly(query *api.Query, question *api.AwaitStep) bool {
-	s.c.counts["waits for a message"]++
-	question.Hold, question.Place = s.Hold, s.place
-	query.Consistency, query.Kind = api.Consistency_CONSISTENCY_HINT, &api.Query_AwaitStep{AwaitStep: question}
-	return s.ask(query, leaseLost).GetStep().GetTooEarly()
-}
-
-// decided takes in an outcome, and tells whether there is no need to wait for another.
-func (s *liveStep) decided(outcome *api.StepOutcome) bool {
-	if outcome.Event != nil {
-		s.sawEvent(s.run, outcome.Event)
-	}
-	s.left = s.left || outcome.Yielded
-	return s.left || outcome.Event != nil || outcome.Refusal != nil || outcome.RetryNow || outcome.OpenAtSite
-}
-
-func (s *liveStep) askOutcome(waitMs uint32) *api.Reply {
-	return s.ask(&api.Query{
-		Consistency: api.Consistency_CONSISTENCY_HINT, WaitMs: waitMs,
-		Kind: &api.Query_AwaitStep{AwaitStep: &api.AwaitStep{Hold: s.Hold, Place: s.place, PastSite: s.atSite}},
-	}, leaseLost, api.Code_CODE_NOT_FOUND)
-}
-
-func (s *liveStep) await() *api.StepOutcome {
-	for !s.left {
-		reply := s.askOutcome(pick(s.c, []uint32{10, 500}))
-		switch outcome := reply.GetStep(); {
-		case reply.Error != nil:
-			s.handBack(s.task) // The refusal is only a hint.
-		case s.decided(outcome):
-			return outcome
-		case s.place.Branch == "" && s.c.Chance(15*s.run.restless):
-			s.activation.yield(s.task, &api.Yield{Reason: &api.Yield_Waiting{Waiting: outcome.News}})
-		}
-	}
-	return nil
 }

@@ -1,0 +1,169 @@
+package worker
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/worker/steps"
+)
+
+// A run that waits leaves the worker's memory, and is replayed when it wakes. That costs less than keeping it, unless
+// the wait is short or the history is long. A run with a long history therefore stays, under its hold, while there is room.
+// Home counts it as waiting all the same. journal/design/long-histories.md has the numbers.
+const (
+	// A history is long from so many steps, or bytes.
+	longHistorySteps = 64
+	longHistoryBytes = 256 << 10
+	// stayTime is for how long after its claim a run may stay. It is then replayed once, and so gets to new workers and new code.
+	stayTime = 5 * time.Minute
+	// maxStayingBytes bounds the inputs and histories of the runs that stay. Each event counts as decodedEventBytes more than its size.
+	maxStayingBytes   = 64 << 20
+	decodedEventBytes = 384
+
+	// waitShortcutsSince is the first format with Step.stay and Step.then_wait.
+	waitShortcutsSince = 7
+)
+
+// cacheTime is for how long a run is kept in memory for an open step.
+type cacheTime struct {
+	length time.Duration
+	// stays says that it is kept for its long history, and only while the worker has room.
+	stays bool
+	// until is set when the waiting begins.
+	until time.Time
+}
+
+// cacheTimeFor is for a step that is about to be sent home.
+func (s *step) cacheTimeFor(step *api.Step) cacheTime {
+	wait := cmp.Or(step.Wait, step.ThenWait)
+	switch {
+	case step.Retry != nil:
+		return s.cacheTimeOver(step.Retry.AfterMs)
+	case wait == nil:
+		return cacheTime{length: remotePatience}
+	}
+	ms := msUntil(wait.GetUntilMs())
+	if wait.ForMs != nil {
+		ms = *wait.ForMs
+	}
+	if brief := s.cacheTimeOver(ms); brief.length > 0 || !s.mayStay(wait) {
+		return brief
+	}
+	if left := stayTime - time.Since(s.run.firstReads.claimed); left > 0 && (wait.Signal != "" || ms < left.Milliseconds()) {
+		return cacheTime{length: left, stays: true}
+	}
+	return cacheTime{}
+}
+
+// cacheTimeOnResuming is for a step that an earlier activation has left open.
+func (s *step) cacheTimeOnResuming() cacheTime {
+	if s.open.Remote {
+		return cacheTime{length: remotePatience}
+	}
+	return s.cacheTimeOver(msUntil(s.open.WakeAtMs))
+}
+
+// msUntil compares log time with the worker's clock, which is good enough to guess by. 0 stands for never.
+func msUntil(atMs int64) int64 {
+	if atMs == 0 {
+		return math.MaxInt64
+	}
+	return atMs - time.Now().UnixMilli()
+}
+
+// cacheTimeOver is for a timer that is ms away.
+func (s *step) cacheTimeOver(ms int64) cacheTime {
+	if ms > shortWait.Milliseconds() || !s.run.mayIdle() {
+		return cacheTime{}
+	}
+	return cacheTime{length: 2 * shortWait}
+}
+
+func (r *run) mayIdle() bool { return r.lease.credit.plenty() && r.worker.Harness == nil }
+
+// mayStay is false of a wait for a child, since only a run that is yielded lends the child its permits. Nor does a run
+// stay on the path of an older version, which its next claim would let it leave.
+func (s *step) mayStay(wait *api.Wait) bool {
+	r := s.run
+	return (s.used.steps >= longHistorySteps || s.used.bytes >= longHistoryBytes) && s.path == "" && wait.ChildRunId == "" &&
+		r.mayIdle() && r.worker.Driver.HasFormat(waitShortcutsSince) && !isClosed(r.lease.split) && r.Version == r.worker.versionOf(r.Workflow)
+}
+
+// stay is await for a run that stays. It yields the run once the time is up, or the worker needs the room.
+func (s *step) stay(action *steps.Action, left time.Duration) (outcome *api.StepOutcome, refusal *api.Error) {
+	r := s.run
+	ctx, evict := context.WithCancel(r.ctx)
+	defer evict()
+	if left > 0 {
+		size := len(r.Input) + s.used.bytes + s.used.steps*decodedEventBytes
+		defer r.worker.stays.remove(r.worker.stays.add(stayer{since: s.ready, bytes: size, evict: evict}))
+		outcome, refusal = s.poll(ctx, action.Query, left)
+	}
+	if left <= 0 || refusal != nil && ctx.Err() != nil {
+		r.leave(r.yield(&api.Yield{Reason: &api.Yield_Waiting{Waiting: action.News}}))
+	}
+	s.leaveIfStopping()
+	return outcome, refusal
+}
+
+// stayer is a run that stays.
+type stayer struct {
+	since time.Time
+	bytes int
+	evict func()
+}
+
+// stays bounds the runs that stay in a worker. Those that have waited the longest make room.
+type stays struct {
+	mu sync.Mutex
+	// byAge has a stayer for each, the oldest first.
+	byAge       list.List
+	most, bytes int
+}
+
+func (s *stays) add(run stayer) *list.Element {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	place := s.byAge.PushBack(run)
+	for place.Prev() != nil && place.Prev().Value.(stayer).since.After(run.since) { // It has only asked again.
+		s.byAge.MoveBefore(place, place.Prev())
+	}
+	s.bytes += run.bytes
+	s.trimLocked()
+	return place
+}
+
+func (s *stays) trimLocked() {
+	for s.byAge.Len() > s.most || s.bytes > maxStayingBytes {
+		oldest := s.byAge.Front()
+		oldest.Value.(stayer).evict()
+		s.removeLocked(oldest)
+	}
+}
+
+// remove does nothing for a run that has been evicted.
+func (s *stays) remove(place *list.Element) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.removeLocked(place)
+}
+
+func (s *stays) removeLocked(place *list.Element) {
+	if run, ok := s.byAge.Remove(place).(stayer); ok {
+		s.bytes -= run.bytes
+		place.Value = nil
+	}
+}
+
+// close evicts all runs, now and from now on.
+func (s *stays) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.most = 0
+	s.trimLocked()
+}
