@@ -29,10 +29,7 @@ func (m *Machine) Foresee(data []byte) {
 		tx.Enter("")
 		if cmd, err := tx.Decoder.Command(data); err == nil {
 			tx.Namespace = cmd.Namespace
-			if !cmd.Step.GetAtSite() {
-				foreseeRun(tx, cmd.Step.GetHold().GetRunId())
-			}
-			foreseeWrites(tx, cmd.Conditions, cmd.Effects)
+			foresight{tx: tx}.command(cmd)
 		}
 	}
 }
@@ -43,72 +40,99 @@ func foreseeBatch(tx *state.Tx, batch *viewpb.RelayBatch) {
 			continue
 		}
 		tx.Enter(relayed.Namespace)
-		message, err := tx.Decoder.Message(relayed.Body)
-		if err != nil {
-			continue
-		}
-		switch kind := message.Kind.(type) {
-		case *workflowpb.Message_Request:
-			foreseeWrites(tx, kind.Request.Conditions, kind.Request.Effects)
-		case *workflowpb.Message_Sent:
-			foreseeEffect(tx, kind.Sent)
-		case *workflowpb.Message_Notice:
-			foreseeRun(tx, kind.Notice.RunId)
+		if message, err := tx.Decoder.Message(relayed.Body); err == nil {
+			foresight{tx: tx}.message(message)
 		}
 	}
 }
 
-func foreseeWrites(tx *state.Tx, conditions []*api.Condition, effects []*api.Effect) {
+// foresight finds what commands and messages name. It has that fetched from the disk, or from memory if it has a warmer.
+type foresight struct {
+	tx     *state.Tx
+	warmer *state.Warmer
+}
+
+func (f foresight) name(table state.Table, name string) {
+	if f.warmer != nil {
+		f.warmer.Named(f.tx, table, name)
+	} else {
+		f.tx.WantNamed(table, name)
+	}
+}
+
+func (f foresight) command(cmd *api.Command) {
+	if !cmd.Step.GetAtSite() {
+		f.run(cmd.Step.GetHold().GetRunId())
+	}
+	f.writes(cmd.Conditions, cmd.Effects)
+}
+
+func (f foresight) message(message *workflowpb.Message) {
+	switch kind := message.Kind.(type) {
+	case *workflowpb.Message_Request:
+		f.writes(kind.Request.Conditions, kind.Request.Effects)
+	case *workflowpb.Message_Outcome:
+		f.run(kind.Outcome.Step.GetHold().GetRunId())
+	case *workflowpb.Message_Sent:
+		f.effect(kind.Sent)
+	case *workflowpb.Message_Notice:
+		f.run(kind.Notice.RunId)
+	}
+}
+
+func (f foresight) writes(conditions []*api.Condition, effects []*api.Effect) {
 	for _, condition := range conditions {
 		switch kind := condition.Kind.(type) {
 		case *api.Condition_Key:
-			tx.WantNamed(kv.Values, kind.Key.Key)
+			f.name(kv.Values, kind.Key.Key)
 		case *api.Condition_Stream:
-			tx.WantNamed(stream.Heads, kind.Stream.Stream)
+			f.name(stream.Heads, kind.Stream.Stream)
 		case *api.Condition_Lease:
-			foreseeJob(tx, kind.Lease.Lease)
+			f.job(kind.Lease.Lease)
 		}
 	}
 	for _, effect := range effects {
-		foreseeEffect(tx, effect)
+		f.effect(effect)
 	}
 }
 
-func foreseeEffect(tx *state.Tx, effect *api.Effect) {
+func (f foresight) effect(effect *api.Effect) {
 	switch kind := effect.Kind.(type) {
 	case *api.Effect_Put:
-		tx.WantNamed(kv.Values, kind.Put.Key)
+		f.name(kv.Values, kind.Put.Key)
 	case *api.Effect_Delete:
-		tx.WantNamed(kv.Values, kind.Delete.Key)
+		f.name(kv.Values, kind.Delete.Key)
 	case *api.Effect_Add:
-		tx.WantNamed(kv.Values, kind.Add.Key)
+		f.name(kv.Values, kind.Add.Key)
 	case *api.Effect_Append:
-		tx.WantNamed(stream.Heads, kind.Append.Stream)
+		f.name(stream.Heads, kind.Append.Stream)
 	case *api.Effect_Ack:
-		foreseeJob(tx, kind.Ack.Lease)
+		f.job(kind.Ack.Lease)
 	case *api.Effect_Extend:
-		foreseeJob(tx, kind.Extend.Lease)
+		f.job(kind.Extend.Lease)
 	case *api.Effect_Release:
-		foreseeJob(tx, kind.Release.Lease)
+		f.job(kind.Release.Lease)
 	case *api.Effect_Start:
-		foreseeRun(tx, kind.Start.RunId)
+		f.run(kind.Start.RunId)
 	case *api.Effect_Signal:
-		foreseeRun(tx, kind.Signal.RunId)
+		f.run(kind.Signal.RunId)
+	case *api.Effect_Finish:
+		f.run(kind.Finish.Hold.GetRunId())
 	case *api.Effect_Control:
-		foreseeRun(tx, kind.Control.RunId)
+		f.run(kind.Control.RunId)
 	case *api.Effect_Fork:
-		foreseeRun(tx, kind.Fork.RunId)
+		f.run(kind.Fork.RunId)
 	}
 }
 
-func foreseeRun(tx *state.Tx, id string) {
+func (f foresight) run(id string) {
 	if id != "" {
-		tx.WantNamed(workflow.Runs, id)
+		f.name(workflow.Runs, id)
 	}
 }
 
-func foreseeJob(tx *state.Tx, lease string) {
-	if _, number, route, ok := api.ParseLease(lease); ok {
-		tx.Want(tx.Key(queue.Jobs).Uint(number).In(api.RouteSlot(tx.Namespace, route)))
+func (f foresight) job(lease string) {
+	if _, number, route, ok := api.ParseLease(lease); ok && f.warmer == nil {
+		f.tx.Want(f.tx.Key(queue.Jobs).Uint(number).In(api.RouteSlot(f.tx.Namespace, route)))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"keelson.dev/keelson/internal/core/view/stream"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/core/view/workflow"
+	"keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
 // This file has what an entry does besides its commands: relayed messages, new settings, rows that
@@ -22,9 +23,14 @@ func (m *Machine) receive(data []byte) []byte {
 	if err != nil {
 		return api.Errorf(api.Code_CODE_INVALID, "the relay batch cannot be decoded: %v", err).Encoded()
 	}
+	seen := 0
 	refusal := relay.Receive(m.tx, batch, m.mustWait, func(message *viewpb.RelayMessage) {
+		var body *workflowpb.Message
+		for found := false; !found; seen++ { // Receive passes over repeats.
+			body, found = m.next.message(m.tx, batch.Messages, seen), batch.Messages[seen] == message
+		}
 		m.tx.Enter(message.Namespace)
-		m.deliver(m.tx, message)
+		m.deliver(m.tx, message, body)
 	})
 	if refusal != nil {
 		return refusal.Encoded()
@@ -42,7 +48,8 @@ func (m *Machine) mustWait(message *viewpb.RelayMessage) *api.Error {
 }
 
 // deliver gives up on a message that meets a bug, or its channel would be stuck for good. What a user has sent is kept as a dead letter.
-func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
+// The body is nil unless it has been decoded already.
+func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage, body *workflowpb.Message) {
 	err := m.applyItem(Item{Kind: api.EntryItem_KIND_MESSAGE, Message: message}, func() *api.Error {
 		switch message.View {
 		case viewpb.RelayMessage_VIEW_LIMIT:
@@ -50,7 +57,10 @@ func (m *Machine) deliver(tx *state.Tx, message *viewpb.RelayMessage) {
 		case viewpb.RelayMessage_VIEW_QUEUE:
 			queue.Deliver(tx, message.Body)
 		default:
-			workflow.Deliver(tx, message.Body, m.executor)
+			if body == nil {
+				body = workflow.DecodeMessage(tx, message.Body)
+			}
+			workflow.Deliver(tx, body, m.executor)
 		}
 		return nil
 	})

@@ -48,6 +48,7 @@ type Machine struct {
 	applied  Applied
 	// entries decodes an entry and its relay batches, which outlast its items.
 	entries flat.Decoder
+	next    lookahead
 	replies replyBlock
 
 	// items counts the present entry's, item is the one at hand, and refusing says that it is refused.
@@ -197,12 +198,12 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		relay.Delivered(tx, number)
 	}
 	tx.BeginPhase()
-	for _, command := range entry.Commands {
+	for i := range entry.Commands {
 		if tx.PhaseSpent() {
 			break
 		}
 		before := tx.Work()
-		reply, unfinished := m.command(command, false)
+		reply, unfinished := m.command(entry.Commands, i, false)
 		if out.Unfinished = unfinished; unfinished {
 			break
 		}
@@ -218,11 +219,11 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.RunDue(state.Chores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.RunDue(state.LocalChores, dueRowsPerEntry+inserted*choreRowsPerInsert, m.handleDue)
 	tx.BeginPhase()
-	for _, poll := range entry.Polls {
+	for i := range entry.Polls {
 		if tx.PhaseSpent() {
 			break
 		}
-		reply, unfinished := m.command(poll, true)
+		reply, unfinished := m.command(entry.Polls, i, true)
 		if unfinished {
 			break
 		}
@@ -236,6 +237,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	tx.Enter("")
 	if tx.Release(len(data)) {
 		m.entries.Release()
+		m.next = lookahead{}
 	}
 	return out, nil
 }
@@ -247,14 +249,17 @@ func (m *Machine) Leap(by uint64, restoredMs, nowMs int64) {
 	m.tx.End()
 }
 
-// command applies one encoded command, and gives its encoded reply. That is nil for a poll that found no work.
+// command applies the next of some encoded commands, and gives its encoded reply. That is nil for a poll that found no work.
 // A command that has found nothing only because its scan gave up is unfinished, and has no reply yet.
-func (m *Machine) command(data []byte, poll bool) (reply []byte, unfinished bool) {
+func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinished bool) {
 	tx := m.tx
 	tx.Enter("")
-	cmd, err := tx.Decoder.Command(data)
-	if err != nil {
-		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
+	cmd := m.next.command(tx, all, i)
+	if cmd == nil {
+		var err error
+		if cmd, err = tx.Decoder.Command(all[i]); err != nil {
+			return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
+		}
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
 		return err.Encoded(), false

@@ -2,7 +2,7 @@ package flat
 
 // A pool's block doubles whenever a round has used it up, until it has so many values, or items of lists.
 const (
-	maxValues = 32
+	maxValues = 64
 	maxItems  = 512
 )
 

@@ -35,6 +35,13 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	return reply
 }
 
+// Warm begins to warm the record of a command's idempotency key.
+func Warm(tx *state.Tx, w *state.Warmer, cmd *api.Command) {
+	if cmd.IdempotencyKey != "" {
+		w.Row(tx, idempotencyKey(tx, cmd))
+	}
+}
+
 // ExpireKey forgets an idempotency key, unless the retention has been raised.
 func ExpireKey(tx *state.Tx, key state.Key, _ int64) int {
 	var record viewpb.IdempotencyRecord

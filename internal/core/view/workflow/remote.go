@@ -26,12 +26,17 @@ import (
 // A message for a slot of this partition is handled at once, unless the entry should leave it to a later one.
 // relay.Direct decides that, and keeps the messages for one slot in order.
 
-// Deliver handles a message from another partition.
-func Deliver(tx *state.Tx, body []byte, execute Executor) {
+// DecodeMessage takes a malformed message for a bug.
+func DecodeMessage(tx *state.Tx, body []byte) *pb.Message {
 	message, err := tx.Decoder.Message(body)
 	if err != nil {
 		panic(err)
 	}
+	return message
+}
+
+// Deliver handles a message from another partition.
+func Deliver(tx *state.Tx, message *pb.Message, execute Executor) {
 	tx.Origin, tx.Trace = message.Origin, message.Trace
 	tx.Repetition = state.Either(message.Repetition, tx.RepetitionAt(message.SentMs))
 	switch kind := message.Kind.(type) {
