@@ -2,9 +2,9 @@ package api
 
 import (
 	"hash/crc32"
+	"math"
 	"strconv"
 	"strings"
-	"unsafe"
 )
 
 const (
@@ -53,15 +53,35 @@ func RouteSlot(namespace, route string) uint32 {
 	if namespace == DirectoryNamespace {
 		return DirectorySlot
 	}
-	sum := checksum(0, namespace)
+	sum := checksum(math.MaxUint32, namespace)
 	if !SingleRoute(namespace) {
 		sum = checksum(sum, route)
 	}
-	return sum % Slots
+	return ^sum % Slots
 }
 
+// crcTables have what a byte adds to a checksum if none to three others follow it.
+var crcTables = func() (tables [4]crc32.Table) {
+	tables[0] = *crc32.IEEETable
+	for n := 1; n < len(tables); n++ {
+		for b, sum := range tables[n-1] {
+			tables[n][b] = tables[0][byte(sum)] ^ sum>>8
+		}
+	}
+	return tables
+}()
+
+// checksum takes and gives an inverted CRC. Names are so short that crc32.Update would spend most of its time choosing a method.
 func checksum(sum uint32, s string) uint32 {
-	return crc32.Update(sum, crc32.IEEETable, unsafe.Slice(unsafe.StringData(s), len(s)))
+	t := &crcTables
+	for ; len(s) >= 4; s = s[4:] {
+		sum ^= uint32(s[0]) | uint32(s[1])<<8 | uint32(s[2])<<16 | uint32(s[3])<<24
+		sum = t[3][byte(sum)] ^ t[2][byte(sum>>8)] ^ t[1][byte(sum>>16)] ^ t[0][sum>>24]
+	}
+	for i := range len(s) {
+		sum = t[0][byte(sum)^s[i]] ^ sum>>8
+	}
+	return sum
 }
 
 // NameSlot is where a key, stream, group, run or schedule lives.

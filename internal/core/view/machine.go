@@ -287,7 +287,7 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 		if unfinished || poll && foundNoWork(reply) {
 			return nil
 		}
-		return m.replies.encode(reply)
+		return m.replies.keep(tx.EncodeForCopy(reply))
 	})
 	if passing != nil {
 		reply = passing.Encoded()

@@ -1,6 +1,6 @@
 package view
 
-import "keelson.dev/keelson/api"
+import "bytes"
 
 // replyBlockBytes is small, since one reply that is kept keeps its whole block.
 const replyBlockBytes = 4 << 10
@@ -8,20 +8,15 @@ const replyBlockBytes = 4 << 10
 // replyBlock is the rest of an allocation that short replies share. A session and the client's answer have the same bytes.
 type replyBlock []byte
 
-// encode gives bytes that never change, and are not nil.
-func (b *replyBlock) encode(reply *api.Reply) []byte {
-	size := reply.SizeVT()
-	var data []byte
-	if size > replyBlockBytes/4 {
-		data = make([]byte, size)
-	} else {
-		if size >= len(*b) {
-			*b = make([]byte, replyBlockBytes)
-		}
-		data, *b = (*b)[:size:size], (*b)[size:]
+// keep gives a copy that never changes, and is not nil.
+func (b *replyBlock) keep(reply []byte) (kept []byte) {
+	if len(reply) > replyBlockBytes/4 {
+		return bytes.Clone(reply)
 	}
-	if _, err := reply.MarshalToSizedBufferVT(data); err != nil {
-		panic(err)
+	if len(reply) >= len(*b) {
+		*b = make([]byte, replyBlockBytes)
 	}
-	return data
+	n := copy(*b, reply)
+	kept, *b = (*b)[:n:n], (*b)[n:]
+	return kept
 }

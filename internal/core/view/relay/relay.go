@@ -35,7 +35,7 @@ func Send(tx *state.Tx, view viewpb.RelayMessage_View, slot uint32, body []byte)
 	m.Namespace, m.Slot, m.View, m.Body = tx.Namespace, slot, view, body
 	messages := outbox(tx)
 	messages.NoneFrom(placeOf(m.Number))
-	messages.Insert(placeOf(m.Number), tx.Encode(m))
+	messages.Insert(placeOf(m.Number), tx.EncodeForCopy(m))
 	tx.Wake(Sent)
 }
 

@@ -18,7 +18,7 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	if request.RequestDigest = cmd.RequestDigest; len(cmd.RequestDigest) == 0 {
 		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
 	}
-	fingerprint := xxhash.Sum64(tx.Encode(request))
+	fingerprint := xxhash.Sum64(tx.EncodeForCopy(request))
 	var record viewpb.IdempotencyRecord
 	if tx.Load(key, &record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), &record) {
 		if record.Fingerprint != fingerprint {

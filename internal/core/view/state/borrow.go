@@ -1,16 +1,19 @@
 package state
 
 import (
+	"reflect"
 	"unsafe"
 
-	"keelson.dev/keelson/internal/core/view/flat"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
 	// releaseWork is how much work may lie between two releases of the pools. So it bounds the rows and entries that old values keep in memory.
 	releaseWork = 8 << 20
-	arenaBytes  = 64 << 10
-	maxScratch  = arenaBytes / 4
+	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
+	maxLent    = 64
+	arenaBytes = 64 << 10
+	maxScratch = arenaBytes / 4
 )
 
 // Scratch gives an empty slice with room for size bytes, which is valid until the next Enter.
@@ -32,21 +35,57 @@ type Message interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
+// Generated is a Message whose encoder writes backward from the end of a buffer, which may be longer than needed.
+type Generated interface {
+	Message
+	proto.Message
+}
+
 // Encode encodes into Scratch, for bytes that are only hashed, or copied into a row.
-func (tx *Tx) Encode(m Message) []byte {
-	size := m.SizeVT()
-	data := tx.Scratch(size)[:size]
+func (tx *Tx) Encode(m Generated) []byte {
+	data := tx.EncodeForCopy(m)
+	if len(data) > maxScratch {
+		return data
+	}
+	return append(tx.Scratch(len(data)), data...)
+}
+
+// EncodeForCopy is Encode for bytes that are used at once. They are valid only until Scratch is next used.
+//
+// To measure a message takes half as long as to encode it, so that is done only if it turns out not to fit.
+func (tx *Tx) EncodeForCopy(m Generated) []byte {
+	if data := encodeWithin(tx.spareScratch(maxScratch), m); data != nil {
+		return data
+	}
+	return tx.encodeForCopy(m)
+}
+
+// encodeWithin gives nil if the encoder has run over the beginning of the room. Any other panic comes again at the second try.
+func encodeWithin(room []byte, m Generated) (data []byte) {
+	defer func() {
+		if data == nil {
+			_ = recover()
+		}
+	}()
+	if n, err := m.MarshalToSizedBufferVT(room); err == nil {
+		return room[len(room)-n:]
+	}
+	return nil
+}
+
+func (tx *Tx) encodeForCopy(m Message) []byte {
+	data := tx.spareScratch(m.SizeVT())
 	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
 		panic(err)
 	}
 	return data
 }
 
-// encodeForCopy is Encode for bytes that are copied at once, so that the next ones can take their place.
-func (tx *Tx) encodeForCopy(m Message) []byte {
-	data := tx.Encode(m)
-	if len(data) <= maxScratch {
-		tx.arena = tx.arena[:len(tx.arena)-len(data)]
+// spareScratch gives bytes that the next Scratch may give again.
+func (tx *Tx) spareScratch(size int) []byte {
+	data := tx.Scratch(size)[:size]
+	if size <= maxScratch {
+		tx.arena = tx.arena[:len(tx.arena)-size]
 	}
 	return data
 }
@@ -54,15 +93,10 @@ func (tx *Tx) encodeForCopy(m Message) []byte {
 // Borrow gives a zero value that is valid until the next Enter. It is for the structs that
 // every command needs for a moment: fresh memory is never in the processor's cache, and this is.
 func Borrow[T any](tx *Tx) *T {
-	for i := placeOfType[T](); ; i++ {
-		if pool, ok := tx.lenders[i].(*flat.Pool[T]); ok {
-			return pool.Take(tx.round)
-		}
-		if tx.lenders[i] == nil {
-			tx.lenders[i] = new(flat.Pool[T])
-			i--
-		}
-	}
+	value := (*T)(tx.borrow((*T)(nil)))
+	var zero T
+	*value = zero
+	return value
 }
 
 // Lend is Borrow for a copy of a small value, such as the wrapper of a oneof.
@@ -72,14 +106,43 @@ func Lend[T any](tx *Tx, value T) *T {
 	return lent
 }
 
-// lenders is a hash table of pools, with far more places than there are types to borrow.
-type lenders [256]any
+// lenders is a hash table, with far more places than there are types to borrow.
+type lenders [256]lender
 
-// placeOfType hashes the first word of an interface, which names its type. No result depends on it.
-func placeOfType[T any]() uint8 {
+// lender has the values of one type. All types share its code, which so stays in the processor's cache.
+type lender struct {
+	typeWord    uintptr
+	round, lent uint32
+	values      []unsafe.Pointer
+}
+
+// borrow is given a nil pointer of the type. The first word of that interface names the type, and no result depends on it.
+func (tx *Tx) borrow(typed any) unsafe.Pointer {
 	const odd = 0x9E3779B97F4A7C15
-	var typed any = (*T)(nil)
-	return uint8(uint64(*(*uintptr)(unsafe.Pointer(&typed))) * odd >> 56)
+	word := *(*uintptr)(unsafe.Pointer(&typed))
+	i := uint8(uint64(word) * odd >> 56)
+	for tx.lenders[i].typeWord != word && tx.lenders[i].typeWord != 0 {
+		i++
+	}
+	l := &tx.lenders[i]
+	if l.round != tx.round {
+		l.round, l.lent = tx.round, 0
+	}
+	if n := uint(l.lent); n < uint(len(l.values)) {
+		value := l.values[n]
+		l.lent++
+		return value
+	}
+	l.typeWord = word
+	return l.grow(reflect.TypeOf(typed))
+}
+
+func (l *lender) grow(pointer reflect.Type) unsafe.Pointer {
+	value := reflect.New(pointer.Elem()).UnsafePointer()
+	if l.lent < maxLent {
+		l.values, l.lent = append(l.values, value), l.lent+1
+	}
+	return value
 }
 
 func (tx *Tx) reclaim() {
