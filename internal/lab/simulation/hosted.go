@@ -31,6 +31,7 @@ type hosted struct {
 	leading bool
 	// answered is set by its first reply since it was opened.
 	answered bool
+	decoder  partition.Decoder
 }
 
 func newHosted(s *server, partition uint32) *hosted {

@@ -58,7 +58,7 @@ func (s *server) Receive(from uint32, message any) {
 		s.find(m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
 	case request:
 		if h := s.find(m.partition); h != nil {
-			h.touch(func(p *partition.Partition) { p.Submit(partition.Decode(caller{h, from}, m.Call)) })
+			h.touch(func(p *partition.Partition) { p.Submit(h.decoder.Decode(caller{h, from}, m.Call)) })
 		} else {
 			s.Send(from, &api.Answer{Tag: m.Tag, Reply: api.Errorf(api.Code_CODE_UNAVAILABLE, "no such replica here").Encoded()})
 		}

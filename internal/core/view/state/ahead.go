@@ -7,7 +7,9 @@ func (tx *Tx) Cold() bool { return tx.store.Cold() }
 // Want has a row that will soon be read fetched off the loop. It counts no work, and changes no answer.
 func (tx *Tx) Want(key Key) { tx.store.Want(key) }
 
-// WantNamed is Want for a table whose rows go by one name.
+// WantNamed is Want for a table of objects that go by one name.
 func (tx *Tx) WantNamed(table Table, name string) {
-	tx.Want(ByName(tx.BareKey(table), tx.ID(name)))
+	if id := tx.ID(name); !tx.objects.byTable[table].(warmTable).has(id) {
+		tx.Want(ByName(tx.BareKey(table), id))
+	}
 }

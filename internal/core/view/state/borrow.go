@@ -106,43 +106,53 @@ func Lend[T any](tx *Tx, value T) *T {
 	return lent
 }
 
-// lenders is a hash table, with far more places than there are types to borrow.
-type lenders [256]lender
+// lenders lie close together, since the processor's cache has lost them by the next entry.
+type lenders struct {
+	// index is a hash table of places in all, whose first is not used. There are far fewer types to borrow than places.
+	index [256]uint8
+	count uint8
+	all   [256]lender
+}
 
-// lender has the values of one type. All types share its code, which so stays in the processor's cache.
+// lender has a block of values of one type. All types share its code.
 type lender struct {
 	typeWord    uintptr
-	round, lent uint32
-	values      []unsafe.Pointer
+	block       unsafe.Pointer
+	round, size uint32
+	// lent and end are offsets in the block.
+	lent, end uint32
 }
 
 // borrow is given a nil pointer of the type. The first word of that interface names the type, and no result depends on it.
 func (tx *Tx) borrow(typed any) unsafe.Pointer {
 	const odd = 0x9E3779B97F4A7C15
-	word := *(*uintptr)(unsafe.Pointer(&typed))
+	word, lenders := *(*uintptr)(unsafe.Pointer(&typed)), &tx.lenders
 	i := uint8(uint64(word) * odd >> 56)
-	for tx.lenders[i].typeWord != word && tx.lenders[i].typeWord != 0 {
-		i++
+	l := &lenders.all[lenders.index[i]]
+	for ; l.typeWord != word; l = &lenders.all[lenders.index[i]] {
+		if l.typeWord != 0 {
+			i++
+			continue
+		}
+		lenders.count++
+		lenders.index[i], lenders.all[lenders.count].typeWord = lenders.count, word
 	}
-	l := &tx.lenders[i]
 	if l.round != tx.round {
 		l.round, l.lent = tx.round, 0
 	}
-	if n := uint(l.lent); n < uint(len(l.values)) {
-		value := l.values[n]
-		l.lent++
-		return value
+	if l.lent == l.end {
+		return l.lendFromNewBlock(reflect.TypeOf(typed).Elem())
 	}
-	l.typeWord = word
-	return l.grow(reflect.TypeOf(typed))
+	l.lent += l.size
+	return unsafe.Add(l.block, l.lent-l.size)
 }
 
-func (l *lender) grow(pointer reflect.Type) unsafe.Pointer {
-	value := reflect.New(pointer.Elem()).UnsafePointer()
-	if l.lent < maxLent {
-		l.values, l.lent = append(l.values, value), l.lent+1
-	}
-	return value
+func (l *lender) lendFromNewBlock(t reflect.Type) unsafe.Pointer {
+	l.size = uint32(t.Size())
+	count := min(2*l.end/max(l.size, 1)+1, maxLent)
+	l.block = reflect.MakeSlice(reflect.SliceOf(t), int(count), int(count)).UnsafePointer()
+	l.lent, l.end = l.size, count*l.size
+	return l.block
 }
 
 func (tx *Tx) reclaim() {

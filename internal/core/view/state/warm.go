@@ -23,6 +23,7 @@ type named struct {
 }
 
 type warmTable interface {
+	has(ID) bool
 	warmSlot(*named)
 	warmObject(*named, *Warmer)
 }
@@ -53,6 +54,8 @@ func (w *Warmer) Finish(tx *Tx) {
 	clear(w.objects)
 	w.named, w.objects, w.rows = w.named[:0], w.objects[:0], w.rows[:0]
 }
+
+func (t *objectTable[T]) has(id ID) bool { return t.index.find(t.hash(&id), &id) != nil }
 
 func (t *objectTable[T]) warmSlot(n *named) {
 	n.hash = t.hash(&n.id)
