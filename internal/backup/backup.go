@@ -23,6 +23,8 @@ type Job struct {
 	// Addrs are tried in turn. All other nodes are called at the addresses that they advertise.
 	Addrs  []string
 	Client *http.Client // of a trust.Client
+	// Full keeps Take from sharing files with earlier backups.
+	Full bool
 	// Progress is called from many goroutines, one at a time.
 	Progress func(Progress)
 }

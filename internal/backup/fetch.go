@@ -36,6 +36,8 @@ type fetch struct {
 	source   string
 	files    []*api.CopyFile
 	received int64
+	// shared are those that an earlier backup has given, by name.
+	shared map[string]*api.CopyFile
 }
 
 func (f *fetch) ruleOut(addr string, reason error) {
@@ -49,8 +51,12 @@ func (f *fetch) find(ctx context.Context) error {
 	began := time.Now()
 	for len(f.hosts) > 0 {
 		addr := f.hosts[0]
-		f.hosts = append(f.hosts[1:], addr)
 		listed, err := call(ctx, f.Job, addr, questionTime, apiconnect.BackupsClient.ListCopy, f.copy)
+		// The last backup's source is worth waiting for, while it answers that it is making its copy.
+		wasSource := addr == f.manifest.Layout.Addr(f.earlier.sources[f.copy.Partition])
+		if !wasSource || driver.Refusal(err) == nil || time.Since(began) > findTime/3 {
+			f.hosts = append(f.hosts[1:], addr)
+		}
 		if err == nil {
 			f.source, f.files = addr, listed.Files
 			f.copied.add(0, archive.Size(listed))
@@ -69,8 +75,7 @@ func (f *fetch) find(ctx context.Context) error {
 func (f *fetch) run(ctx context.Context) (err error) {
 	for transfers := 1; ; transfers++ {
 		if err = f.transfer(ctx); err == nil {
-			f.copy.Files, err = archive.Describe(f.FS, f.dir)
-			return err
+			return f.describe()
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -90,12 +95,16 @@ func (f *fetch) run(ctx context.Context) (err error) {
 }
 
 func (f *fetch) transfer(ctx context.Context) error {
-	f.received = 0
+	f.received, f.shared = 0, map[string]*api.CopyFile{}
 	if err := f.FS.MkdirAll(f.dir, 0o700); err != nil {
 		return err
 	}
 	for _, file := range f.files {
-		if err := f.transferFile(ctx, file); err != nil {
+		shared, err := f.share(ctx, file)
+		if err == nil && !shared {
+			err = f.transferFile(ctx, file)
+		}
+		if err != nil {
 			return err
 		}
 	}

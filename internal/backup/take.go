@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,9 +35,11 @@ type taking struct {
 	manifest *api.Manifest
 	paces    map[string]*rate.Limiter // by address
 	copied   *meter
+	earlier  earlier
 }
 
 // Take makes Dir, which must not exist, or leaves nothing. It reads at most so many bytes a second from each node.
+// It fetches no file that one of the latest backups beside Dir already has.
 func (j Job) Take(ctx context.Context, bytesPerS float64) (_ *api.Manifest, err error) {
 	if _, err := j.FS.Stat(j.Dir); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("a backup needs a new folder, and %s exists or cannot be made", j.Dir), err)
@@ -86,6 +89,9 @@ func (t *taking) fetchAll(ctx context.Context) error {
 	for addr := range t.paces {
 		keepers.Go(func() { t.keep(ctx, addr) })
 	}
+	if !t.Full {
+		t.earlier = t.findEarlier()
+	}
 	var fetches []*fetch
 	for i, c := range t.manifest.Copies {
 		f := &fetch{taking: t, copy: c, dir: archive.CopyDir(t.FS, t.draft, c.Partition)}
@@ -93,6 +99,9 @@ func (t *taking) fetchAll(ctx context.Context) error {
 			f.hosts = append(f.hosts, t.manifest.Layout.Addr(node))
 		}
 		rand.Shuffle(len(f.hosts), reflect.Swapper(f.hosts))
+		if last := slices.Index(f.hosts, t.manifest.Layout.Addr(t.earlier.sources[c.Partition])); last > 0 { // Replicas share no files.
+			f.hosts[0], f.hosts[last] = f.hosts[last], f.hosts[0]
+		}
 		fetches = append(fetches, f)
 	}
 	// All are found first, so that the total is known.

@@ -24,6 +24,7 @@ const (
 
 func (g *globals) backupCommand() *cobra.Command {
 	var rate float64
+	var full bool
 	cmd := g.bareVerb("backup FOLDER", cobra.ExactArgs(1), "Copy the whole cluster, as it is at one instant, to a new folder",
 		"  keelson backup /backups/monday\n  keelson backup verify /backups/monday",
 		func(s *session, args []string) error {
@@ -34,6 +35,7 @@ func (g *globals) backupCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			job.Full = full
 			manifest, err := job.Take(s.ctx, rate*mebibyte)
 			if err != nil {
 				return fmt.Errorf("no backup was made: %w", err)
@@ -44,7 +46,11 @@ func (g *globals) backupCommand() *cobra.Command {
 	cmd.Long = `Copy the whole cluster, as it is at one instant, to a new folder on this machine.
 
 Writes pause for about one round trip. The copies are then fetched from followers, at the addresses
-that they advertise, and every row is read and checked here. The folder gets its name when it is whole.`
+that they advertise, and every row is read and checked here. The folder gets its name when it is whole.
+
+Files that an earlier backup beside FOLDER already has are not fetched again, but checked and shared by
+hard links. Each backup is still complete, and any of them can be deleted.`
+	cmd.Flags().BoolVar(&full, "full", false, "fetch every file, and share none with earlier backups")
 	cmd.Flags().Float64Var(&rate, "rate", 50, "the most MiB a second to read from each node")
 	cmd.AddCommand(g.backupVerify())
 	return cmd

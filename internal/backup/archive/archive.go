@@ -139,14 +139,17 @@ func CheckNames(c *api.Copy) error {
 	return nil
 }
 
-// Describe makes the files in a copy's folder durable, and lists them.
-func Describe(disk vfs.FS, dir string) ([]*api.CopyFile, error) {
+// Describe makes the files in a copy's folder durable, and lists them. That has been done for the known ones, by name.
+func Describe(disk vfs.FS, dir string, known map[string]*api.CopyFile) ([]*api.CopyFile, error) {
 	names, err := disk.List(dir)
 	if err != nil {
 		return nil, err
 	}
 	files := make([]*api.CopyFile, len(names))
 	for i, name := range slices.Sorted(slices.Values(names)) {
+		if files[i] = known[name]; files[i] != nil {
+			continue
+		}
 		if files[i], err = describeFile(disk, dir, name, io.Discard); err != nil {
 			return nil, err
 		}
@@ -222,17 +225,25 @@ func Check(disk vfs.FS, dir string, c *api.Copy, read io.Writer) error {
 		return err
 	}
 	for _, want := range c.Files {
-		path := disk.PathJoin(dir, want.Name)
-		switch got, err := describeFile(disk, dir, want.Name, read); {
-		case errors.Is(err, fs.ErrNotExist):
-			return damaged("%s is missing", path)
-		case err != nil:
+		if err := CheckFile(disk, dir, want, read); err != nil {
 			return err
-		case got.Size != want.Size:
-			return damaged("%s has %d bytes, and should have %d", path, got.Size, want.Size)
-		case got.Sha256 != want.Sha256:
-			return damaged("%s does not match its checksum", path)
 		}
+	}
+	return nil
+}
+
+// CheckFile is Check for one file.
+func CheckFile(disk vfs.FS, dir string, want *api.CopyFile, read io.Writer) error {
+	path := disk.PathJoin(dir, want.Name)
+	switch got, err := describeFile(disk, dir, want.Name, read); {
+	case errors.Is(err, fs.ErrNotExist):
+		return damaged("%s is missing", path)
+	case err != nil:
+		return err
+	case got.Size != want.Size:
+		return damaged("%s has %d bytes, and should have %d", path, got.Size, want.Size)
+	case got.Sha256 != want.Sha256:
+		return damaged("%s does not match its checksum", path)
 	}
 	return nil
 }

@@ -288,6 +288,19 @@ func TestPartitionsSplitByThemselvesOnlyWhileThatHelps(t *testing.T) {
 	}
 }
 
+func TestHistoryAloneCausesNoSplit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, inZones(6, 0)...)
+	w.size, w.history = hotSlot(5000, 900<<30, 0), 880<<30
+	if w.run(1000); len(w.notes) > 0 {
+		t.Errorf("%q", w.notes)
+	}
+	w.history = 800 << 30
+	if w.run(1000); len(w.layout.DataPartitions()) == 1 {
+		t.Error("100 GiB of other rows caused no split")
+	}
+}
+
 func TestWhatCannotBeDoneIsRefusedWithTheWayOut(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 3, "a", "a", "b", "c")

@@ -38,6 +38,8 @@ type world struct {
 	uselessMs map[[2]uint32]int64
 	// rate and size give what the slots [from, to) carry.
 	rate, size func(from, to uint32) uint64
+	// history is the part of each partition's size that lies in segments.
+	history uint64
 	// Statuses are renewed with this chance in each round.
 	freshness float64
 	statuses  placement.Statuses
@@ -246,6 +248,7 @@ func (w *world) replica(partition uint32, g *group, node uint32) *api.ReplicaSta
 	if g.leader != node || partition == directory.ID {
 		return r
 	}
+	r.HistoryBytes = w.history
 	if r.CommandsPerS, r.Bytes = w.rate(g.slot, g.slotEnd), w.size(g.slot, g.slotEnd); r.CommandsPerS < uint64(w.layout.Settings.SplitCommandsPerS) {
 		return r
 	}

@@ -8,6 +8,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // backupService is the node as the Backups service. It keeps nothing of a backup but its replicas'
@@ -70,13 +71,21 @@ func (s backupService) ListCopy(ctx context.Context, c *api.Copy) (*api.Copy, er
 	if err != nil {
 		return nil, err
 	}
+	m, err := s.Member()
+	if err != nil {
+		return nil, err
+	}
 	c.Files = nil
 	for _, name := range names {
 		info, err := s.Folder.FS.Stat(s.Folder.FS.PathJoin(dir, name))
 		if err != nil {
 			return nil, err
 		}
-		c.Files = append(c.Files, &api.CopyFile{Name: name, Size: info.Size()})
+		file := &api.CopyFile{Name: name, Size: info.Size()}
+		if store.HoldsRows(name) {
+			file.Node, file.WrittenNs = m.ID, info.ModTime().UnixNano()
+		}
+		c.Files = append(c.Files, file)
 	}
 	return c, nil
 }

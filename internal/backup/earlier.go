@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/archive"
+)
+
+const (
+	// originsSince is the format from which a manifest says where its files came from.
+	originsSince = 7
+	// maxEarlier is how many backups are searched for files. The latest may have come from a node that now leads, and so has no copy.
+	maxEarlier = 8
+)
+
+// origin names a file that never changes, among all that a cluster's nodes have had.
+type origin struct {
+	node            uint32
+	name            string
+	size, writtenNs int64
+	partition       uint32
+}
+
+func originOf(partition uint32, file *api.CopyFile) origin {
+	return origin{file.Node, file.Name, file.Size, file.WrittenNs, partition}
+}
+
+// earlier is what the cluster's latest backups in the same folder have to share with a new one.
+type earlier struct {
+	files map[origin]earlierFile
+	// sources has the node from which each partition last came.
+	sources map[uint32]uint32
+}
+
+type earlierFile struct {
+	*api.CopyFile
+	dir string
+}
+
+// findEarlier passes over whatever is no whole backup, or cannot be read. That only leaves more to fetch.
+func (t *taking) findEarlier() earlier {
+	type backup struct {
+		*api.Manifest
+		dir string
+	}
+	var latest []backup
+	parent := t.FS.PathDir(t.Dir)
+	names, _ := t.FS.List(parent)
+	for _, name := range names {
+		dir := t.FS.PathJoin(parent, name)
+		if info, err := t.FS.Stat(dir); err != nil || !info.IsDir() { // To open a pipe would wait for its writer.
+			continue
+		}
+		if m, err := archive.Open(t.FS, dir); err == nil && m.Layout.GetClusterId() == t.manifest.Layout.ClusterId {
+			latest = append(latest, backup{m, dir})
+			slices.SortFunc(latest, func(a, b backup) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
+			latest = latest[:min(len(latest), maxEarlier)]
+		}
+	}
+	found := earlier{map[origin]earlierFile{}, map[uint32]uint32{}}
+	for _, b := range slices.Backward(latest) {
+		for _, c := range b.Copies {
+			dir := archive.CopyDir(t.FS, b.dir, c.Partition)
+			for _, file := range c.Files {
+				if file.WrittenNs != 0 {
+					found.files[originOf(c.Partition, file)], found.sources[c.Partition] = earlierFile{file, dir}, file.Node
+				}
+			}
+		}
+	}
+	return found
+}
+
+// share takes a file from an earlier backup, if one has it and it is still sound. It makes a hard link where it can.
+func (f *fetch) share(ctx context.Context, file *api.CopyFile) (shared bool, err error) {
+	old, ok := f.earlier.files[originOf(f.copy.Partition, file)]
+	if !ok || ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	if err := archive.CheckFile(f.FS, old.dir, old.CopyFile, io.Discard); err != nil {
+		f.copied.warn(fmt.Errorf("a file is fetched again, since an earlier backup cannot give it: %w", err))
+		return false, nil
+	}
+	if err := vfs.LinkOrCopy(f.FS, f.FS.PathJoin(old.dir, file.Name), f.FS.PathJoin(f.dir, file.Name)); err != nil {
+		return false, err
+	}
+	f.shared[file.Name] = old.CopyFile
+	f.received += file.Size
+	f.copied.add(file.Size, 0)
+	return true, nil
+}
+
+// describe lists the files for the manifest, with their origins for later backups.
+func (f *fetch) describe() (err error) {
+	if f.copy.Files, err = archive.Describe(f.FS, f.dir, f.shared); err != nil || f.manifest.Format < originsSince {
+		return err
+	}
+	listed := map[string]*api.CopyFile{}
+	for _, file := range f.files {
+		listed[file.Name] = file
+	}
+	for _, file := range f.copy.Files {
+		file.Node, file.WrittenNs = listed[file.Name].GetNode(), listed[file.Name].GetWrittenNs()
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package backup_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/nodetest"
+)
+
+var ledger = keelson.NewStreams[[]byte]("")
+
+func TestALaterBackupFetchesOnlyWhatNoEarlierOneHas(t *testing.T) {
+	t.Parallel()
+	s, parent := start(t, nodetest.Options{Nodes: 3, Partitions: 1}), t.TempDir()
+	// take gives the files that hold a parcel, and those of them that it has fetched.
+	take := func(name string, full bool) (segments, fetched []string) {
+		var asked sync.Map
+		job := s.meddledJob(filepath.Join(parent, name), func(c call) error {
+			if chunk := new(api.Chunk); c.method == "ReadCopy" && chunk.UnmarshalVT(c.body) == nil && chunk.Partition == 1 {
+				asked.Store(chunk.Name, true)
+			}
+			return nil
+		})
+		job.Full = full
+		manifest, err := job.Take(t.Context(), unpaced)
+		s.check(err)
+		for _, c := range manifest.Copies {
+			for _, file := range c.Files {
+				if _, was := asked.Load(file.Name); file.Size > parcelBytes {
+					if segments = append(segments, file.Name); was {
+						fetched = append(fetched, file.Name)
+					}
+				}
+			}
+		}
+		return segments, fetched
+	}
+
+	s.check(errorOf(ledger.Append(t.Context(), s.connect(), "ledger", [][]byte{parcel(0)})))
+	first, _ := take("monday", false)
+	s.check(errorOf(ledger.Append(t.Context(), s.connect(), "ledger", [][]byte{parcel(1)})))
+	if all, fetched := take("tuesday", false); len(first) != 1 || len(all) != 2 || !slices.Equal(fetched, all[1:]) {
+		t.Fatalf("the first backup has %q, and the second has fetched %q of %q", first, fetched, all)
+	}
+
+	s.check(os.Truncate(filepath.Join(parent, "tuesday", "partition-1", first[0]), 1))
+	if _, fetched := take("wednesday", false); !slices.Equal(fetched, first) {
+		t.Errorf("%q was damaged, and %q was fetched", first, fetched)
+	}
+	if all, fetched := take("thursday", true); len(all) != 2 || !slices.Equal(fetched, all) {
+		t.Errorf("a full backup has fetched %q of %q", fetched, all)
+	}
+
+	s.check(os.RemoveAll(filepath.Join(parent, "monday")), os.RemoveAll(filepath.Join(parent, "tuesday")))
+	restored, read := startEmpty(t, 1).restore(filepath.Join(parent, "wednesday")), 0
+	for record, err := range ledger.Read(t.Context(), restored.connect(), "ledger") {
+		if restored.check(err); !bytes.Equal(record.Value, parcel(read)) {
+			t.Errorf("record %d is not as it was appended", read)
+		}
+		read++
+	}
+	if read != 2 {
+		t.Errorf("%d records were restored", read)
+	}
+}
