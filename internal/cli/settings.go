@@ -33,7 +33,7 @@ func settingsOf(c *api.Configure) []setting {
 		{"balance-after", "how long replicas and leaders may be spread unevenly; 0 is for ever, and switches the balancer off", &c.BalanceAfterMs, (*of).GetBalanceAfterMs, false},
 		{"split-after", "how long a partition may be too busy or too large before it is split; 0 is for ever", &c.SplitAfterMs, (*of).GetSplitAfterMs, false},
 		{"split-commands-per-s", "the load above which a partition is too busy", &c.SplitCommandsPerS, (*of).GetSplitCommandsPerS, true},
-		{"split-bytes", "the size above which a partition is too large", &c.SplitBytes, (*of).GetSplitBytes, true},
+		{"split-bytes", "the size, without history, above which a partition is too large", &c.SplitBytes, (*of).GetSplitBytes, true},
 	}
 }
 

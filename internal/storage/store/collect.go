@@ -26,6 +26,8 @@ const (
 	mergeFiles        = 8
 	mergeGrowth       = 4
 	maxMergedBytes    = 2 * mergeFiles * smallSegmentBytes
+	// A table's newest youngFiles are not merged, so history that soon expires, such as the change log, is written once.
+	youngFiles = 128
 )
 
 // suspect says that rows of any of a table's files may have died.
@@ -120,6 +122,9 @@ func (d *disk) mergeSmall(ctx context.Context, table byte) error {
 	files := slices.Clone(t.files)
 	t.grown = false
 	d.segments.mu.Unlock()
+	if !d.repeatable { // A simulation never has so many.
+		files = files[:max(len(files)-youngFiles, 0)]
+	}
 	for len(files) > 0 {
 		n, anyDead := worthMerging(files), false
 		for _, file := range files[:n] {

@@ -27,6 +27,9 @@ var stampKey = []byte{ownTable, 's', 0xFF, 0xFF}
 // manifest for one that a crash cut short, and opens an older state; the marker gives that away.
 const flushMarker = "flushes"
 
+// leastBatchBytes has room for the stamp and the anchors.
+const leastBatchBytes = 1 << 10
+
 // A batch of more than maxKeptBatchBytes is worth one more sync to be rid of.
 const maxKeptBatchBytes = 256 << 10
 
@@ -182,7 +185,11 @@ func (d *disk) write(f *Flush) error {
 	defer d.late.flush.Store(nil)
 	d.flushes++
 	d.segments.last++
-	b := d.db.NewBatchWithSize(f.size)
+	size := leastBatchBytes
+	for _, p := range f.parts {
+		size += p.batchBytes
+	}
+	b := d.db.NewBatchWithSize(size)
 	defer b.Close()
 	files, drafts, err := d.fill(b, f)
 	if err != nil {
@@ -192,7 +199,7 @@ func (d *disk) write(f *Flush) error {
 		return err
 	}
 	// Pebble's queue of memtables keeps a flushed batch from the garbage collector until the queue next grows.
-	if f.size > maxKeptBatchBytes {
+	if size > maxKeptBatchBytes {
 		if err := d.flushMemtables(); err != nil {
 			return err
 		}

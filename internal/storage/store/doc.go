@@ -12,7 +12,7 @@
 //
 // Begin with store.go, and then flush.go.
 //
-//	rows in memory        table.go, layer.go, row.go; hashed.go finds them, sorted.go and bounds.go order them
+//	rows in memory        table.go, layer.go, row.go; hashed.go finds them, sorted.go and bounds.go order them; sort.go is for a flush
 //	reusing their memory  spares.go
 //	scans                 scan.go, table.go; files.go reads Pebble
 //	sparing the disk      gaps.go, filter.go, cache.go; ahead.go reads off the loop

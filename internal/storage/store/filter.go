@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,10 +45,15 @@ func (f *filter) lacks(hash uint64) bool {
 	return word.Load()&mask != mask
 }
 
-func (f *filter) add(key []byte) {
-	if word, mask := f.place(xxhash.Sum64(key)); word.Load()&mask != mask {
-		word.Or(mask)
-		f.added++
+// add takes the hashes of keys, and overwrites them. It reads all their words before it writes one, since reads wait for memory
+// side by side, and atomic writes do not.
+func (f *filter) add(hashes []uint64) {
+	for some := range slices.Chunk(hashes, 256) {
+		for _, hash := range slices.DeleteFunc(some, func(hash uint64) bool { return !f.lacks(hash) }) {
+			word, mask := f.place(hash)
+			word.Or(mask)
+			f.added++
+		}
 	}
 }
 
@@ -56,13 +62,14 @@ func (f *filter) follow(rows []*row) {
 	if f == nil {
 		return
 	}
+	hashes := make([]uint64, 0, len(rows))
 	for _, r := range rows {
 		if r.exists() {
-			f.add(r.key())
-		} else {
-			f.deleted++
+			hashes = append(hashes, xxhash.Sum64(r.key()))
 		}
 	}
+	f.deleted += len(rows) - len(hashes)
+	f.add(hashes)
 }
 
 func (f *filter) full() bool { return f.added > keysPerWord*len(f.words) }
@@ -113,11 +120,13 @@ func (b *filterBuilder) readOn(db *pebble.DB, p *part) error {
 	if err != nil {
 		return err
 	}
+	var hashes []uint64
 	more := it.First()
 	for left := filterGrowth * max(len(p.rows), minFilterKeys); more && left > 0; left-- {
-		b.next.add(it.Key())
+		hashes = append(hashes, xxhash.Sum64(it.Key()))
 		more = it.Next()
 	}
+	b.next.add(hashes)
 	if more {
 		b.resume = bytes.Clone(it.Key())
 	}

@@ -7,6 +7,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
+// batchOverhead is more than a batch adds to most rows, or a locator to a key.
+const batchOverhead = 12
+
 // Flush carries frozen writes to disk while the loop goes on. The order is Freeze, Write,
 // Checkpoint if one is wanted, then Finish. Only then may the next one start.
 type Flush struct {
@@ -25,8 +28,11 @@ type part struct {
 	shape  shape
 	frozen *layer // nobody changes its rows
 	// rows and series are listed from a layer. After sort, rows has them all.
-	rows    []*row
-	series  [][]*row
+	rows   []*row
+	series [][]*row
+	// batchBytes is about what they take in a batch, once they are sorted.
+	batchBytes int
+
 	cached  bool
 	builder *filterBuilder
 }
@@ -34,6 +40,16 @@ type part struct {
 func (p *part) list(l *layer) { p.rows, p.series = l.unordered(), l.appended.lists() }
 
 func (p *part) sort() {
+	// This also brings the rows into the processor's cache, many at a time, since no step waits for the one before.
+	for _, r := range p.rows {
+		p.batchBytes += batchOverhead + int(r.keyLen)
+		if !r.archived {
+			p.batchBytes += int(r.valueLen)
+		}
+	}
+	for _, rows := range p.series {
+		p.batchBytes += (1 + len(rows)/maxLocatedRows) * (batchOverhead + 2*int(rows[0].keyLen))
+	}
 	sortRows(p.rows)
 	p.rows, p.series = withAppended(p.rows, p.series), nil
 }

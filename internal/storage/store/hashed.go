@@ -6,7 +6,11 @@ import (
 	"math/bits"
 )
 
-const minSlots = 16
+const (
+	minSlots = 16
+	// A table that outgrows busySlots goes straight to the size that is expected of it.
+	busySlots = 1024
+)
 
 // seed is secret, so that nobody can choose keys that collide. No result depends on it.
 var seed = maphash.MakeSeed()
@@ -19,6 +23,8 @@ type hashedRows struct {
 	slots []slot // at most half are in use
 	shift uint8  // leaves of a hash the number of its first slot
 	count int
+	// expected is the count that the layer before it came to.
+	expected int
 }
 
 type slot struct {
@@ -52,7 +58,11 @@ func (h *hashedRows) reserve(hash uint64, key []byte) int {
 
 func (h *hashedRows) grow() {
 	old := h.slots
-	h.slots = make([]slot, max(2*len(old), minSlots))
+	size := max(2*len(old), minSlots)
+	if size > busySlots {
+		size = max(size, 2<<bits.Len(uint(h.expected)))
+	}
+	h.slots = make([]slot, size)
 	h.shift = uint8(bits.LeadingZeros64(uint64(len(h.slots) - 1)))
 	for _, s := range old {
 		if s.row == nil {

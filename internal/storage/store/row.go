@@ -1,11 +1,8 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"unsafe"
 )
 
@@ -78,36 +75,4 @@ func (r *row) size() int {
 		return 0
 	}
 	return int(r.keyLen) + int(r.valueLen) + rowOverhead
-}
-
-func sortRows(rows []*row) { sortByKey(rows, (*row).key) }
-
-// sortByKey compares marks, and fetches only the keys that they cannot tell apart.
-func sortByKey[T any](items []T, keyOf func(T) []byte) {
-	if len(items) == 0 {
-		return
-	}
-	prefix := keyOf(items[0])
-	for _, item := range items {
-		if key := keyOf(item); !bytes.HasPrefix(key, prefix) {
-			prefix = prefix[:sharedBytes(prefix, key)]
-		}
-	}
-	type markedItem struct {
-		mark uint64
-		item T
-	}
-	marked := make([]markedItem, len(items))
-	for i, item := range items {
-		marked[i] = markedItem{markOf(keyOf(item)[len(prefix):]), item}
-	}
-	slices.SortFunc(marked, func(a, b markedItem) int {
-		if a.mark != b.mark {
-			return cmp.Compare(a.mark, b.mark)
-		}
-		return bytes.Compare(keyOf(a.item), keyOf(b.item))
-	})
-	for i, m := range marked {
-		items[i] = m.item
-	}
 }

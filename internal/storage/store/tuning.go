@@ -87,6 +87,9 @@ func segmentOptions(of *pebble.Options) sstable.WriterOptions {
 	of.EnsureDefaults()
 	o := of.MakeWriterOptions(0, of.FormatMajorVersion.MaxTableFormat())
 	o.BlockSize, o.FilterPolicy = segmentBlockBytes, nil
+	// Random payloads leave little to gain, but the work has been done, and history is kept for long.
+	compression := *o.Compression
+	compression.MinReductionPercent, o.Compression = 3, &compression
 	return o
 }
 
