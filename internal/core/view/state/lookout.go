@@ -28,7 +28,7 @@ type lookout struct {
 
 // LookAhead shows want the rows that a reader at a place will soon come to, each about once. want may call Tx.Want, and nothing else.
 func (s *Sequence) LookAhead(reader Place, want func(at Place, value []byte)) {
-	if s.stored > 0 || !s.knownTo.is(&LastPlace) {
+	if s.abbreviate(&reader); s.stored > 0 || !s.knownTo.is(&LastPlace) {
 		s.lookout.advance(s, &reader, &LastPlace, want)
 	}
 }

@@ -86,20 +86,25 @@ func (tx *Tx) Sequence(prefix Key) *Sequence {
 // Insert adds a row that is known not to exist. It copies the place and the value.
 func (s *Sequence) Insert(at Place, value []byte) {
 	tx := s.table.tx
+	s.abbreviate(&at)
 	if tx.store.Strict() {
 		_, exists := s.get(&at)
 		invariant.Assert(!exists, "a row that is inserted does not exist")
 	}
 	s.noteWrite(&at, value)
 	tx.inserted++
-	s.insert(&at, value)
+	i := s.search(&at)
+	if s.hasAt(i, &at) { // That is the caller's bug, which must not fail on only those replicas that have the row in memory.
+		i = s.remove(&at)
+	}
+	s.insert(i, &at, value)
 }
 
 // Put is Insert for a row that may exist.
 func (s *Sequence) Put(at Place, value []byte) {
+	s.abbreviate(&at)
 	s.noteWrite(&at, value)
-	s.remove(&at)
-	s.insert(&at, value)
+	s.insert(s.remove(&at), &at, value)
 }
 
 func (s *Sequence) noteWrite(at *Place, value []byte) {
@@ -111,6 +116,7 @@ func (s *Sequence) noteWrite(at *Place, value []byte) {
 // Delete removes a row, if it exists. It reads nothing.
 func (s *Sequence) Delete(at Place) {
 	tx := s.table.tx
+	s.abbreviate(&at)
 	tx.meter.countRow(s.keyLen + len(at.Rest))
 	tx.store.NoteSum(s.sumOf(&at, 0, at.Rest))
 	s.remove(&at)
@@ -124,6 +130,7 @@ func (s *Sequence) sumOf(at *Place, restLen int, data []byte) uint64 {
 
 // Get reads a row. An empty value is nil.
 func (s *Sequence) Get(at Place) (value []byte, ok bool) {
+	s.abbreviate(&at)
 	value, ok = s.get(&at)
 	s.table.tx.meter.countRow(s.keyLen + len(at.Rest) + len(value))
 	return value, ok
@@ -151,6 +158,8 @@ func (s *Sequence) Create(at Place, row Message) { s.Insert(at, s.table.tx.encod
 // visit may read and write, also this sequence. Like ScanAcross, it passes over foreign rows, and may give up at one.
 func (s *Sequence) Scan(from, to Place, visit func(at Place, value []byte) (more bool)) (gaveUpAt Place, gaveUp bool) {
 	tx := s.table.tx
+	s.abbreviate(&from)
+	s.abbreviate(&to)
 	for c := s.seek(&from, &to); c.row != nil; c.next(&to) {
 		at, value := c.row.Place, c.row.value()
 		size := s.keyLen + len(at.Rest) + len(value)
@@ -171,6 +180,7 @@ func (s *Sequence) Scan(from, to Place, visit func(at Place, value []byte) (more
 
 // NoneFrom says that no row lies at a place or beyond it. It only spares reads of the store.
 func (s *Sequence) NoneFrom(at Place) {
+	s.abbreviate(&at)
 	if s.table.tx.store.Strict() {
 		s.assertNoneFrom(&at)
 	}

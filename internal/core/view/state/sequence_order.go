@@ -22,6 +22,8 @@ type Sequence struct {
 	// order has its rows from first on. Rows mostly leave at the front.
 	order []rowHandle
 	first int
+	// found is where the last search ended, since a row that is read is often changed next.
+	found int
 	// version rises with each change of the order or loss of what was known.
 	version uint64
 
@@ -32,7 +34,9 @@ type Sequence struct {
 
 	knownFrom, knownTo Place
 	stored, loadRows   int
-	lookout            lookout
+	// brevity rises when a fresh row is deleted, and falls when one grows old. Below 0, rows are expected to last.
+	brevity int
+	lookout lookout
 
 	hash     uint64
 	sameHash *Sequence
@@ -41,6 +45,15 @@ type Sequence struct {
 }
 
 func (s *Sequence) knows(at *Place) bool { return !at.before(&s.knownFrom) && at.before(&s.knownTo) }
+
+// abbreviate gives a place that has no numbers the beginning of its rest for them, so that comparisons seldom need the bytes.
+func (s *Sequence) abbreviate(at *Place) {
+	if s.table.numbers == 0 && len(at.Rest) > 0 {
+		var start [16]byte
+		copy(start[:], at.Rest)
+		at.Major, at.Minor = binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])
+	}
+}
 
 // search gives the index of the first row that is not before a place.
 func (s *Sequence) search(at *Place) int {
@@ -51,6 +64,9 @@ func (s *Sequence) search(at *Place) int {
 	if rows[s.order[high-1]].before(at) {
 		return high
 	}
+	if s.found > low && s.hasAt(s.found, at) {
+		return s.found
+	}
 	for low, high = low+1, high-1; low < high; {
 		if middle := int(uint(low+high) / 2); rows[s.order[middle]].before(at) {
 			low = middle + 1
@@ -58,6 +74,7 @@ func (s *Sequence) search(at *Place) int {
 			high = middle
 		}
 	}
+	s.found = low
 	return low
 }
 
@@ -77,35 +94,35 @@ func (s *Sequence) get(at *Place) (value []byte, ok bool) {
 	return t.store().GetUnder(t.keyOf(s, at))
 }
 
-func (s *Sequence) insert(at *Place, value []byte) {
+func (s *Sequence) insert(i int, at *Place, value []byte) {
 	t := s.table
 	h := t.newRow(s, at, value)
 	t.tx.store.NoteSum(s.sumOf(at, len(at.Rest), t.rows[h].data))
-	i := s.search(at)
-	if s.hasAt(i, at) { // That is the caller's bug, which must not fail on only those replicas that have the row in memory.
-		s.remove(at)
-		i = s.search(at)
-	}
 	s.link(i, h)
 	t.noteChange(h, false)
 }
 
-func (s *Sequence) remove(at *Place) {
-	t := s.table
+// remove gives the index at which a row with its place would now be linked.
+func (s *Sequence) remove(at *Place) int {
+	t, i := s.table, s.search(at)
 	var h rowHandle
-	switch i := s.search(at); {
+	before := i - s.first
+	switch {
 	case s.hasAt(i, at):
 		h = s.unlink(i)
 	case s.knows(at):
-		return
+		return i
 	default:
 		h = t.newRow(s, at, nil)
 		t.rows[h].state = rowUnread
 	}
 	if t.rows[h].state != rowFresh {
 		t.doomed = append(t.doomed, h)
+	} else {
+		s.brevity = min(s.brevity+briefRowCounts, maxBrevity)
 	}
 	t.noteChange(h, true)
+	return s.first + before
 }
 
 // link puts a row before the one at an index.
@@ -231,6 +248,7 @@ func (s *Sequence) placeOf(key Key) (at Place, ok bool) {
 		at.Minor = binary.BigEndian.Uint64(key[len(s.prefix)+8:])
 	}
 	at.Rest = key[s.keyLen:]
+	s.abbreviate(&at)
 	return at, true
 }
 

@@ -13,14 +13,20 @@ import (
 
 const (
 	// maxFreshRows bounds the rows of one table that wait to be written back, and so the time for which a flush holds up the loop.
-	// Each item ends by writing back the oldest of any more.
-	maxFreshRows = 1024
+	// A row is old once so many have come after it, and is then written back at the end of the item.
+	maxFreshRows = 2048
+	// An old row has left the processor's cache, so it costs more than one that is written back at once. A sequence does that
+	// if over briefRowCounts of its rows grow old for each that is deleted in time. It still keeps one in sampledRows, to notice a change.
+	briefRowCounts = 2
+	sampledRows    = 31
+	minBrevity     = -16
+	maxBrevity     = 256
 	// A table's sequences may take the overlay's memory divided by sequenceShare, up to maxSequenceBytes.
 	sequenceShare    = 8
 	maxSequenceBytes = 1 << 20
 	// These bound the memory that is kept for the next rows and sequences.
 	maxSpareRowBytes  = 1 << 10
-	maxSpareRows      = 2 * maxFreshRows
+	maxSpareRows      = maxFreshRows
 	maxSpareSequences = 16
 	maxSpareOrder     = 64
 )
@@ -45,7 +51,9 @@ type sequenceRow struct {
 	sequence *Sequence
 	// older and newer make a ring of the fresh rows and row 0.
 	older, newer rowHandle
-	state        rowState
+	// serial counts the rows that have joined that ring, up to this one.
+	serial uint32
+	state  rowState
 }
 
 func (r *sequenceRow) value() []byte {
@@ -135,7 +143,9 @@ type sequenceTable struct {
 	// doomed are the rows that the present item has deleted, and that the store may still have.
 	doomed       []rowHandle
 	fresh, bytes int
-	unsettled    bool
+	// serial is that of the newest fresh row, and settledSerial was so when the last item ended.
+	serial, settledSerial uint32
+	unsettled             bool
 
 	// limit is as of limitAt, a log time.
 	limit   int
@@ -171,7 +181,7 @@ func (t *sequenceTable) find(prefix Key) *Sequence {
 		s = new(Sequence)
 	}
 	s.table, s.prefix, s.keyLen, s.sum = t, append(s.prefix[:0], prefix...), len(prefix)+8*t.numbers, xxhash.Sum64(prefix)
-	s.hash, s.sameHash, s.used, s.loadRows = hash, first, false, firstLoadRows
+	s.hash, s.sameHash, s.used, s.loadRows, s.brevity = hash, first, false, firstLoadRows, -minBrevity
 	t.index[hash], t.sequences, t.lastHit = s, append(t.sequences, s), s
 	t.bytes += s.weight()
 	t.unsettle()
@@ -244,7 +254,8 @@ func (t *sequenceTable) unsettle() {
 
 func (t *sequenceTable) addFresh(h rowHandle) {
 	r, ring := &t.rows[h], &t.rows[0]
-	r.older, r.newer = ring.older, 0
+	t.serial++
+	r.older, r.newer, r.serial = ring.older, 0, t.serial
 	t.rows[ring.older].newer = h
 	ring.older = h
 	t.fresh++
@@ -331,8 +342,8 @@ func (t *sequenceTable) settle() {
 			t.free(change.row)
 		}
 	}
-	for t.fresh > maxFreshRows {
-		t.writeBack(t.rows[0].newer)
+	if t.serial != t.settledSerial {
+		t.writeBackLasting()
 	}
 	if t.limitAt != t.tx.Now {
 		t.limit, t.limitAt = min(t.tx.store.OverlayBytes()/sequenceShare, maxSequenceBytes), t.tx.Now
@@ -346,6 +357,21 @@ func (t *sequenceTable) settle() {
 		}
 	}
 	t.unsettled = false
+}
+
+// writeBackLasting writes back the rows that have grown old, and those of this item that are expected to.
+func (t *sequenceTable) writeBackLasting() {
+	for h := t.rows[0].newer; h != 0 && t.serial-t.rows[h].serial >= maxFreshRows; h = t.rows[0].newer {
+		s := t.rows[h].sequence
+		s.brevity = max(s.brevity-1, minBrevity)
+		t.writeBack(h)
+	}
+	for h := t.rows[0].older; h != 0 && t.serial-t.rows[h].serial < t.serial-t.settledSerial; h = t.rows[h].older {
+		if r := &t.rows[h]; r.sequence.brevity < 0 && r.serial%sampledRows != 0 {
+			t.writeBack(h)
+		}
+	}
+	t.settledSerial = t.serial
 }
 
 func (t *sequenceTable) freeRetired() {

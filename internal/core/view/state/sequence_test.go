@@ -43,7 +43,7 @@ type sequenceTrial struct {
 }
 
 func drawPlace(r *rand.Rand, prefix Key) (Place, string) {
-	at, key := Place{Rest: Key("abc"[r.IntN(4):]).In(r.Uint32N(2))}, slices.Clone(prefix)
+	at, key := Place{Rest: Key([]string{"", "\x00", "a name of some length", "a name of some size"}[r.IntN(4)]).In(r.Uint32N(2))}, slices.Clone(prefix)
 	if prefix.Table() > sequenceTables {
 		at.Major = r.Uint64N(4)
 		key = key.Uint(at.Major)
@@ -107,6 +107,9 @@ func (w *sequenceTrial) change(depth int) {
 	at, key := drawPlace(w.log, prefix)
 	s, value := w.tx.Sequence(prefix), strings.Repeat(fmt.Sprint(w.log.IntN(10)), 20*w.log.IntN(3))
 	old, exists := w.rows[key]
+	if w.local.IntN(30) == 0 {
+		s.brevity = minBrevity
+	}
 	switch kind := w.log.IntN(12); {
 	case kind < 3 && !exists:
 		s.Insert(at, []byte(value))
@@ -211,7 +214,7 @@ func TestALongSequenceStaysWithinItsMemory(t *testing.T) {
 	}
 	var n uint64
 	s := tx.Sequence(prefix)
-	if table.fresh != maxFreshRows || s.stored > 2*maxStoredRows {
+	if table.fresh > maxFreshRows || s.stored > 2*maxStoredRows {
 		t.Errorf("%d fresh rows and %d stored ones are in memory", table.fresh, s.stored)
 	}
 	s.Scan(Place{}, LastPlace, func(at Place, _ []byte) bool {
@@ -220,6 +223,31 @@ func TestALongSequenceStaysWithinItsMemory(t *testing.T) {
 	})
 	if n != rows {
 		t.Errorf("a scan ended at row %d of %d, with %d stored ones in memory", n, rows, s.stored)
+	}
+}
+
+func TestASequenceKeepsItsRowsFreshOnlyWhileTheyAreShortLived(t *testing.T) {
+	t.Parallel()
+	const life = 100
+	tx := openForSequences(t)
+	prefix, table := Key{byte(sequenced[1])}, tx.sequences.byTable[sequenced[1]]
+	table.limit, table.limitAt = maxSequenceBytes, tx.Now
+	var n uint64
+	for ; n < 2*maxFreshRows+life; n++ {
+		tx.Sequence(prefix).Insert(Place{Major: n, Rest: NoSlot}, nil)
+		tx.Enter("")
+	}
+	if table.fresh > maxFreshRows/sampledRows+1 {
+		t.Errorf("%d lasting rows are fresh", table.fresh)
+	}
+	flushStore(t, tx.store)
+	for ; n < 3*maxFreshRows; n++ {
+		tx.Sequence(prefix).Insert(Place{Major: n, Rest: NoSlot}, nil)
+		tx.Sequence(prefix).Delete(Place{Major: n - life, Rest: NoSlot})
+		tx.Enter("")
+	}
+	if table.fresh != life {
+		t.Errorf("%d of %d short-lived rows are fresh", table.fresh, life)
 	}
 }
 
