@@ -197,6 +197,7 @@ func (c *claim) take(s supply, n int) int {
 		return c.takeBlocked(s.source, n)
 	}
 	objects := make([]*state.Object[runObject], 0, usualClaim)
+	line(s.source.Workflow, s.lane).LookAhead(c.tx, func(item ready.Item) { c.tx.WantNamed(Runs, asText(item.Subject)) })
 	taken := line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
 		r := c.run.reload(c.tx, asText(item.Subject))
 		if len(objects) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
