@@ -51,8 +51,8 @@ type Entry struct {
 	// Arrived is when the loop took its oldest request.
 	Arrived, Proposed, Applied time.Duration
 	Commit
-	// WriteStall is set if it had to wait for a flush before it could be applied.
-	WriteStall bool
+	// WriteStall is set if it had to wait for a flush before it could be applied, and ReadStall if for rows to be fetched.
+	WriteStall, ReadStall bool
 }
 
 // Commit is the last thing that an entry needed before it could be applied: the leader's own sync, or a follower's acknowledgment.
@@ -129,9 +129,12 @@ func (t *Timeline) addWaits(e Entry) {
 		add(Follower, e.Committed-e.Syncing)
 		add(FollowerDisk, e.Committed)
 	}
-	if e.WriteStall {
+	switch {
+	case e.WriteStall:
 		add(Compaction, e.Applied)
-	} else {
+	case e.ReadStall:
+		add(Reads, e.Applied)
+	default:
 		add(Apply, e.Applied)
 	}
 }

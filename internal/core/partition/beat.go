@@ -6,6 +6,13 @@ package partition
 // OfferBeat says that the host has such a clock.
 func (p *Partition) OfferBeat() { p.hasBeat = true }
 
+// SetCrowded says whether the node's other partitions make many entries. The budget is then worth keeping even for small ones.
+func (p *Partition) SetCrowded(crowded bool) {
+	if p.leader != nil {
+		p.leader.pacer.nodeCrowded = crowded
+	}
+}
+
 // WantsBeat tells whether Beat must be called. Ask again after each Advance.
 func (p *Partition) WantsBeat() bool { return p.leader != nil && p.leader.isOnBeat() }
 
@@ -26,7 +33,7 @@ func (p *pacer) beat() {
 
 // noteSteadiness counts an entry that had to wait for the budget in favor of the beat, and any other twice against it.
 func (p *pacer) noteSteadiness(d demand) {
-	if p.isRipe(d) || d.queued < int(EntryInterval/gatherPerRequest) {
+	if p.isRipe(d) || !p.nodeCrowded && d.queued < int(EntryInterval/gatherPerRequest) {
 		p.steadiness = max(p.steadiness-2, 0)
 	} else {
 		p.steadiness = min(p.steadiness+1, 2*steadyEntries)

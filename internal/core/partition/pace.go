@@ -34,6 +34,7 @@ type pacer struct {
 	// steady follows steadiness, and is set while the load suits a beat. beats counts those since the last entry.
 	steady            bool
 	steadiness, beats int
+	nodeCrowded       bool
 }
 
 func (p *pacer) interval() time.Duration {

@@ -148,3 +148,14 @@ func TestOnTheBeatAnEntryWaitsForItButNotForEver(t *testing.T) {
 		t.Error("an idle leader keeps the clock running")
 	}
 }
+
+func TestOnACrowdedNodeSmallEntriesSuitABeatAndALoneCallerDoesNot(t *testing.T) {
+	light, lone := pacer{nodeCrowded: true}, pacer{nodeCrowded: true}
+	for i := range 3 * crowdMemory {
+		light.proposed(0, demand{queued: 8 - i%8, unanswered: 8 - i%8})
+		lone.proposed(0, demand{queued: 1, unanswered: 1})
+	}
+	if !light.steady || lone.steady {
+		t.Errorf("it suits a light load: %v, and a lone caller: %v", light.steady, lone.steady)
+	}
+}

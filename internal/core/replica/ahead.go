@@ -58,6 +58,9 @@ func (r *Replica) startReadingAhead() {
 		return nil
 	}, func() {
 		fetch.Finish()
+		if first != 0 && first <= r.commit {
+			r.timing.readStall = r.host.Mono()
+		}
 		i := slices.Index(a.running, first)
 		a.running = slices.Delete(a.running, i, i+1)
 	})

@@ -12,8 +12,8 @@ import (
 type timing struct {
 	timeline slow.Timeline
 	applying time.Duration // all of the time spent on it
-	// writeStall is the last time at which committed entries had to wait for a flush.
-	writeStall time.Duration
+	// writeStall is the last time at which committed entries had to wait for a flush, and readStall for rows to be fetched.
+	writeStall, readStall time.Duration
 
 	// On a leader: the syncs and acknowledgments since the last Advance, and what committed each run of unapplied entries.
 	acks    []ack
@@ -57,7 +57,7 @@ func (r *Replica) TimeEntry(arrived, proposed, now time.Duration) {
 	if i := slices.IndexFunc(t.commits, func(c commit) bool { return c.upTo >= e.Index }); i >= 0 {
 		e.Commit = t.commits[i].Commit
 	}
-	e.WriteStall = t.writeStall > e.Committed
+	e.WriteStall, e.ReadStall = t.writeStall > e.Committed, t.readStall > e.Committed
 	t.timeline.Applied(e)
 }
 

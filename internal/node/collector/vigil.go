@@ -3,10 +3,11 @@ package collector
 import (
 	"os"
 	"runtime"
+	_ "unsafe" // for go:linkname
 )
 
-// napTime is under the 10 ms after which the runtime takes a processor back from a system call.
-const napTime = lookEvery / 6
+// napTime is well under the 10 ms after which the runtime takes a processor back from a system call.
+const napTime = lookEvery / 8
 
 // keepVigil sleeps for lookEvery in the kernel, so that the runtime never sees all processors idle.
 //
@@ -16,9 +17,15 @@ const napTime = lookEvery / 6
 func keepVigil() {
 	for range lookEvery / napTime {
 		napInKernel(napTime)
-		runtime.Gosched()
+		goyield()
 	}
 }
+
+// goyield shows the monitor that the goroutine gets on, as runtime.Gosched does. That would also wake two threads, to look for
+// work that is not there. The runtime keeps this function for programs that link to it.
+//
+//go:linkname goyield runtime.goyield
+func goyield()
 
 // addProcessor makes up for the one that a vigil holds. The runtime does not follow the CPU quota until that is undone.
 func addProcessor() (undo func()) {

@@ -1,5 +1,37 @@
 package hosting
 
+import (
+	"time"
+
+	"keelson.dev/keelson/internal/node/beat"
+)
+
+// A node becomes crowded when its other replicas make crowdedWrites log writes in a beat, on average over crowdingTime.
+// It stays so down to uncrowdedWrites, since the beat makes them fewer.
+const (
+	crowdedWrites   = 2.5
+	uncrowdedWrites = 1.5
+	crowdingTime    = 100 * time.Millisecond
+)
+
+type crowding struct {
+	crowded bool
+	// others is how many log writes the other replicas had begun at a time.
+	others uint64
+	at     time.Duration
+}
+
+func (l *loop) judgeCrowding(now time.Duration) {
+	c := &l.crowding
+	if now-c.at < crowdingTime {
+		return
+	}
+	others := l.cfg.Waiting.logWrites.Load() - l.logWrites.own
+	perBeat := float64(others-c.others) * float64(beat.Interval) / float64(now-c.at)
+	*c = crowding{crowded: perBeat >= crowdedWrites || c.crowded && perBeat >= uncrowdedWrites, others: others, at: now}
+	l.partition.SetCrowded(c.crowded)
+}
+
 // followBeat joins or leaves the node's clock, as the leader's pacer has decided. It runs at the end of a turn.
 func (l *loop) followBeat(wanted bool) {
 	if wanted == l.onBeat.Load() {

@@ -27,8 +27,9 @@ type logWrites struct {
 	kept    logWrite
 	offered bool
 
-	number, inARow uint64
-	beganAt, took  time.Duration
+	// number is that of its last write among all of the node's, and own counts its own.
+	number, inARow, own uint64
+	beganAt, took       time.Duration
 	// relief starts another reader for a peer whose reader is in a write.
 	relief atomic.Pointer[func()]
 }
@@ -40,7 +41,7 @@ func (l *loop) writeLog(work, done func()) {
 	if w.inARow++; number != w.number+1 {
 		w.inARow = 0
 	}
-	w.number, w.beganAt = number, l.Mono()
+	w.number, w.own, w.beganAt = number, w.own+1, l.Mono()
 	if w.offered && !l.partition.MayApply() {
 		w.kept = logWrite{work, done}
 	} else {
@@ -65,6 +66,7 @@ func (l *loop) turnAndKeepWrite() (write logWrite, again bool) {
 func (l *loop) finishWrite(write logWrite) {
 	l.bring(func() {
 		l.logWrites.took = l.Mono() - l.logWrites.beganAt
+		l.hasSynced = !l.leading
 		write.done()
 	})
 }
@@ -84,7 +86,7 @@ func (l *loop) bringFromPeer(event func(), relieve *func(), mayWrite bool) (reli
 		return false
 	}
 	if l.leading || !mayWrite { // A leader's next acknowledgment may commit an entry without its own disk.
-		l.endTurns(l.turn())
+		l.endTurns(l.guestTurns())
 		return false
 	}
 	write, again := l.turnAndKeepWrite()
