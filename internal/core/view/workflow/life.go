@@ -86,10 +86,10 @@ func (r *run) finish(f *api.Finish) {
 	default:
 		return
 	}
-	r.end(ending)
 	if ending.Failure.GetKind() == api.Failure_KIND_CANCELED {
 		ending.Status = api.RunStatus_RUN_STATUS_CANCELED
 	}
+	r.end(ending)
 }
 
 // end decides how the run ends. Save concludes it, now or when its last remote step is back.

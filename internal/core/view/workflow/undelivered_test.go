@@ -103,6 +103,8 @@ func TestAnUnreadSignalBecomesADeadLetterAndItsRepeatIsTooLate(t *testing.T) {
 			c.wantUndelivered("unread:signal=unread")
 			letter := c.undelivered()[0].Undelivered
 			want(t, "what the letter says", letter.Target+" "+letter.Signal+" "+letter.SignalKey, h.id()+" s unread")
+			status := strings.ToLower(strings.TrimPrefix(c.describe(h.id()).Status.String(), "RUN_STATUS_"))
+			want(t, "it says "+status, strings.Contains(c.undelivered()[0].LastError, "ended as "+status), true)
 			want(t, "the run's count", c.describe(h.id()).UndeliveredSignals, 1)
 			want(t, "a repeat of the one that was read", c.send(keyed(h.id(), "read")), "duplicate")
 			want(t, "a repeat of the other", c.send(keyed(h.id(), "unread")), "run_ended")

@@ -79,10 +79,11 @@ func (r *run) finish(f *api.Finish) {
 	case *api.Finish_Result:
 		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_COMPLETED, Result: outcome.Result})
 	case *api.Finish_Failure:
-		r.end(&pb.Ending{Status: api.RunStatus_RUN_STATUS_FAILED, Failure: outcome.Failure})
+		status := api.RunStatus_RUN_STATUS_FAILED
 		if outcome.Failure.GetKind() == api.Failure_KIND_CANCELED {
-			r.Ending.Status = api.RunStatus_RUN_STATUS_CANCELED
+			status = api.RunStatus_RUN_STATUS_CANCELED
 		}
+		r.end(&pb.Ending{Status: status, Failure: outcome.Failure})
 	case *api.Finish_ContinueAsNew:
 		r.end(&pb.Ending{Result: outcome.ContinueAsNew, HasCompensations: f.HasCompensations})
 	}
