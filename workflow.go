@@ -50,13 +50,21 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 			main.Mismatch("its input does not fit the code: " + err.Error())
 		}
 		// With the same version, nothing tells a field that newer code has added from one that this code has given up.
-		if version := main.InputVersion(); version != nil && *version >= opts.Version {
+		version := main.InputVersion()
+		mayBeNewer := version != nil && *version >= opts.Version
+		if mayBeNewer {
 			if part := codec.DroppedPart(data, in); part != "" {
 				main.Mismatch(fmt.Sprintf("version %d has made its input, of which this code would drop %s: "+
 					"deploy code that has it, or if it is no longer wanted, code with a higher Version", *version, part))
 			}
 		}
 		result, err := encodeResult(fn(run, in))
+		if next, again := continuationOf(err); again && mayBeNewer && codec.HasFields[In](next.input) {
+			// The fields that this code lacks are zeros, but newer code may tell a zero from a missing field.
+			if kept, _, unreadable := codec.KeepUnknown[In](data, next.input, codec.FieldSet{}); unreadable == nil {
+				err = continuation{next.workflow, kept}
+			}
+		}
 		return run.finish(wf.name, result, err)
 	})
 }

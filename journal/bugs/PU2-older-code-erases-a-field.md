@@ -25,4 +25,5 @@ A second reading found more:
 - A `*` among dropped fields did not match a name with a dot, in either SDK.
 
 A wrong guess was that tags such as `embed` would bring back a cleared field: those types are refused. A swap with an idempotency key can be repeated.
-Left: a run's input still loses an unknown field that is zero, as the last release documents.
+A continued run's input lost an unknown field that was zero, so a `*bool` of false came back as nil. To block the run would stop rollbacks that
+format 5's manual allows. So such fields are carried into the next input, as a key's are. One in a list that the code has changed is still dropped.
