@@ -9,6 +9,8 @@ One that holds such a room treats its child as a rival from then on. The state i
 | Hand the ancestors' limits down with each start. | It grows every run's row, and misses a start that uses an existing run. |
 | Tell at the inner run's start, and not at the wait. | A B that only starts the next A would let that run beside the first. |
 
-`TestAParentMakesRoomForARunThatItWaitsForThroughOthers` hung before.
+Compensations wait for the whole tree, so for them the start is told too, from parent to parent.
 
-Left: compensations that wait for an inner A which B has started and never waited for. `stop-waiting` ends that. A wait for a signal names no sender, so nothing can know that it needs a rival.
+`TestAParentMakesRoomForARunThatItWaitsForThroughOthers` and `TestAParentsCompensationsMakeRoomForARunFurtherBelow` hung before.
+
+Left: two full limits whose runs wait for children under each other, and a limit that is first set after the inner start. A wait for a signal names no sender, so nothing can know that it needs a rival.

@@ -258,3 +258,32 @@ func TestAParentMakesRoomForARunThatItWaitsForThroughOthers(t *testing.T) {
 	f.background(worker.Run)
 	f.gives(len(chain))(order.Execute(f.ctx, f.client, "run-0", 0))
 }
+
+func TestAParentsCompensationsMakeRoomForARunFurtherBelow(t *testing.T) {
+	f := newFixture(t, threePartitions)
+	order, leg := keelson.NewWorkflow[int, int]("order"), keelson.NewWorkflow[int, int]("leg")
+	f.ok(order.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	chain, undone := []keelson.Workflow[int, int]{order, leg, leg, order}, make(chan struct{}, 10)
+	descend := func(run *keelson.Run, depth int) (_ int, err error) {
+		if depth == 0 {
+			run.Compensate(func(run *keelson.Run) error {
+				return run.Call("undo", func(context.Context, string) error { undone <- struct{}{}; return nil })
+			})
+		}
+		if depth++; depth < len(chain) {
+			_, err = chain[depth].StartChild(run, "next", fmt.Sprint("run-", depth), depth)
+		}
+		return 0, errors.Join(err, keelson.Sleep(run, "nap", time.Hour))
+	}
+	worker := keelson.NewWorker(f.client)
+	order.Handle(worker, descend)
+	leg.Handle(worker, descend)
+	f.background(worker.Run)
+	f.ok(errorOf(order.Start(f.ctx, f.client, "run-0", 0)))
+	f.cluster.Await("the inner order to be held", func() bool {
+		info, _ := f.client.DescribeRun(f.ctx, "run-3")
+		return info.HeldBy != nil
+	})
+	f.ok(f.client.CancelRun(f.ctx, "run-0", "no stock"))
+	received(f, undone)
+}

@@ -6789,6 +6789,9 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
+		case 2<<3 | 0:
+			d.formats |= fieldFormats[744]
+			m.OnlyStarted = v != 0
 		default:
 			return nil
 		}
@@ -6808,13 +6811,13 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[744]
+			d.formats |= fieldFormats[745]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[745]
+			d.formats |= fieldFormats[746]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[746]
+			d.formats |= fieldFormats[747]
 			m.Number = v
 		default:
 			return nil
@@ -6843,36 +6846,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[747]
+			d.formats |= fieldFormats[748]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[748]
+			d.formats |= fieldFormats[749]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[749]
+			d.formats |= fieldFormats[750]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[750]
+			d.formats |= fieldFormats[751]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[751]
+			d.formats |= fieldFormats[752]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[752]
+			d.formats |= fieldFormats[753]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[753]
+			d.formats |= fieldFormats[754]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[754]
+			d.formats |= fieldFormats[755]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -6898,10 +6901,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[755]
+			d.formats |= fieldFormats[756]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[756]
+			d.formats |= fieldFormats[757]
 			m.Number = v
 		default:
 			return nil
@@ -6930,13 +6933,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[757]
+			d.formats |= fieldFormats[758]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[758]
+			d.formats |= fieldFormats[759]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[759]
+			d.formats |= fieldFormats[760]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -6965,22 +6968,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[760]
+			d.formats |= fieldFormats[761]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[761]
+			d.formats |= fieldFormats[762]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[762]
+			d.formats |= fieldFormats[763]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[763]
+			d.formats |= fieldFormats[764]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[764]
+			d.formats |= fieldFormats[765]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[765]
+			d.formats |= fieldFormats[766]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -7009,10 +7012,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[766]
+			d.formats |= fieldFormats[767]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[767]
+			d.formats |= fieldFormats[768]
 			m.Last = v != 0
 		default:
 			return nil
@@ -7041,20 +7044,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[768]
+			d.formats |= fieldFormats[769]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[769]
+			d.formats |= fieldFormats[770]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[770]
+			d.formats |= fieldFormats[771]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[771]
+			d.formats |= fieldFormats[772]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[772]
+			d.formats |= fieldFormats[773]
 			m.Provenance = body
 		default:
 			return nil
@@ -7075,10 +7078,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[773]
+			d.formats |= fieldFormats[774]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[774]
+			d.formats |= fieldFormats[775]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -7107,10 +7110,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[775]
+			d.formats |= fieldFormats[776]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[776]
+			d.formats |= fieldFormats[777]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -7139,102 +7142,102 @@ func (d *Decoder) apiActivation(s string) *api.Activation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[777]
+			d.formats |= fieldFormats[778]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[778]
+			d.formats |= fieldFormats[779]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[779]
+			d.formats |= fieldFormats[780]
 			m.Incarnation = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[780]
+			d.formats |= fieldFormats[781]
 			m.Input = raw(body)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[781]
+			d.formats |= fieldFormats[782]
 			inner := d.apiEvent(body)
 			if inner == nil {
 				return nil
 			}
 			m.History = d.pools.to_api_Event.Append(d.round, m.History, inner)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[782]
+			d.formats |= fieldFormats[783]
 			inner := d.apiOpenStep(body)
 			if inner == nil {
 				return nil
 			}
 			m.OpenSteps = d.pools.to_api_OpenStep.Append(d.round, m.OpenSteps, inner)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[783]
+			d.formats |= fieldFormats[784]
 			m.CancelRequested = v != 0
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[784]
+			d.formats |= fieldFormats[785]
 			inner := d.apiProbationTerms(body)
 			if inner == nil || m.Probation != nil {
 				return nil
 			}
 			m.Probation = inner
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[785]
+			d.formats |= fieldFormats[786]
 			m.News = v
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[786]
+			d.formats |= fieldFormats[787]
 			m.CreatedAtMs = int64(v)
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[787]
+			d.formats |= fieldFormats[788]
 			m.First = v != 0
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[788]
+			d.formats |= fieldFormats[789]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 13<<3 | 0:
-			d.formats |= fieldFormats[789]
+			d.formats |= fieldFormats[790]
 			m.Seen = uint32(v)
 		case 14<<3 | 0:
-			d.formats |= fieldFormats[790]
+			d.formats |= fieldFormats[791]
 			m.DueSinceMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[791]
+			d.formats |= fieldFormats[792]
 			m.Version = uint32(v)
 		case 71<<3 | 0:
-			d.formats |= fieldFormats[792]
+			d.formats |= fieldFormats[793]
 			m.NeedsVersion = uint32(v)
 		case 72<<3 | 0:
-			d.formats |= fieldFormats[793]
+			d.formats |= fieldFormats[794]
 			m.OpenCallsFirst = v != 0
 		case 73<<3 | 0:
-			d.formats |= fieldFormats[794]
+			d.formats |= fieldFormats[795]
 			m.NewestVersion = uint32(v)
 		case 77<<3 | 0:
-			d.formats |= fieldFormats[795]
+			d.formats |= fieldFormats[796]
 			m.SeenByNewer = d.pools.uint32.Take(d.round)
 			*m.SeenByNewer = uint32(v)
 		case 74<<3 | 0:
-			d.formats |= fieldFormats[796]
+			d.formats |= fieldFormats[797]
 			m.InputVersion = d.pools.uint32.Take(d.round)
 			*m.InputVersion = uint32(v)
 		case 75<<3 | 0:
-			d.formats |= fieldFormats[797]
+			d.formats |= fieldFormats[798]
 			m.OpenCommitsFirst = v != 0
 		case 76<<3 | 0:
-			d.formats |= fieldFormats[798]
+			d.formats |= fieldFormats[799]
 			m.RefuseNewCalls = v != 0
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[799]
+			d.formats |= fieldFormats[800]
 			inner := d.apiPrefetched(body)
 			if inner == nil {
 				return nil
 			}
 			m.Prefetched = d.pools.to_api_Prefetched.Append(d.round, m.Prefetched, inner)
 		case 110<<3 | 0:
-			d.formats |= fieldFormats[800]
+			d.formats |= fieldFormats[801]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -7263,29 +7266,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[801]
+			d.formats |= fieldFormats[802]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[802]
+			d.formats |= fieldFormats[803]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[803]
+			d.formats |= fieldFormats[804]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[804]
+			d.formats |= fieldFormats[805]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[805]
+			d.formats |= fieldFormats[806]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[806]
+			d.formats |= fieldFormats[807]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[807]
+			d.formats |= fieldFormats[808]
 			m.Uid = body
 		default:
 			return nil
@@ -7314,28 +7317,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[808]
+			d.formats |= fieldFormats[809]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[809]
+			d.formats |= fieldFormats[810]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[810]
+			d.formats |= fieldFormats[811]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[811]
+			d.formats |= fieldFormats[812]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[812]
+			d.formats |= fieldFormats[813]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[813]
+			d.formats |= fieldFormats[814]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[814]
+			d.formats |= fieldFormats[815]
 			m.Queue = body
 		default:
 			return nil
@@ -7364,10 +7367,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[815]
+			d.formats |= fieldFormats[816]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[816]
+			d.formats |= fieldFormats[817]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -7400,10 +7403,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[817]
+			d.formats |= fieldFormats[818]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[818]
+			d.formats |= fieldFormats[819]
 			m.Key = body
 		default:
 			return nil
@@ -7424,13 +7427,13 @@ func (d *Decoder) apiProbationTerms(s string) *api.ProbationTerms {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[819]
+			d.formats |= fieldFormats[820]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
 			m.Isolation = api.ProbationTerms_Isolation(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[820]
+			d.formats |= fieldFormats[821]
 			m.LengthMs = int64(v)
 		default:
 			return nil
@@ -7459,17 +7462,17 @@ func (d *Decoder) apiPrefetched(s string) *api.Prefetched {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[821]
+			d.formats |= fieldFormats[822]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Key != nil {
 				return nil
 			}
 			m.Key = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[822]
+			d.formats |= fieldFormats[823]
 			m.Turn = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[823]
+			d.formats |= fieldFormats[824]
 			m.Follows = v
 		default:
 			return nil
@@ -8537,6 +8540,7 @@ var fieldNames = [...]string{
 	"keelson.view.workflow.MoreOrders.from",
 	"keelson.view.workflow.MoreOrders.end",
 	"keelson.view.workflow.Rooms.rooms",
+	"keelson.view.workflow.Rooms.only_started",
 	"keelson.view.workflow.Membership.slot",
 	"keelson.view.workflow.Membership.scope",
 	"keelson.view.workflow.Membership.number",

@@ -339,7 +339,11 @@ func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
 		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating}, sharesLimit)
 	}
 	keepsRoom := len(r.Permits) > 0 && !sharesLimit
-	r.follow(notice, uid, origin, &pb.Child{NeedsNoRoom: keepsRoom, Needs: r.roomsFor(start), Awaited: keepsRoom && !start.Detached && !compensating})
+	rooms, awaited := r.roomsFor(start), !start.Detached && !compensating
+	r.follow(notice, uid, origin, &pb.Child{NeedsNoRoom: keepsRoom, Needs: rooms, Awaited: keepsRoom && awaited})
+	if rooms != nil && awaited && !sharesLimit {
+		r.outbox = append(r.outbox, r.startedMessages(rooms)...)
+	}
 }
 
 // takeOverChildren is for a fork, and the children whose starts it has copied. It takes the ends that its source has, and follows

@@ -46,6 +46,30 @@ func (r *run) needsMessages(rooms *pb.Rooms, followers ...*pb.Follower) (message
 	return messages
 }
 
+// startedMessages tell the parent, if its compensations would wait for this run, of a run that has been started below. That goes up
+// as far as the first rival, since those above have heard of that one's own start.
+func (r *run) startedMessages(rooms *pb.Rooms) []*pb.Message {
+	if r.parent() == nil || r.membership() == nil {
+		return nil
+	}
+	return r.needsMessages(&pb.Rooms{Rooms: rooms.Rooms, OnlyStarted: true}, addressOf(r.parent())) // One that is gone passes it on too.
+}
+
+// holdsAnyOf tells whether runs that need these rooms are rivals of this one.
+func (r *run) holdsAnyOf(rooms *pb.Rooms) bool {
+	return slices.ContainsFunc(rooms.Rooms, func(room *pb.Room) bool { return limit.TakesRoomOf(r.tx, r.Permits, room.Workflow, room.Key) })
+}
+
+// noteRivalBelow saves the run.
+func (r *run) noteRivalBelow(child *pb.Child) {
+	if s := r.scope(); s != nil && child.GetAwaited() {
+		s.SharesLimit = true
+		s.save()
+	}
+	r.SharesLimit = true
+	r.save()
+}
+
 // awaitedRooms are those of the children that the run waits for.
 func (r *run) awaitedRooms() (rooms *pb.Rooms) {
 	for _, o := range r.Open {
@@ -60,7 +84,15 @@ func (r *run) awaitedRooms() (rooms *pb.Rooms) {
 func (r *run) takeNeeds(notice *pb.Notice, rooms *pb.Rooms) (further []*pb.Message) {
 	id, uid := notice.RunId, notice.Follower.ChildUid
 	child := r.child(id, uid)
-	if child == nil || child.Ticket != notice.Follower.Ticket || child.End != nil || r.ended() {
+	switch {
+	case child == nil || child.Ticket != notice.Follower.Ticket:
+		return nil
+	case rooms.OnlyStarted && !r.holdsAnyOf(rooms):
+		return r.startedMessages(rooms)
+	case rooms.OnlyStarted:
+		r.noteRivalBelow(child)
+		return nil
+	case child.End != nil || r.ended():
 		return nil
 	}
 	if child.Needs, rooms = withRooms(child.Needs, rooms); rooms == nil {
@@ -69,17 +101,11 @@ func (r *run) takeNeeds(notice *pb.Notice, rooms *pb.Rooms) (further []*pb.Messa
 	if slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.ChildRunId == id && o.Step.ChildUid == uid }) {
 		further = r.needsMessages(rooms, r.Followers...)
 	}
-	isRival := slices.ContainsFunc(rooms.Rooms, func(room *pb.Room) bool { return limit.TakesRoomOf(r.tx, r.Permits, room.Workflow, room.Key) })
+	isRival := r.holdsAnyOf(rooms)
 	child.NeedsNoRoom = child.NeedsNoRoom && !isRival
 	r.tx.Save(r.childKey(id, uid), child)
-	if !isRival {
-		return further
+	if isRival {
+		r.noteRivalBelow(child)
 	}
-	if s := r.scope(); s != nil && child.Awaited {
-		s.SharesLimit = true
-		s.save()
-	}
-	r.SharesLimit = true
-	r.save()
 	return further
 }

@@ -1954,8 +1954,10 @@ func (x *Child) GetAwaited() bool {
 
 // Rooms are what runs need under limits on concurrency.
 type Rooms struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rooms         []*Room                `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rooms []*Room                `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	// In a notice: the runs have only been started, so that nothing but compensations would wait for them.
+	OnlyStarted   bool `protobuf:"varint,2,opt,name=only_started,json=onlyStarted,proto3" json:"only_started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1995,6 +1997,13 @@ func (x *Rooms) GetRooms() []*Room {
 		return x.Rooms
 	}
 	return nil
+}
+
+func (x *Rooms) GetOnlyStarted() bool {
+	if x != nil {
+		return x.OnlyStarted
+	}
+	return false
 }
 
 type Room struct {
@@ -2969,9 +2978,10 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x03uid\x18\x03 \x01(\tR\x03uid\x12\"\n" +
 	"\rneeds_no_room\x18\x04 \x01(\bR\vneedsNoRoom\x122\n" +
 	"\x05needs\x18\x05 \x01(\v2\x1c.keelson.view.workflow.RoomsR\x05needs\x12\x18\n" +
-	"\aawaited\x18\x06 \x01(\bR\aawaited\":\n" +
+	"\aawaited\x18\x06 \x01(\bR\aawaited\"]\n" +
 	"\x05Rooms\x121\n" +
-	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\"4\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\x12!\n" +
+	"\fonly_started\x18\x02 \x01(\bR\vonlyStarted\"4\n" +
 	"\x04Room\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\xd0\x01\n" +
