@@ -280,3 +280,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-pipe-that-is-never-read](a-pipe-that-is-never-read.md) | `stream consume --limit` passed records that its reader never read |
 | [a-wait-for-a-rival-through-other-runs](a-wait-for-a-rival-through-other-runs.md) | Under a full limit, A waited for ever for a B that waited for another A |
 | [rivals-that-read-another-key-first](rivals-that-read-another-key-first.md) | A slow transaction starved behind rivals that read another key first |
+| [trials-on-a-starved-machine](trials-on-a-starved-machine.md) | Three failures on a starved machine |

@@ -20,7 +20,7 @@ The stages were not timed with each change alone. CI is now bound by CPU, most o
 - Two new tests that fill histories by the megabyte failed under the race detector. Their disk in memory stalled for seconds, the worker lost its lease, and an unrecorded call was rightly made again.
   They and a third of their kind now run only without the detector, with the same expectations. Nobody else has reviewed that.
 - Five trials failed once on ten cores at a load average of 270, beside cold builds. In two upgrade trials, a run at a remote step on a busy key had lost 3 and 7 leases, and had not ended 90 s after the last fault.
-  A third met the same limit, one used up its four minutes, and in one the benchmark's audit listed runs during a split. Starvation is the likely cause, but it was not traced. All passed in the next two runs of CI.
+  A third met the same limit, one used up its four minutes, and in one the benchmark's audit listed runs during a split. [They were traced later](../bugs/trials-on-a-starved-machine.md). All passed in the next two runs of CI.
 - With every stage side by side, CI took 736 s. But with a warm build cache they all began at once. Thirteen clusters under the race detector were then not ready after 70 s, one call overran its time-out,
   and the `cluster upgrade` of `TestARaiseOutlivesAPowerCutAmidASplitAndAMove` ended with status 3. A stalled disk or starvation is the likely cause, and was not traced.
   The race detector now runs alone, fewer packages run at once, and the mutants' builds wait for the tests.

@@ -16,7 +16,7 @@ Each has a verdict here: fixed, a stated limit, part of a planned feature (issue
 | A variable that a step's code sets is unset at a replay. `keelsontest` replays only with `CrashAtEveryStep`. | **Fixed** in `keelsontest`, [below](#replays-in-tests). Neither language can forbid the assignment, and TypeScript has no such kit. |
 | Continue-as-new drops compensations. | **Limit.** They are closures, which only a replay of the dropped history could make again. A generation ends as a run that returns does. |
 | A compensation that is registered after its call misses a call that gave up. | **Limit.** By default no call gives up, and a cancel lets the attempt finish. The guide and `Compensate` teach the other order. |
-| A pop in a step can give a dead lease. | **Open**, [below](#a-pop-in-a-step). |
+| A pop in a step can give a dead lease. | [Below](#a-pop-in-a-step), and [fixed later](../bugs/a-call-for-a-job-that-the-run-has-lost.md). |
 | Priorities hold only within a partition. | **Limit.** An order over all partitions would need one log. No job is lost or repeated, and jobs with one route have the exact order. |
 | A limit does not count work from before it, and counts afresh after a recovery. | **Limit.** Both follow an operator's act, and end with the work that was under way. Counting without a limit would cost all work two commits. |
 | Parents and children under one limit can wait for ever. | **Fixed** for a workflow that starts itself, [below](#parents-under-a-limit). |
