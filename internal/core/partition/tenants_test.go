@@ -76,7 +76,7 @@ func BenchmarkACallOnItsWayToTheLog(b *testing.B) {
 	for name, grant := range map[string]*api.Grant{"open": nil, "token": {Token: 7, Right: api.Right_RIGHT_WORKER, Namespace: "tidewell"}} {
 		b.Run(name, func(b *testing.B) {
 			sent := &api.Call{Tag: 1, Command: api.Encode(tokenPush(grant, "tidewell", 1)), Grant: grant}
-			wire := make([]byte, sent.SizeVT())
+			wire, decoder := make([]byte, sent.SizeVT()), new(partition.Decoder)
 			b.ReportAllocs()
 			for b.Loop() {
 				var received api.Call
@@ -84,7 +84,7 @@ func BenchmarkACallOnItsWayToTheLog(b *testing.B) {
 				if err := received.UnmarshalVTUnsafe(wire); err != nil {
 					b.Fatal(err)
 				}
-				partition.Decode(nil, &received)
+				decoder.Decode(nil, &received)
 			}
 			b.ReportMetric(float64(len(wire)), "wire-bytes")
 		})

@@ -26,12 +26,19 @@ type lookahead struct {
 }
 
 // command must be asked for each of all in turn.
-func (l *lookahead) command(tx *state.Tx, all [][]byte, i int) *api.Command {
-	if i%groupItems != 0 {
-		return l.commands[i%groupItems]
+func (l *lookahead) command(tx *state.Tx, all [][]byte, i int) (*api.Command, error) {
+	if i%groupItems == 0 {
+		l.decodeCommands(tx, all[i:min(i+groupItems, len(all))])
 	}
+	if cmd := l.commands[i%groupItems]; cmd != nil {
+		return cmd, nil
+	}
+	return tx.Decoder.Command(all[i])
+}
+
+func (l *lookahead) decodeCommands(tx *state.Tx, group [][]byte) {
 	l.reset()
-	for j, data := range all[i:min(i+groupItems, len(all))] {
+	for j, data := range group {
 		if len(data) > maxGroupedBytes {
 			continue
 		}
@@ -42,16 +49,19 @@ func (l *lookahead) command(tx *state.Tx, all [][]byte, i int) *api.Command {
 		}
 	}
 	l.warmer.Finish(tx)
-	return l.commands[0]
 }
 
-// message is command for the messages of workflows.
+// message is command for relayed messages. It gives nil for one that is left to its view to decode.
 func (l *lookahead) message(tx *state.Tx, all []*viewpb.RelayMessage, i int) *workflowpb.Message {
-	if i%groupItems != 0 {
-		return l.messages[i%groupItems]
+	if i%groupItems == 0 {
+		l.decodeMessages(tx, all[i:min(i+groupItems, len(all))])
 	}
+	return l.messages[i%groupItems]
+}
+
+func (l *lookahead) decodeMessages(tx *state.Tx, group []*viewpb.RelayMessage) {
 	l.reset()
-	for j, relayed := range all[i:min(i+groupItems, len(all))] {
+	for j, relayed := range group {
 		if relayed.View != viewpb.RelayMessage_VIEW_WORKFLOW || len(relayed.Body) > maxGroupedBytes {
 			continue
 		}
@@ -61,7 +71,6 @@ func (l *lookahead) message(tx *state.Tx, all []*viewpb.RelayMessage, i int) *wo
 		}
 	}
 	l.warmer.Finish(tx)
-	return l.messages[0]
 }
 
 func (l *lookahead) reset() {

@@ -254,12 +254,9 @@ func (m *Machine) Leap(by uint64, restoredMs, nowMs int64) {
 func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinished bool) {
 	tx := m.tx
 	tx.Enter("")
-	cmd := m.next.command(tx, all, i)
-	if cmd == nil {
-		var err error
-		if cmd, err = tx.Decoder.Command(all[i]); err != nil {
-			return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
-		}
+	cmd, err := m.next.command(tx, all, i)
+	if err != nil {
+		return api.Errorf(api.Code_CODE_INVALID, "the command cannot be decoded: %v", err).Encoded(), false
 	}
 	if err := m.owns(cmd.Slot, cmd.Slot+1); err != nil {
 		return err.Encoded(), false

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -180,15 +181,29 @@ func (c *Cache) storeReply(s *session, r reply) {
 	s.storedUpTo = max(s.storedUpTo, r.number)
 }
 
-func (c *Cache) deleteRow(s *session, number uint64) {
-	c.store.WriteBack(c.rowOf(s, number), nil, true, false)
+// scanReplies visits those of [from, to) in order. The session has none below from.
+func (c *Cache) scanReplies(s *session, from, to uint64, visit func(number uint64, data []byte) (more bool)) {
+	if s.storedUpTo < from {
+		for _, r := range s.replies[s.gone:] {
+			if r.number >= to || !visit(r.number, r.data) {
+				break
+			}
+		}
+		return
+	}
+	for len(s.replies) > 0 && s.replies[s.gone].number < to {
+		c.storeReply(s, c.takeFirst(s))
+	}
+	c.store.ScanUnder(s.replyKey(nil, from), s.replyKey(nil, to), func(key, value []byte) bool {
+		return visit(binary.BigEndian.Uint64(state.Key(key).Parts()[api.SessionBytes:]), value)
+	})
 }
 
-// deleteUnseen deletes any replies from first to last, without looking for their rows.
+// deleteUnseen deletes any replies from first to last, without looking for their rows. The session has none below first.
 func (c *Cache) deleteUnseen(tx *state.Tx, s *session, first, last uint64) {
 	tx.Spend(int(last+1-first) * s.replyWork())
 	for number := first; number <= min(last, s.storedUpTo); number++ {
-		c.deleteRow(s, number)
+		c.store.WriteBack(c.rowOf(s, number), nil, true, false)
 	}
 	for len(s.replies) > 0 && s.replies[s.gone].number <= last {
 		c.takeFirst(s)

@@ -118,13 +118,9 @@ func (c *Cache) deleteReplies(tx *state.Tx, s *session, to, maxGuesses uint64) u
 		c.deleteUnseen(tx, s, max(from, 1), last)
 		return to
 	}
-	for len(s.replies) > 0 && s.replies[s.gone].number < to {
-		c.storeReply(s, c.takeFirst(s))
-	}
 	var numbers []uint64
-	c.store.ScanUnder(s.replyKey(nil, from), s.replyKey(nil, to), func(key, value []byte) bool {
-		tx.Spend(s.replyWork() + len(value))
-		number := binary.BigEndian.Uint64(state.Key(key).Parts()[api.SessionBytes:])
+	c.scanReplies(s, from, to, func(number uint64, data []byte) bool {
+		tx.Spend(s.replyWork() + len(data))
 		if len(numbers) == maxDeletes || len(numbers) > 0 && tx.ShouldYield() {
 			to = number
 			return false
@@ -133,8 +129,7 @@ func (c *Cache) deleteReplies(tx *state.Tx, s *session, to, maxGuesses uint64) u
 		return true
 	})
 	for _, number := range numbers {
-		tx.Spend(s.replyWork())
-		c.deleteRow(s, number)
+		c.deleteUnseen(tx, s, number, number)
 	}
 	return to
 }

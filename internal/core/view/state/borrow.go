@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// releaseWork is how much work may lie between two releases of the pools. So it bounds the rows and entries that old values keep in memory.
-	releaseWork = 8 << 20
+	// Old values in the pools keep the entries and rows in memory that they point to. So the pools are emptied after
+	// so much work, and at once after a large entry or item.
+	releaseWork = 64 << 20
+	largeBytes  = 256 << 10
 	// maxLent bounds the values of one type that a Tx keeps for lending. Any more are allocated.
 	maxLent    = 64
 	arenaBytes = 64 << 10
@@ -163,7 +165,7 @@ func (tx *Tx) reclaim() {
 
 // Release comes after an entry of some size. Now and then it empties the pools, and says so.
 func (tx *Tx) Release(entryBytes int) (released bool) {
-	if tx.releasedAt -= entryBytes; tx.meter.total-tx.releasedAt < releaseWork {
+	if max(entryBytes, tx.meter.costliest) < largeBytes && tx.meter.total-tx.releasedAt < releaseWork {
 		return false
 	}
 	tx.releasedAt, tx.lenders = tx.meter.total, lenders{}
