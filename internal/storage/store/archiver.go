@@ -37,6 +37,7 @@ func (d *disk) addHistory(b *pebble.Batch, p *part) (file *segmentFile, path str
 	defer a.before.close()
 	for done, steps := 0, 0; done < len(p.rows) && err == nil; steps++ {
 		d.paces.flush.restAt(steps)
+		warmRowsAhead(p.rows, done)
 		taken := 1
 		if r := p.rows[done]; r.kind == appended || !p.shape.hasSeries() {
 			err = a.write(r)

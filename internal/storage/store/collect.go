@@ -55,7 +55,7 @@ func (d *disk) collectIfDue(parts []*part) {
 	due := false
 	for _, p := range parts {
 		due = due || p.shape != noHistory
-		if p.shape != noHistory && slices.ContainsFunc(p.rows, func(r *row) bool { return r.kind == deleted || r.kind == replaced }) {
+		if p.shape != noHistory && (p.kinds[deleted] || p.kinds[replaced]) {
 			d.segments.suspect(p.table)
 		}
 	}

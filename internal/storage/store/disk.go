@@ -54,8 +54,7 @@ type disk struct {
 	paces     paces
 	wasteful  atomic.Bool // much of the blob files is dead
 	late      lateSyncs
-	// noAnchorRow is true of a table that is known to have no row at its anchor's key, which spares each flush a read.
-	noAnchorRow [ownTable]bool
+	anchors   map[byte]*anchors
 
 	repeatable  bool
 	uncompacted int           // the flushes of a repeatable store since it was opened or compacted
@@ -75,7 +74,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	}
 	options := pebbleOptions(d, opts)
 	d.segments.minBytes, d.segments.options = cmp.Or(opts.MinSegmentBytes, defaultMinSegmentBytes), segmentOptions(options)
-	d.segments.tables = map[byte]*tableSegments{}
+	d.segments.tables, d.anchors = map[byte]*tableSegments{}, map[byte]*anchors{}
 	if err = d.removeLeftovers(); err == nil {
 		d.db, err = pebble.Open(dir, options)
 	}
@@ -293,6 +292,7 @@ func (d *disk) paceCompactions() {
 func (d *disk) addRows(b *pebble.Batch, rows []*row) (err error) {
 	for i, r := range rows {
 		d.paces.flush.restAt(i)
+		warmRowsAhead(rows, i)
 		if r.exists() {
 			err = b.Set(r.key(), r.value(), nil)
 		} else {
@@ -362,31 +362,6 @@ func (d *disk) awaitCleaning() {
 	if d.repeatable {
 		d.db.TestOnlyWaitForCleaning()
 	}
-}
-
-// anchor restates one key at the far end of the part's table, without changing it.
-//
-// Pebble compacts flushed files where they overlap most. Those of a table that only grows at its end
-// would never overlap, and would pile up by the hundred, slowing every read. The anchor makes them
-// overlap each other, and none of the table's older files but the last.
-func (d *disk) anchor(b *pebble.Batch, p *part) error {
-	key := []byte{p.table, 0xFF, 0xFF, 0xFF, 0xFF}
-	if bytes.Compare(p.rows[len(p.rows)-1].key(), key) >= 0 {
-		d.noAnchorRow[p.table] = false // This flush may write one.
-		return nil
-	}
-	if d.noAnchorRow[p.table] {
-		return b.Delete(key, nil)
-	}
-	value, closer, err := d.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		d.noAnchorRow[p.table] = true
-		return b.Delete(key, nil)
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	return b.Set(key, value, nil)
 }
 
 func (d *disk) checkpoint(dir string) error {

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"math/bits"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,31 +44,22 @@ func (f *filter) lacks(hash uint64) bool {
 	return word.Load()&mask != mask
 }
 
-// add takes the hashes of keys, and overwrites them. It reads all their words before it writes one, since reads wait for memory
-// side by side, and atomic writes do not.
-func (f *filter) add(hashes []uint64) {
-	for some := range slices.Chunk(hashes, 256) {
-		for _, hash := range slices.DeleteFunc(some, func(hash uint64) bool { return !f.lacks(hash) }) {
-			word, mask := f.place(hash)
-			word.Or(mask)
-			f.added++
-		}
+func (f *filter) add(hash uint64) {
+	if word, mask := f.place(hash); word.Load()&mask != mask {
+		word.Or(mask)
+		f.added++
 	}
 }
 
-// follow adds the rows of a flush. A nil filter has nothing to do.
-func (f *filter) follow(rows []*row) {
-	if f == nil {
-		return
+// follow takes a row of a flush. A nil filter has nothing to do.
+func (f *filter) follow(hash uint64, r *row) {
+	switch {
+	case f == nil:
+	case r.exists():
+		f.add(hash)
+	default:
+		f.deleted++
 	}
-	hashes := make([]uint64, 0, len(rows))
-	for _, r := range rows {
-		if r.exists() {
-			hashes = append(hashes, xxhash.Sum64(r.key()))
-		}
-	}
-	f.deleted += len(rows) - len(hashes)
-	f.add(hashes)
 }
 
 func (f *filter) full() bool { return f.added > keysPerWord*len(f.words) }
@@ -84,9 +74,23 @@ type filterBuilder struct {
 	tooMany     bool   // the table has outgrown any filter, and does without
 }
 
-func (b *filterBuilder) follow(db *pebble.DB, p *part) error {
-	b.ready.follow(p.rows)
-	b.next.follow(p.rows)
+// warm comes a little before follow. A nil builder has nothing to do in either.
+func (b *filterBuilder) warm(hash uint64) {
+	if b != nil {
+		b.ready.warm(hash)
+		b.next.warm(hash)
+	}
+}
+
+func (b *filterBuilder) follow(hash uint64, r *row) {
+	if b != nil {
+		b.ready.follow(hash, r)
+		b.next.follow(hash, r)
+	}
+}
+
+// renew comes once all rows of a flush have been followed.
+func (b *filterBuilder) renew(db *pebble.DB, p *part) error {
 	switch {
 	case b.tooMany:
 	case b.next != nil:
@@ -126,7 +130,10 @@ func (b *filterBuilder) readOn(db *pebble.DB, p *part) error {
 		hashes = append(hashes, xxhash.Sum64(it.Key()))
 		more = it.Next()
 	}
-	b.next.add(hashes)
+	for i, hash := range hashes {
+		b.next.warm(hashes[min(i+rowsAhead, len(hashes)-1)])
+		b.next.add(hash)
+	}
 	if more {
 		b.resume = bytes.Clone(it.Key())
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,6 +33,8 @@ type part struct {
 	series [][]*row
 	// batchBytes is about what they take in a batch, once they are sorted.
 	batchBytes int
+	// kinds tells which there are among them, by then.
+	kinds [appended]bool
 
 	cached  bool
 	builder *filterBuilder
@@ -40,8 +43,9 @@ type part struct {
 func (p *part) list(l *layer) { p.rows, p.series = l.unordered(), l.appended.lists() }
 
 func (p *part) sort() {
-	// This also brings the rows into the processor's cache, many at a time, since no step waits for the one before.
-	for _, r := range p.rows {
+	for i, r := range p.rows {
+		warmKeysAhead(p.rows, i)
+		p.kinds[r.kind] = true
 		p.batchBytes += batchOverhead + int(r.keyLen)
 		if !r.archived {
 			p.batchBytes += int(r.valueLen)
@@ -113,19 +117,35 @@ func (f *Flush) write() error {
 		return err
 	}
 	for _, p := range f.parts {
-		if p.cached {
-			for i, r := range p.rows {
-				f.disk.paces.flush.restAt(i)
-				f.cache.follow(xxhash.Sum64(r.key()), r)
-			}
+		if p.cached || p.builder != nil {
+			f.tellShortcuts(p)
 		}
 		if p.builder != nil {
-			if err := p.builder.follow(f.disk.db, p); err != nil {
+			if err := p.builder.renew(f.disk.db, p); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// tellShortcuts gives the row cache and the filters a few rows at a time, so that these wait for memory together.
+func (f *Flush) tellShortcuts(p *part) {
+	var all [rowsBetweenRests]uint64
+	for rows := range slices.Chunk(p.rows, len(all)) {
+		hashes := all[:len(rows)]
+		for i, r := range rows {
+			warmKeysAhead(rows, i)
+			hashes[i] = xxhash.Sum64(r.key())
+			f.cache.warmSet(hashes[i])
+			p.builder.warm(hashes[i])
+		}
+		for i, r := range rows {
+			f.cache.follow(hashes[i], r)
+			p.builder.follow(hashes[i], r)
+		}
+		f.disk.paces.flush.restAt(len(rows) - 1)
+	}
 }
 
 // Checkpoint creates dir as a synced store that holds exactly the frozen state, and shares files

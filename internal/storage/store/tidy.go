@@ -46,9 +46,8 @@ func newTidier(d *disk, after time.Duration) *tidier {
 
 func (t *tidier) noteFlush(parts []*part) {
 	for _, p := range parts {
-		deletes := slices.ContainsFunc(p.rows, func(r *row) bool { return !r.exists() })
 		t.mu.Lock()
-		t.untidy[p.table], t.written[p.table] = t.untidy[p.table] || deletes, true
+		t.untidy[p.table], t.written[p.table] = t.untidy[p.table] || p.kinds[deleted], true
 		t.mu.Unlock()
 	}
 	t.mu.Lock()

@@ -9,6 +9,9 @@ import (
 // warmRowBytes is how much of a row is fetched, since its length is not known until it has come.
 const warmRowBytes = 512
 
+// A flush fetches the first warmKeyBytes of a row when that is rowsAhead.
+const rowsAhead, warmKeyBytes = 12, 64
+
 // Warming takes the way of a Get ahead of it, to bring what that will read into the processor's cache. Each step reads
 // only what the one before has fetched. So the steps of many rows, taken in turn, wait for memory together.
 type Warming struct {
@@ -21,10 +24,7 @@ func (s *Store) Warm(key []byte) Warming {
 	w := Warming{table: s.table(key), hash: hashOf(key), keyHash: xxhash.Sum64(key)}
 	w.table.active.warmSlot(w.hash)
 	w.table.frozen.warmSlot(w.hash)
-	if f := w.table.filter; f != nil {
-		word, _ := f.place(w.keyHash)
-		prefetch.Value(word)
-	}
+	w.table.filter.warm(w.keyHash)
 	return w
 }
 
@@ -35,13 +35,8 @@ func (s *Store) FinishWarming(all []Warming) {
 		if t := w.table; t.active.warmRow(w.hash) || t.frozen.warmRow(w.hash) || t.filter.lacks(w.keyHash) {
 			continue
 		}
-		if shard, hash := s.cache.shard(w.keyHash); shard.TryLock() {
-			if shard.slots != nil {
-				_, set := shard.set(hash)
-				prefetch.Value((*[slotsPerSet]uint64)(set))
-				flushed = append(flushed, w)
-			}
-			shard.Unlock()
+		if s.cache.warmSet(w.keyHash) {
+			flushed = append(flushed, w)
 		}
 	}
 	for _, w := range flushed {
@@ -51,6 +46,41 @@ func (s *Store) FinishWarming(all []Warming) {
 			}
 			shard.Unlock()
 		}
+	}
+}
+
+func (f *filter) warm(hash uint64) {
+	if f != nil {
+		word, _ := f.place(hash)
+		prefetch.Value(word)
+	}
+}
+
+func (c cacheShare) warmSet(keyHash uint64) (warmed bool) {
+	shard, hash := c.shard(keyHash)
+	if !shard.TryLock() {
+		return false
+	}
+	defer shard.Unlock()
+	if shard.slots != nil {
+		_, set := shard.set(hash)
+		prefetch.Value((*[slotsPerSet]uint64)(set))
+	}
+	return shard.slots != nil
+}
+
+// warmKeysAhead is for a flush's loop over rows, which calls it for each.
+func warmKeysAhead(rows []*row, at int) {
+	if at += rowsAhead; at < len(rows) {
+		prefetch.From(rows[at], warmKeyBytes)
+	}
+}
+
+// warmRowsAhead is warmKeysAhead for a loop that reads the values too.
+func warmRowsAhead(rows []*row, at int) {
+	warmKeysAhead(rows, at)
+	if at += rowsAhead / 4; at < len(rows) {
+		prefetch.From(rows[at], min(rowHeader+len(rows[at].body()), 2*warmRowBytes))
 	}
 }
 
