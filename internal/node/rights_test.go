@@ -32,7 +32,7 @@ import (
 // routeNeeds has the methods of keelson.v1 without that prefix.
 var routeNeeds = map[access.Need]string{
 	access.Anyone: `/ /{$} /console/ /livez /readyz /grpc.health.v1.Health/Check /grpc.health.v1.Health/Watch`,
-	access.AnyToken: `/keelson.v1/calls Tokens/WhoAmI
+	access.AnyToken: `/keelson.v1/calls /keelson.v1/thin Tokens/WhoAmI
 		/grpc.reflection.v1.ServerReflection/ServerReflectionInfo /grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo`,
 	access.Read: `Keys/Get Keys/Scan Keys/Poll Keys/Watch
 		Streams/Read Streams/Follow Streams/Describe Streams/DescribeGroup Streams/List Streams/ListGroups

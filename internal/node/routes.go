@@ -15,6 +15,7 @@ import (
 	"keelson.dev/keelson/internal/node/metrics"
 	"keelson.dev/keelson/internal/node/nodepb/nodepbconnect"
 	"keelson.dev/keelson/internal/node/rpc"
+	"keelson.dev/keelson/internal/node/thin"
 	"keelson.dev/keelson/internal/wire/trust"
 )
 
@@ -24,6 +25,7 @@ func (n *Node) routes() *access.Mux {
 	options := rpc.Options()
 
 	mux.HandleFunc(api.CallsPath, access.AnyToken, n.serveCalls)
+	mux.HandleFunc(thin.Path, access.AnyToken, n.serveThin)
 	rpc.Register(mux, n.driver)
 	operated := n.admin()
 	admin.Register(mux, operated)

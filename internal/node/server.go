@@ -14,6 +14,7 @@ import (
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/rpc"
 	"keelson.dev/keelson/internal/wire/transport"
 )
@@ -80,19 +81,28 @@ func (n *Node) driver() (*driver.Driver, error) {
 	return nil, errEmpty
 }
 
-// serveCalls hands an SDK's batched connection to the gateway.
-func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
+// memberForClients gives nil, and answers the request, if the node can take no new connection.
+func (n *Node) memberForClients(w http.ResponseWriter) *member.Member {
 	m := n.member.Load()
 	if m == nil {
 		http.Error(w, errEmpty.Message, http.StatusServiceUnavailable)
-		return
+		return nil
 	}
 	if n.stopping.Load() {
 		http.Error(w, "this node is stopping: use another", http.StatusServiceUnavailable)
-		return
+		return nil
 	}
 	if why := m.Halted(); why != "" { // The client would believe this node's layout, and wait here for ever.
 		http.Error(w, why, http.StatusServiceUnavailable)
+		return nil
+	}
+	return m
+}
+
+// serveCalls hands an SDK's batched connection to the gateway.
+func (n *Node) serveCalls(w http.ResponseWriter, r *http.Request) {
+	m := n.memberForClients(w)
+	if m == nil {
 		return
 	}
 	conn, err := transport.Accept(w, r)

@@ -50,6 +50,10 @@ func (d *Driver) do(ctx context.Context, cmd *api.Command, how sending) (_ *api.
 	turn := how.turn
 	defer turn.Pass()
 	cmd.EndsTurn = turn.numberToEnd()
+	if b := d.takeBehalf(ctx, cmd); b != nil {
+		reply, err := d.doOnBehalf(ctx, cmd, b, turn)
+		return reply, b.inDoubt, err
+	}
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, false, refusal

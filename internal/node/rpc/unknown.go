@@ -46,6 +46,9 @@ func (c knownFieldsConn) Receive(m any) error {
 	return unknownIn(m.(proto.Message).ProtoReflect())
 }
 
+// HasUnknown tells whether KnownFields would refuse a request.
+func HasUnknown(m proto.Message) bool { return unknownIn(m.ProtoReflect()) != nil }
+
 // unknownIn passes over a layout, which comes from a node or a backup, and whose format says who may read it.
 func unknownIn(m protoreflect.Message) (err error) {
 	const advice = "so the client may be newer than the cluster"
