@@ -55,6 +55,7 @@ stress: test-programs ## Repeat the tests on a crowded machine (STRESS_RUNS, STR
 
 test-programs: typescript
 	tools/need chromium:chromium prometheus:prometheus $(C_COMPILER)
+	tools/python
 
 CHAOS_SECONDS ?= 300
 CHAOS_SEED ?= 0
@@ -109,6 +110,9 @@ lint: ## Run the linters
 	go tool -modfile=tools/lint/go.mod golangci-lint run
 	tools/typescript install
 	npm --prefix sdk/typescript run --silent lint
+	tools/python -m ruff check --no-cache sdk/python
+	tools/python -m ruff format --no-cache --check sdk/python
+	cd sdk/python && ../../tools/python -m mypy --cache-dir /dev/null
 
 vuln: ## Look for known vulnerabilities in the code that is called; it fetches their database
 	go run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...
@@ -117,6 +121,8 @@ generate: ## Rebuild what comes from .proto files, and the references in docs/
 	go tool -modfile=tools/buf/go.mod buf generate
 	tools/typescript install
 	go tool -modfile=tools/buf/go.mod buf generate --template sdk/typescript/buf.gen.yaml
+	go tool -modfile=tools/buf/go.mod buf build --as-file-descriptor-set --exclude-source-info \
+		--type keelson.v1.ThinRequest --type keelson.v1.ThinResponse --output sdk/python/src/keelson/api.binpb
 	go test ./internal/cli -run Reference -update
 
 help: ## List these targets

@@ -56,13 +56,13 @@ func squeeze(text string) string { return strings.Join(strings.Fields(text), " "
 
 func TestCodeIsTakenFromProgramsThatAreTested(t *testing.T) {
 	var programs string
-	for _, name := range files(t, "*.go", "*.ts") {
+	for _, name := range files(t, "*.go", "*.ts", "*.py") {
 		if strings.Contains(name, "example") {
 			programs += squeeze(read(t, name))
 		}
 	}
 	guides, _ := fs.Glob(repository, "docs/guides/*.md")
-	for _, page := range append(guides, "README.md", "docs/tutorial.md") {
+	for _, page := range append(guides, "README.md", "docs/tutorial.md", "sdk/python/README.md") {
 		for _, block := range fenced.FindAllStringSubmatch(read(t, page), -1) {
 			if block[1] != "console" && !strings.Contains(programs, squeeze(block[2])) {
 				t.Errorf("%s has code that is in no example:\n%s", page, block[2])

@@ -151,3 +151,4 @@ In about the order of the work.
 | [ci](ci.md) | CI in a third of the time |
 | [lean-leader](lean-leader.md) | A leader spends less on each request |
 | [transfers](transfers.md) | A snapshot is checked as it is sent |
+| [python-sdk](python-sdk.md) | The Python SDK leaves the driver's work to a node |

@@ -142,7 +142,7 @@ func TestAFrozenWorkerIsFenced(t *testing.T) {
 
 func TestFailoverAndSplit(t *testing.T) {
 	t.Parallel()
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachClient(t, func(t *testing.T, sdk string) {
 		const rounds, width = 4, 25
 		c := clustertest.Start(t, cluster.Options{Partitions: 2})
 		leader, err := c.Leader(t.Context(), 1)
@@ -198,7 +198,7 @@ func TestTokensAndTLS(t *testing.T) {
 	check(t, err)
 	tokens := apiconnect.NewTokensClient(reach.At(c.Nodes[0].Addr))
 	stranger := clustertest.Start(t, cluster.Options{Nodes: 1, Secure: true})
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachClient(t, func(t *testing.T, sdk string) {
 		s, plain := startSubject(t, sdk), newPlace(c)
 		secure := with(plain, "ca", c.Credentials.CA)
 		holder := func(right api.Right) client {
@@ -215,12 +215,13 @@ func TestTokensAndTLS(t *testing.T) {
 		reader.begin(`put {"key": "k", "value": "v"}`).want(`error {"code": "denied", "unknown": false}`)
 		reader.begin("work").want(`error {"code": "denied"}`)
 
-		worker := working.begin("work")
+		worker, following := working.begin("work"), working.begin(`follow {"name": "s"}`)
 		working.begin(`execute {"run": "r", "steps": [{"op": "add", "name": "a", "key": "k", "by": 1}]}`).want(`"1"`)
 		reader.begin(`get {"key": "k"}`).want(`"1"`)
 		_, err := tokens.Revoke(t.Context(), &api.RevokeToken{Name: sdk + api.Right_RIGHT_WORKER.String()})
 		check(t, err)
 		worker.want(`error {"code": "unauthenticated"}`)
+		following.want(`error {"code": "unauthenticated"}`)
 		working.begin(`put {"key": "k", "value": "v"}`).want(`error {"code": "unauthenticated", "unknown": false}`)
 	})
 }

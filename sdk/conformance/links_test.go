@@ -30,6 +30,7 @@ type fronts struct {
 	addrs map[string]string
 	first string
 	frontRules
+	thin thinLinks
 
 	open, refused, directCalls atomic.Int64
 	// lastMain is the index of the node through which the last call came that was not direct.
@@ -72,7 +73,7 @@ func startFronts(t *testing.T, c *cluster.Cluster, rules frontRules) *fronts {
 	f := &fronts{addrs: map[string]string{}, frontRules: rules}
 	var servers []*httptest.Server
 	for i, node := range c.Nodes {
-		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { f.serve(c, i, w, r) }))
+		server := httptest.NewUnstartedServer(f.thin.beside(t, func(w http.ResponseWriter, r *http.Request) { f.serve(c, i, w, r) }))
 		f.addrs[node.Addr] = server.Listener.Addr().String()
 		if rules.narrow {
 			server.Listener = narrowListener{server.Listener}
@@ -182,6 +183,7 @@ func (f *fronts) forwardAnswers(node, client *transport.Conn, calls *sync.Map) {
 			case warn:
 				_, _ = client.Send(answer), client.Send(&api.Answer{CutOff: true})
 			case hangUp:
+				f.thin.cut()
 				return
 			case swallow:
 			}
@@ -372,7 +374,7 @@ func TestOneWrongClockDoesNotCloseAClientBehindALoadBalancer(t *testing.T) {
 func outlastsWrongClocks(t *testing.T, opts cluster.Options, rules frontRules) {
 	t.Parallel()
 	c := clustertest.Start(t, opts)
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachClient(t, func(t *testing.T, sdk string) {
 		var cut atomic.Pointer[fronts]
 		rules := rules
 		rules.onAnswer = func(*api.Call, *api.Answer) verdict {
@@ -396,16 +398,17 @@ func TestARevokedTokenClosesAClientBehindALoadBalancer(t *testing.T) {
 	reach, err := c.Credentials.Client()
 	check(t, err)
 	tokens := apiconnect.NewTokensClient(reach.At(c.Nodes[0].Addr))
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachClient(t, func(t *testing.T, sdk string) {
 		f := startFronts(t, c, frontRules{balanced: true})
 		user := newAdder(t, startSubject(t, sdk), c, f)
 		token, err := tokens.Create(t.Context(), &api.CreateToken{Name: sdk, Right: api.Right_RIGHT_WORKER, Namespace: user.options["namespace"].(string)})
 		check(t, err)
 		user.options = with(user.options, "token", token.Secret)
 		user.begin(`add {"key": "k", "by": 1}`).want("1")
-		worker := user.begin("work")
+		worker, following := user.begin("work"), user.begin(`follow {"name": "s"}`)
 		_, err = tokens.Revoke(t.Context(), &api.RevokeToken{Name: sdk})
 		check(t, err)
+		following.want(`error {"code": "unauthenticated"}`)
 		worker.want(`error {"code": "unauthenticated"}`)
 	})
 }

@@ -14,6 +14,7 @@ import (
 // proxy stands before a node. Layouts name only its own address, so that no client finds a way around it.
 type proxy struct {
 	addr string
+	thin thinLinks
 	// lose is told of each command that is answered. It can have the connection cut in place of that
 	// answer, which also loses all else that is under way.
 	lose func(*api.Command) bool
@@ -41,7 +42,7 @@ func (f *firstReplies) lose(cmd *api.Command) bool {
 
 func startProxy(t *testing.T, node string, lose func(*api.Command) bool) *proxy {
 	p := &proxy{lose: lose}
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewUnstartedServer(p.thin.beside(t, func(w http.ResponseWriter, r *http.Request) {
 		behind, err := transport.Dial(r.Context(), node, api.CallsPath, nil)
 		if err != nil {
 			return
@@ -98,6 +99,7 @@ func (p *proxy) forwardAnswers(node, client *transport.Conn, commands *sync.Map)
 				return
 			}
 			if cmd, ok := commands.Load(answer.Tag); ok && p.lose(cmd.(*api.Command)) {
+				p.thin.cut()
 				return
 			}
 			for _, n := range answer.Layout.GetNodes() {

@@ -36,8 +36,20 @@ var sdks = map[string]func() ([]string, error){
 	},
 }
 
-func eachSDK(t *testing.T, test func(t *testing.T, sdk string)) {
-	for sdk := range sdks {
+// clients are the SDKs, and those that have no worker. A worker in Go stands in for theirs.
+var clients = map[string]func() ([]string, error){
+	"go": sdks["go"], "typescript": sdks["typescript"],
+	"python": func() ([]string, error) {
+		python, err := process.Python()
+		return []string{python, "-W", "error", filepath.Join("..", "python", "tests", "subject.py")}, err
+	},
+}
+
+func eachSDK(t *testing.T, test func(t *testing.T, sdk string))    { eachOf(t, sdks, test) }
+func eachClient(t *testing.T, test func(t *testing.T, sdk string)) { eachOf(t, clients, test) }
+
+func eachOf(t *testing.T, subjects map[string]func() ([]string, error), test func(t *testing.T, sdk string)) {
+	for sdk := range subjects {
 		t.Run(sdk, func(t *testing.T) {
 			t.Parallel()
 			test(t, sdk)
@@ -63,6 +75,8 @@ type subject struct {
 	exited chan struct{}
 	// ending says how the process ended, once exited is closed.
 	ending *os.ProcessState
+	// standIn, if set, runs its workers.
+	standIn *subject
 
 	mu      sync.Mutex
 	pending map[int]chan line
@@ -73,9 +87,13 @@ var lastRequest, lastNamespace atomic.Int64
 
 func startSubject(t *testing.T, sdk string) *subject {
 	t.Helper()
-	command, err := sdks[sdk]()
+	command, err := clients[sdk]()
 	check(t, err)
-	return startProgram(t, sdk, command...)
+	s := startProgram(t, sdk, command...)
+	if sdks[sdk] == nil {
+		s.standIn = startSubject(t, "go")
+	}
+	return s
 }
 
 func startProgram(t *testing.T, sdk string, command ...string) *subject {
@@ -149,6 +167,9 @@ func (c client) begin(format string, args ...any) call {
 	c.t.Helper()
 	k := call{c, int(lastRequest.Add(1)), fmt.Sprintf(format, args...), make(chan line, 1)}
 	op, arguments, _ := strings.Cut(k.asked, " ")
+	if op == "work" && c.standIn != nil {
+		return client{c.standIn, c.t, c.options}.begin("%s", k.asked)
+	}
 	request := object{"id": k.id, "client": c.options, "op": op}
 	if arguments != "" {
 		maps.Copy(request, parse(c.t, arguments).(object))

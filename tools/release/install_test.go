@@ -44,7 +44,7 @@ func TestThePackagesInstallAndRunAWorkflow(t *testing.T) {
 	}
 
 	verified := shell(t, packages, `shasum -a 256 -c SHA256SUMS; for archive in *.tar.gz; do tar -xzf $archive; done`)
-	if got, want := strings.Count(verified, ": OK"), len(platforms)+2; got != want {
+	if got, want := strings.Count(verified, ": OK"), len(platforms)+3; got != want {
 		t.Fatalf("%d packages have a checksum, want %d:\n%s", got, want, verified)
 	}
 	program := filepath.Join(packages, fmt.Sprintf("keelson-%s-%s-%s", version, runtime.GOOS, runtime.GOARCH), "keelson")
@@ -73,6 +73,20 @@ func TestThePackagesInstallAndRunAWorkflow(t *testing.T) {
 	if _, err := process.TypeScript(); err != nil {
 		t.Fatal(err)
 	}
+	// The environment has only the wheel and its one dependency, which comes from the tests' own Python and needs no network.
+	t.Run("python-package", func(t *testing.T) {
+		t.Parallel()
+		const script = `python=$("$REPOSITORY/tools/python") && $python -m venv --without-pip empty
+			site='import sysconfig; print(sysconfig.get_path("platlib"))'
+			ln -s "$($python -c "$site")"/{google,protobuf-*} "$(empty/bin/python -c "$site")"
+			$python -m pip --python empty/bin/python install --quiet --no-index "$PACKAGES"/keelson-$VERSION-*.whl
+			empty/bin/python -I "$REPOSITORY/sdk/python/examples/shop.py"
+			cp "$REPOSITORY"/sdk/python/examples/*shop.py .
+			PATH=$PROGRAM_DIR:$PATH PYTHONPATH=$(empty/bin/python -c "$site") $python -m pytest -q test_shop.py`
+		if said := shell(t, t.TempDir(), fmt.Sprintf("PROGRAM_DIR=%q\n%s", filepath.Dir(program), script)); !strings.Contains(said, "shipping 3 anvil") {
+			t.Errorf("the program has not run:\n%s", said)
+		}
+	})
 	for name, script := range map[string]string{
 		"go-package": goProject + `GOPROXY=file://$PACKAGES/keelson-$VERSION-go,$GOPROXY go get keelson.dev/keelson@v$VERSION && go run .`,
 		"go-git": goProject + `export GOPRIVATE=git.invalid GIT_ALLOW_PROTOCOL=file:https GIT_CONFIG_GLOBAL=$PWD/gitconfig

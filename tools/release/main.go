@@ -2,6 +2,7 @@
 //
 //	keelson-VERSION-OS-ARCH.tar.gz   the program, and the files of deploy/
 //	keelson-VERSION.tgz              the TypeScript SDK, for npm
+//	keelson-VERSION-py3-none-any.whl the Python SDK, for pip
 //	keelson-VERSION-go.tar.gz        the Go module, as a folder that serves as a GOPROXY
 //	SHA256SUMS
 //
@@ -59,7 +60,7 @@ func build(repository, out string) (version string, err error) {
 	if err := r.checkOut(repository); err != nil {
 		return "", err
 	}
-	err = parallel.All(r.packTypeScript, func() error { return r.packModule(scratch) }, func() error {
+	err = parallel.All(r.packTypeScript, r.packPython, func() error { return r.packModule(scratch) }, func() error {
 		return parallel.Each(platforms, func(platform string) error { return r.packProgram(scratch, platform) })
 	})
 	if err != nil {
@@ -106,6 +107,17 @@ func (r *release) packTypeScript() error {
 		return err
 	}
 	return run(sdk, "npm", "pack", "--pack-destination", r.out)
+}
+
+func (r *release) packPython() error {
+	const pack = `import sys; from flit_core.buildapi import build_wheel; build_wheel(sys.argv[1])`
+	if err := run(filepath.Join(r.clone, "sdk", "python"), filepath.Join(r.clone, "tools", "python"), "-c", pack, r.out); err != nil {
+		return err
+	}
+	if _, err := os.Stat(filepath.Join(r.out, "keelson-"+r.version+"-py3-none-any.whl")); err != nil {
+		return fmt.Errorf("sdk/python/pyproject.toml must have the version %s: %w", r.version, err)
+	}
+	return nil
 }
 
 func (r *release) packModule(scratch string) error {

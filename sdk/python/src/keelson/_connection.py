@@ -1,0 +1,247 @@
+"""Requests that outlive a node: they are repeated, through another one if need be, and writes apply once."""
+
+import asyncio
+import itertools
+import os
+import random
+from collections.abc import Coroutine
+from typing import Any
+
+from ._link import Credentials, Link
+from ._wire import Message, Request, build, word
+from .errors import KeelsonError
+
+# A request that waits is asked again after this long, which is how a node that is cut off comes to light.
+WAIT_MS = 5000
+MAX_COMMAND_BYTES = 4 << 20
+# These bound the node's memory for one client. Further requests stay here, and further waits poll.
+_MAX_OUTSTANDING = 1024
+_MAX_WAITS = 1024
+_FIRST_TIMEOUT_MS, _MAX_TIMEOUT_MS = 2000, 32_000
+# A node through which one request has failed for so long is left, even if others work.
+_LEAVE_AFTER_MS = 8000
+_FIRST_SILENCE_TICKS, _MAX_SILENCE_TICKS = 4, 64
+_DIAL_GAP = 0.2
+_GAPS_PER_DIALING = 15
+_CLEAN_UP_SECONDS = 5
+
+
+class Backoff:
+    def __init__(self) -> None:
+        self._bound = 0.002
+
+    async def wait(self) -> None:
+        self._bound = min(2 * self._bound, 0.25)
+        await asyncio.sleep(_random.uniform(0, self._bound))
+
+
+_random = random.SystemRandom()  # A program may have seeded the module's own.
+_tags = itertools.count(1)
+
+
+class Connection:
+    """It is for the event loop on which it is used first."""
+
+    def __init__(self, addrs: list[str], credentials: Credentials, layout: Message = None) -> None:
+        self.addrs, self.credentials = addrs, credentials
+        self.closed: KeelsonError | None = None
+        self.dial_problem = "none has answered"
+        self._layout = layout
+        self._link: Link | None = None
+        self._dialing: asyncio.Task[None] | None = None
+        self._silence_ticks, self._fell_silent_at = _FIRST_SILENCE_TICKS, 0.0
+        self._room = asyncio.Semaphore(_MAX_OUTSTANDING)
+        self._waits = 0
+        self._leave_after_ms = _FIRST_TIMEOUT_MS
+        self._idle_sessions: list[tuple[bytes, int]] = []
+        self._cleaning: set[asyncio.Task[None]] = set()
+
+    @property
+    def layout(self) -> Message:
+        return self._link.layout if self._link and self._link.layout.version >= self._layout.version else self._layout
+
+    async def ask(self, wait_ms: int = 0, **query: Any) -> Message:
+        return (await self.call(build(Request, query=query, wait_ms=wait_ms))).reply
+
+    async def apply(self, **effect: Any) -> Message:
+        return (await self.call(build(Request, command={"effects": [effect]}), write=True)).reply.results[0]
+
+    async def call(self, request: Message, *, write: bool = False) -> Message:
+        """Repeats a request until it is settled or its task is canceled. It leaves `in_doubt` set if a copy has gone unanswered."""
+        request.timeout_ms = _FIRST_TIMEOUT_MS
+        pause = Backoff()
+        try:
+            while True:
+                link, successes, response = await self._attempt(request, write)
+                if response is None:
+                    continue
+                if not response.reply.HasField("error"):
+                    if write or not request.query.consistency:  # A node that is cut off still answers stale reads.
+                        link.successes += 1
+                    return response
+                refusal = response.reply.error
+                code = word(refusal, "code", "CODE_")
+                if code == "too_old" and not refusal.outcome_unknown:
+                    request.id.number += 1
+                    request.id.first_sent_ms, request.in_doubt = link.time_ms, False
+                elif code in ("unavailable", "overloaded"):
+                    request.in_doubt |= write and refusal.outcome_unknown
+                    if code == "unavailable" and not refusal.clocks_disagree and len(self.layout.nodes) > 1:
+                        self._leave_if_cut_off(link, request.timeout_ms, link.successes > successes)
+                    request.timeout_ms = min(2 * request.timeout_ms, _MAX_TIMEOUT_MS)
+                else:
+                    error = KeelsonError(code, refusal.message, refusal.outcome_unknown, refusal.offset, refusal.epoch)
+                    error.key = refusal.current.key
+                    raise error
+                await pause.wait()
+        except asyncio.CancelledError:
+            if request.in_doubt and any(effect.HasField("pop") for effect in request.command.effects) and not request.command.abandoned:
+                request.command.abandoned, write = True, False  # That call frees the session.
+                self.clean_up(self.call(request, write=True))
+            raise
+        finally:
+            if write and (number := request.id.number):
+                self._idle_sessions.append((request.id.session, number))
+
+    def _leave_if_cut_off(self, link: Link, failed_for_ms: int, others_work: bool) -> None:
+        if not link.ended and failed_for_ms >= max(self._leave_after_ms, _LEAVE_AFTER_MS * others_work):
+            # While moving does not help, it waits longer. Otherwise nothing would ever finish in a cluster that is merely slow.
+            self._leave_after_ms = _FIRST_TIMEOUT_MS if link.successes else min(2 * self._leave_after_ms, _MAX_TIMEOUT_MS)
+            link.end()
+
+    async def _attempt(self, request: Message, write: bool) -> tuple[Link, int, Message]:
+        """Gives the link, its successes beforehand, and the response, which is None if it was lost."""
+        if request.wait_ms and self._waits >= _MAX_WAITS and not write:
+            await asyncio.sleep(_random.uniform(1, 3))
+            request.wait_ms = 0
+        if wait_ms := request.wait_ms:
+            self._waits += 1
+        else:
+            await self._room.acquire()
+        try:
+            while not (link := self._link) or link.ended or not link.writable.is_set():
+                if self.closed:
+                    raise KeelsonError(self.closed.code, self.closed.message, request.in_doubt)
+                await (link.writable.wait() if link and not link.ended else self.dial())
+            if write and not request.HasField("id"):
+                own = request.id
+                own.session, number = self._idle_sessions.pop() if self._idle_sessions else (os.urandom(16), 0)
+                own.number, own.first_sent_ms = number + 1, link.time_ms
+            request.tag = tag = next(_tags)
+            data = request.SerializeToString()
+            if len(data) > MAX_COMMAND_BYTES and not request.in_doubt:
+                raise KeelsonError("too_large", f"the request has {len(data)} bytes, and the limit is {MAX_COMMAND_BYTES}: split it up")
+            successes, response = link.successes, None
+            try:
+                response = await link.send(tag, data, (wait_ms + request.timeout_ms) / 1000)
+            finally:
+                if response is None:
+                    request.in_doubt = write
+                    link.write(Request(tag=tag).SerializeToString())
+            return link, successes, response
+        finally:
+            if wait_ms:
+                self._waits -= 1
+            else:
+                self._room.release()
+
+    async def dial(self) -> None:
+        """Returns once there is a new link, or the connection is closed."""
+        if not self._dialing or self._dialing.done():
+            self._dialing = asyncio.create_task(self._find_node())
+        await asyncio.wait([dialing := self._dialing])
+        if not dialing.cancelled():
+            dialing.result()
+
+    async def _find_node(self) -> None:
+        last, now = self._link, asyncio.get_running_loop().time()
+        self._layout = self.layout
+        if last and last.fell_silent:  # The network may be one that stands still for a while.
+            self._silence_ticks, self._fell_silent_at = min(2 * self._silence_ticks, _MAX_SILENCE_TICKS), now
+        elif now - self._fell_silent_at > 60:
+            self._silence_ticks = _FIRST_SILENCE_TICKS
+        members = [node.addr for node in self._layout.nodes] if self._layout else []
+        pause, was_refused = Backoff(), False
+        while True:
+            addrs = list(dict.fromkeys(self.addrs + members))
+            if last:
+                addrs.sort(key=lambda addr: (addr == last.addr, _random.random()))
+            refusals = await self._try_each(addrs)
+            if refusals is None:
+                return
+            # One node's refusal may come from its wrong clock. An address that is no member's is a load balancer's.
+            refusing = [link for link in refusals if link.refuses_token or not members]
+            by_members = sum(link.addr in members for link in refusing)
+            is_refused = not by_members and any(not link.clock_is_ahead for link in refusing)
+            if 2 * by_members > len(members) or (is_refused and was_refused) or (refusing and not members):
+                self.closed = refusals[refusing[0]]
+                return
+            was_refused = is_refused
+            await pause.wait()
+
+    async def _try_each(self, addrs: list[str]) -> dict[Link, KeelsonError] | None:
+        """Gives None once it has a link. It begins with the next address when one has failed or is slow."""
+        opening: dict[asyncio.Task[Exception | None], Link] = {}
+        refusals: dict[Link, KeelsonError] = {}
+        try:
+            tls = self.credentials.tls()
+        except KeelsonError as error:  # The file may be in the middle of being replaced.
+            self.dial_problem = error.message
+            return refusals
+        try:
+            for addr in addrs + [""] * (_GAPS_PER_DIALING + len(addrs)):
+                if addr:
+                    link = Link(addr, self._silence_ticks)
+                    opening[asyncio.create_task(link.open(self.credentials, tls))] = link
+                elif not opening:
+                    break
+                for task in (await asyncio.wait(opening, timeout=_DIAL_GAP, return_when=asyncio.FIRST_COMPLETED))[0]:
+                    link = opening.pop(task)
+                    if not (problem := task.result() or self._stray(link)):
+                        self._link, self._layout = link, self._layout or link.layout
+                        return None
+                    link.end()
+                    self.dial_problem = str(problem)
+                    if isinstance(problem, KeelsonError):
+                        refusals[link] = problem
+            return refusals
+        finally:
+            for task, link in opening.items():
+                task.cancel()
+                link.end()
+
+    def _stray(self, link: Link) -> Exception | None:
+        ours, its = self._layout, link.layout
+        if ours is None:
+            return None
+        from_before_growth = len(its.nodes) == 1 and its.last_node < ours.last_node and its.recovered <= ours.recovered
+        if its.cluster_id != ours.cluster_id or its.version < ours.recovered or from_before_growth:
+            return ConnectionError(f"{link.addr} belongs to another cluster, or to an abandoned past of this one")
+        return None
+
+    def clean_up(self, work: Coroutine[Any, Any, object]) -> None:
+        """Does work for a caller who has given up. If that fails, a lease runs out."""
+
+        async def try_briefly() -> None:
+            await asyncio.gather(asyncio.wait_for(working, _CLEAN_UP_SECONDS), return_exceptions=True)
+
+        working = asyncio.create_task(work)
+        self._cleaning.add(task := asyncio.create_task(try_briefly()))
+        task.add_done_callback(self._cleaning.discard)
+
+    async def cleaned_up(self) -> None:
+        if self._cleaning:
+            await asyncio.wait(self._cleaning, timeout=1)
+
+    async def close(self) -> None:
+        try:
+            await asyncio.sleep(0)  # A task that has just been canceled may have something to give back.
+            await self.cleaned_up()
+        finally:
+            self.closed = self.closed or KeelsonError("unavailable", "the client is closed")
+            if self._link:
+                self._link.end()
+            if self._dialing:
+                self._dialing.cancel()
+        if self._dialing:
+            await asyncio.wait([self._dialing, *self._cleaning])

@@ -1,0 +1,201 @@
+"""Where consumers run.
+
+A consumer's own logic has a thread, an event loop and a connection that no code of the user's runs on. So its leases are
+renewed whatever the handlers do. Only the handlers run on the client's loop, and those that are plain functions on threads of their own.
+"""
+
+import asyncio
+import contextvars
+import inspect
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any
+
+from ._connection import Connection
+from ._wire import Duration, millis
+from .errors import KeelsonError, invalid
+
+STOP_TIMEOUT = 25.0
+# A consumer that has stopped waits so long for the answers to its last reports.
+GRACE_SECONDS = 3
+
+_cut_short: contextvars.ContextVar[threading.Event] = contextvars.ContextVar("keelson_cut_short")
+_wall_clock_lead = time.time() - time.monotonic()
+
+
+def lease_clock() -> float:
+    """Never goes back, and also counts the time for which the machine was suspended."""
+    global _wall_clock_lead
+    wall, steady = time.time(), time.monotonic()
+    _wall_clock_lead = lead = max(_wall_clock_lead, wall - steady)
+    return steady + lead
+
+
+def check_canceled() -> None:
+    """Raises CancelledError in a plain handler where an async one would have been canceled. A thread cannot be stopped otherwise."""
+    if (event := _cut_short.get(None)) and event.is_set():
+        raise asyncio.CancelledError
+
+
+class NotBegun(Exception):
+    """The handler was not called, since the consumer is stopping or the lease is over."""
+
+
+class _Mailbox:
+    """Is call_soon_threadsafe, with one wake-up for all that come together."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.loop = loop
+        self._calls: deque[Callable[[], object]] = deque()
+        self._woken = False
+
+    def post(self, call: Callable[[], object]) -> None:
+        self._calls.append(call)
+        if not self._woken:
+            self._woken = True
+            self.loop.call_soon_threadsafe(self._drain)
+
+    def _drain(self) -> None:
+        self._woken = False
+        while self._calls:
+            self._calls.popleft()()
+
+
+class Service:
+    """One consumer's handler, and its state of stopping."""
+
+    def __init__(self, handle: Callable[[Any], object], threads: int, stop_timeout: Duration, own_loop: asyncio.AbstractEventLoop) -> None:
+        if not callable(handle):
+            raise invalid(f"the handler is {handle!r}, and must be a function")
+        self.stop_seconds = millis("stop_timeout", stop_timeout, zero=True) / 1000
+        # This is set at once, and the futures on the consumer's loop a moment later.
+        self.is_stopping = False
+        self.stopping: asyncio.Future[None] = own_loop.create_future()
+        self.hurried: asyncio.Future[None] = own_loop.create_future()
+        self._handle = handle
+        self._is_async = inspect.iscoroutinefunction(handle) or inspect.iscoroutinefunction(type(handle).__call__)
+        self._threads = ThreadPoolExecutor(threads, "keelson-handler")
+        self._context = contextvars.copy_context()
+        self._to_user, self._to_consumer = _Mailbox(asyncio.get_running_loop()), _Mailbox(own_loop)
+
+    def stop(self, *, hurry: bool) -> None:
+        self.is_stopping = True
+        future = self.hurried if hurry else self.stopping
+        self._to_consumer.post(lambda: None if future.done() else future.set_result(None))
+
+    async def _invoke(self, prepare: Callable[[], object]) -> None:
+        if self._is_async:
+            result = self._handle(prepare())
+        else:
+            _cut_short.set(event := threading.Event())
+            running = self._threads.submit(contextvars.copy_context().run, lambda: self._handle(prepare()))
+            ended = asyncio.Event()
+            running.add_done_callback(lambda _: self._to_user.post(ended.set))
+            while not ended.is_set():
+                try:
+                    await ended.wait()
+                except asyncio.CancelledError:
+                    event.set()
+            if (error := running.exception()) is not None:  # result() overlooks an exception that is falsy.
+                raise error
+            result = running.result()
+        if inspect.isawaitable(result):
+            await result
+        elif inspect.isgenerator(result) or inspect.isasyncgen(result):
+            raise invalid("the handler is a generator, so none of its code has run")
+
+
+class Handling:
+    """One call of a handler, as the consumer's loop sees it. `prepare` gives its argument, on its thread and just before it begins."""
+
+    def __init__(self, service: Service, prepare: Callable[[], object]) -> None:
+        self.outcome: asyncio.Future[BaseException | None] = service._to_consumer.loop.create_future()
+        self.is_cut_short = False
+        self._service = service
+        service._to_user.post(partial(self._begin, prepare))
+
+    def _begin(self, prepare: Callable[[], object]) -> None:
+        service = self._service
+        self._task = service._to_user.loop.create_task(service._invoke(prepare), context=service._context.copy())
+        self._task.add_done_callback(self._end)
+
+    def _end(self, task: asyncio.Task[None]) -> None:
+        error = asyncio.CancelledError() if task.cancelled() else task.exception()
+        self._service._to_consumer.post(partial(self.outcome.set_result, error))
+
+    def cut_short(self) -> None:
+        if not self.is_cut_short and not self.outcome.done():
+            self.is_cut_short = True
+            self._service._to_user.post(lambda: self._task.cancel())
+
+
+class Services:
+    """A client's consumers. Their thread begins with the first."""
+
+    def __init__(self, main: Connection) -> None:
+        self.begun = False
+        self._main = main
+        self._closing = False
+        self._running: dict[Service, asyncio.Future[None]] = {}
+
+    def _begin(self) -> None:
+        async def live() -> None:
+            await self._closed.wait()
+            await self._connection.close()
+
+        def run() -> None:
+            with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+                runner.run(live())
+
+        self.begun, self._loop, self._closed = True, asyncio.new_event_loop(), asyncio.Event()
+        self._connection = Connection(self._main.addrs, self._main.credentials, self._main.layout)
+        self._thread = threading.Thread(target=run, name="keelson-consumers", daemon=True)
+        self._thread.start()
+
+    async def serve(
+        self,
+        consume: Callable[[Connection, Service], Coroutine[Any, Any, None]],
+        handle: Callable[[Any], object],
+        threads: int,
+        stop_timeout: Duration,
+    ) -> None:
+        """A cancel stops the consumer in good order, and a second one cuts its handlers short."""
+        if self._closing:
+            raise KeelsonError("unavailable", "the client is closed")
+        if not self.begun:
+            self._begin()
+        service, canceled = Service(handle, threads, stop_timeout, self._loop), None
+        ended = asyncio.wrap_future(asyncio.run_coroutine_threadsafe(consume(self._connection, service), self._loop))
+        self._running[service] = ended
+        while not ended.done():
+            try:
+                await asyncio.wait([ended])
+            except asyncio.CancelledError as error:
+                service.stop(hurry=canceled is not None)
+                canceled = error
+        del self._running[service]
+        service._threads.shutdown(wait=False)
+        failure = ended.exception()
+        if reason := canceled or failure:
+            raise reason
+
+    async def close(self) -> None:
+        if self._closing:
+            return
+        self._closing, canceled = True, None
+        while running := {service: ended for service, ended in self._running.items() if not ended.done()}:
+            for service in running:
+                service.stop(hurry=canceled is not None)
+            try:
+                await asyncio.wait(running.values())
+            except asyncio.CancelledError as error:
+                canceled = error
+        if self.begun:
+            self._loop.call_soon_threadsafe(self._closed.set)
+            await asyncio.to_thread(self._thread.join)
+        if canceled:
+            raise canceled

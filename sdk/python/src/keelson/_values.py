@@ -1,0 +1,396 @@
+"""Values as JSON, by their type hints. A value that would not read back as it was is refused."""
+
+import base64
+import dataclasses
+import enum
+import json
+import math
+import re
+import types
+import typing
+from collections import abc
+from collections.abc import Callable, Iterator
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from typing import Any, Generic, NamedTuple, TypeVar
+from uuid import UUID
+
+from .errors import DecodeError, invalid
+from .payload import check_plain
+
+T = TypeVar("T")
+_MISFITS = (TypeError, ValueError, ArithmeticError, RecursionError, AttributeError)
+_EXACT_FLOATS = 2**53
+
+
+def _finite(text: str) -> float:
+    if not math.isfinite(number := float(text)):
+        raise ValueError(f"{text} is not a finite number")
+    return number
+
+
+_to_json = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), check_circular=False).encode
+_from_json = json.JSONDecoder(parse_constant=_finite, parse_float=_finite).decode
+
+
+class _Plan(NamedTuple):
+    """Turns the values of one type into what the module json takes, and back."""
+
+    dump: Callable[[Any], Any]
+    load: Callable[[Any], Any]
+
+
+def _need(value: Any, *kinds: type) -> Any:
+    """A subclass does not do, since it would come back as its base."""
+    if type(value) not in kinds:
+        raise TypeError(f"it has the type {type(value).__name__}, and needs {kinds[0].__name__}")
+    return value
+
+
+def _as_float(value: Any) -> float:
+    if float(_need(value, float, int)) != value:
+        raise ValueError(f"a float cannot hold {value}" if value == value else "JSON has no NaN")
+    return float(value)
+
+
+def _dump_float(value: Any) -> float:
+    """Go and TypeScript write a whole number without a point, and a repeat from those must have the same bytes."""
+    number = _as_float(float(value) if isinstance(value, float) else value)
+    return int(number) if number.is_integer() and abs(number) < _EXACT_FLOATS and repr(number) != "-0.0" else number
+
+
+def _load_int(data: Any) -> Any:
+    return int(data) if type(data) is float and data.is_integer() and abs(data) < _EXACT_FLOATS else _need(data, int)
+
+
+def _dump_any(value: Any) -> Any:
+    if type(value) is dict:
+        return {_need(name, str): _dump_any(value[name]) for name in sorted(value)}
+    if type(value) is list:
+        return [_dump_any(item) for item in value]
+    if value is not None and type(value) not in (str, int, float, bool):
+        raise TypeError(f"a {type(value).__name__} would not come back as one without a type hint")
+    return value
+
+
+class _FineTime(datetime):
+    """Go's times have nanoseconds. One that is written back unchanged keeps them."""
+
+    stored: str
+
+
+class _FineDuration(timedelta):
+    stored: int
+
+
+def _dump_time(value: Any) -> str:
+    if (offset := _need(value, datetime, _FineTime).utcoffset()) is None or offset % timedelta(minutes=1):
+        raise ValueError("a datetime needs a time zone, with an offset of whole minutes")
+    return getattr(value, "stored", "") or re.sub(r"(\.\d+?)0*(?=[+-])", r"\1", value.isoformat()).replace("+00:00", "Z")
+
+
+def _load_time(data: Any) -> datetime:
+    if (time := datetime.fromisoformat(_need(data, str))).tzinfo is None:
+        raise ValueError("the time has no zone")
+    if re.search(r"\.\d{7}", data):
+        time = _FineTime.fromisoformat(data)
+        time.stored = data
+    return time
+
+
+def _dump_duration(value: Any) -> Any:
+    return getattr(value, "stored", _need(value, timedelta, _FineDuration) // timedelta(microseconds=1) * 1000)
+
+
+def _load_duration(data: Any) -> timedelta:
+    if _load_int(data) % 1000 == 0:
+        return timedelta(microseconds=data // 1000)
+    duration = _FineDuration(microseconds=data // 1000)
+    duration.stored = data
+    return duration
+
+
+def _plain(kind: type) -> _Plan:
+    def check(value: Any) -> Any:
+        return value if type(value) is kind else _need(value, kind)
+
+    return _Plan(check, _load_int if kind is int else check)
+
+
+def _or_empty(data: Any, kind: type) -> Any:
+    """Go writes an empty slice or map as null."""
+    return kind() if data is None else _need(data, kind)
+
+
+_SCALARS: dict[Any, _Plan] = {
+    **{kind: _plain(kind) for kind in (str, int, bool, types.NoneType)},
+    Any: _Plan(_dump_any, lambda data: data),
+    float: _Plan(_dump_float, lambda data: _as_float(data) if abs(_need(data, float, int)) < _EXACT_FLOATS else _load_large(data)),
+    bytes: _Plan(lambda v: base64.b64encode(_need(v, bytes)).decode(), lambda data: base64.b64decode(_or_empty(data, str), validate=True)),
+    datetime: _Plan(_dump_time, _load_time),
+    timedelta: _Plan(_dump_duration, _load_duration),
+    date: _Plan(lambda value: _need(value, date).isoformat(), date.fromisoformat),
+    UUID: _Plan(lambda value: str(_need(value, UUID)), lambda data: UUID(_need(data, str))),
+    Decimal: _Plan(lambda value: str(_need(value, Decimal)), lambda data: Decimal(_need(data, str, int))),
+}
+
+
+def _load_large(data: float) -> float:
+    """Go and TypeScript write a large float as its shortest digits and then zeros, which is not its exact value."""
+    return float(data) if Decimal(repr(float(data))) == data else _as_float(data)
+
+
+def _within(name: object, convert: Callable[[Any], Any], value: Any) -> Any:
+    try:
+        return convert(value)
+    except (TypeError, ValueError) as error:
+        raise ValueError(f"{name}: {error}") from error
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    """It is stricter than ==, which a class may define to overlook a field."""
+    if isinstance(one, dict):
+        return isinstance(other, dict) and one.keys() == other.keys() and all(_is_same(one[name], other[name]) for name in one)
+    if isinstance(one, list | tuple):
+        return type(one) is type(other) and len(one) == len(other) and all(map(_is_same, one, other))
+    if dataclasses.is_dataclass(one):
+        names = {field.name for field in dataclasses.fields(one)} | {n for n in getattr(one, "__dict__", ()) if not hasattr(type(one), n)}
+        return type(one) is type(other) and all(_is_same(getattr(one, name), getattr(other, name, ...)) for name in names)
+    return bool(one == other) and isinstance(one, enum.Enum) == isinstance(other, enum.Enum)
+
+
+def _read_back(value: Any, data: Any, load: Callable[[Any], Any]) -> Any:
+    if not _is_same(value, load(data)):
+        raise ValueError(f"this {type(value).__name__} would be read back as something else")
+    return data
+
+
+class _Planner:
+    def __init__(self) -> None:
+        self._classes: dict[Any, _Plan] = {}
+
+    def plan(self, hint: Any, bound: dict[Any, _Plan]) -> _Plan:
+        """`bound` has the plans for the type variables of the class that the hint stands in."""
+        hint = types.NoneType if hint is None else Any if hint is object else hint
+        kind, args = typing.get_origin(hint) or hint, typing.get_args(hint)
+        if kind in (typing.Annotated, typing.Required, typing.NotRequired, typing.Final):
+            return self.plan(args[0], bound)
+        if kind in _SCALARS or isinstance(hint, TypeVar):
+            return _SCALARS.get(kind) or bound.get(hint, _SCALARS[Any])
+        if isinstance(hint, typing.NewType):
+            return self.plan(hint.__supertype__, bound)
+        if kind is typing.Literal:
+            return self._choice(args)
+        if isinstance(kind, enum.EnumType):
+            return _Plan(lambda value: _dump_any(_need(value, kind).value), kind)
+        if hasattr(kind, "__pydantic_validator__"):
+            return self._model(hint)
+        parts = [self.plan(arg, bound) for arg in args if arg is not ...]
+        if kind in (typing.Union, types.UnionType):
+            return self._union([part for part in parts if part is not _SCALARS[types.NoneType]], types.NoneType in args)
+        if kind is tuple and args and args[-1] is not ...:
+            return _Plan(
+                lambda value: [part.dump(item) for part, item in zip(parts, _need(value, tuple), strict=True)],
+                lambda data: tuple(part.load(item) for part, item in zip(parts, _need(data, list), strict=True)),
+            )
+        if kind in (list, tuple, set, frozenset, abc.Sequence):
+            return self._items(list if kind is abc.Sequence else kind, *parts or [_SCALARS[Any]])
+        if kind in (dict, abc.Mapping):
+            return self._mapping(*parts or [_SCALARS[str], _SCALARS[Any]])
+        is_alias = type(kind).__name__ == "TypeAliasType"
+        if not (is_alias or (isinstance(kind, type) and (dataclasses.is_dataclass(kind) or hasattr(kind, "__required_keys__")))):
+            raise TypeError(f"{hint!r} has no form in JSON: use a dataclass, a TypedDict or a pydantic model")
+        if (key := (kind, *parts)) not in self._classes:
+            # The first plan is for a type that contains itself.
+            self._classes[key] = _Plan(lambda value: self._classes[key].dump(value), lambda data: self._classes[key].load(data))
+            bound = dict(zip(getattr(kind, "__parameters__", ()), parts, strict=False))
+            self._classes[key] = self.plan(kind.__value__, bound) if is_alias else self._record(kind, bound)
+        return self._classes[key]
+
+    def _choice(self, choices: tuple[Any, ...]) -> _Plan:
+        stored = [choice.value if isinstance(choice, enum.Enum) else choice for choice in choices]
+
+        def swap(value: Any, these: abc.Sequence[Any], those: abc.Sequence[Any]) -> Any:
+            for this, that in zip(these, those, strict=True):
+                if type(value) is type(this) and value == this:
+                    return that
+            raise ValueError(f"it is none of {choices}")
+
+        return _Plan(lambda value: swap(value, choices, stored), lambda data: swap(data, stored, choices))
+
+    def _model(self, hint: Any) -> _Plan:
+        from pydantic import TypeAdapter  # Whoever has a model has pydantic.
+
+        adapter = TypeAdapter(hint)
+
+        def dump(value: Any) -> Any:
+            return _read_back(value, _from_json(adapter.dump_json(value, by_alias=True, round_trip=True, warnings=False).decode()), load)
+
+        def load(data: Any) -> Any:
+            return adapter.validate_json(_to_json(data))
+
+        return _Plan(dump, load)
+
+    def _union(self, options: list[_Plan], optional: bool) -> _Plan:
+        def load(data: Any) -> Any:
+            if data is None and optional:
+                return None
+            # A plain value stays what it is in JSON, if the union allows that.
+            for option in sorted(options, key=lambda option: option is not _SCALARS.get(type(data)))[:-1] if len(options) > 1 else ():
+                try:
+                    return option.load(data)
+                except _MISFITS:
+                    continue
+            return options[-1].load(data)
+
+        def dump(value: Any) -> Any:
+            if value is None and optional:
+                return None
+            if len(options) == 1:
+                return options[0].dump(value)
+            problems = []
+            for option in options:
+                try:
+                    data = option.dump(value)
+                    return _read_back(value, value if type(value) is float else data, load)
+                except _MISFITS as error:
+                    problems.append(str(error))
+            raise ValueError("it fits no type of its union: " + "; ".join(problems))
+
+        return _Plan(dump, load)
+
+    def _items(self, kind: type, item: _Plan) -> _Plan:
+        def dump(value: Any) -> Any:
+            items = list(map(item.dump, _need(value, kind)))
+            return sorted(items, key=_to_json) if kind in (set, frozenset) else items
+
+        return _Plan(dump, lambda data: kind(map(item.load, _or_empty(data, list))))
+
+    def _mapping(self, key: _Plan, item: _Plan) -> _Plan:
+        def load_name(name: str) -> Any:
+            try:
+                return key.load(name)
+            except _MISFITS:
+                return key.load(int(name))
+
+        def whole(made: dict[Any, Any], source: dict[Any, Any] | None) -> Any:
+            if len(made) != len(source or ()):
+                raise ValueError("two keys of a dict would become one")
+            return made
+
+        def dump(value: Any) -> Any:
+            names = {_read_back(name, str(_need(key.dump(name), str, int)), load_name): name for name in _need(value, dict)}
+            return whole({name: _within(name, item.dump, value[names[name]]) for name in sorted(names)}, value)
+
+        return _Plan(dump, lambda data: whole({load_name(n): _within(n, item.load, v) for n, v in _or_empty(data, dict).items()}, data))
+
+    def _record(self, kind: Any, bound: dict[Any, _Plan]) -> _Plan:
+        for base in (base for ancestor in kind.__mro__ for base in vars(ancestor).get("__orig_bases__", ())):
+            variables = getattr(typing.get_origin(base), "__parameters__", ())
+            bound = {name: self.plan(arg, bound) for name, arg in zip(variables, typing.get_args(base), strict=False)} | bound
+        hints, is_class = typing.get_type_hints(kind), dataclasses.is_dataclass(kind)
+        declared = dataclasses.fields(kind) if is_class else ()
+        stored = {f.name: f.metadata.get("json", f.name) for f in declared} if is_class else {name: name for name in hints}
+        if len(set(stored.values())) < len(stored):
+            raise TypeError(f"two fields of {kind.__name__} have one name in JSON")
+        fields = [(name, stored[name], self.plan(hints[name], bound)) for name in stored]
+        required = {f.name for f in declared if f.init and f.default is f.default_factory} if is_class else kind.__required_keys__
+        set_later = [f.name for f in declared if not f.init]
+        has_own_code = is_class and (hasattr(kind, "__post_init__") or kind.__init__.__code__.co_filename != "<string>")
+
+        def dump(value: Any) -> Any:
+            has = {name: getattr(value, name) for name in stored} if is_class and _need(value, kind) is value else _need(value, dict)
+            data = {label: _within(name, plan.dump, has[name]) for name, label, plan in fields if name in has}
+            is_plain = not has_own_code and getattr(value, "__dict__", has).keys() == stored.keys()
+            return data if is_plain else _read_back(value, data, load)
+
+        def load(data: Any) -> Any:
+            values = {}
+            for name, label, plan in fields:
+                if label not in _need(data, dict):  # As in Go, the case of a name does not matter.
+                    label = next((other for other in data if other.lower() == label.lower() and other not in stored.values()), label)
+                if label in data:
+                    values[name] = _within(name, plan.load, data[label])
+                elif name in required:
+                    values[name] = _within(f"{name} is missing", plan.load, None)
+            later = {name: values.pop(name) for name in set_later if name in values}
+            value = kind(**values)
+            for name, part in later.items():
+                object.__setattr__(value, name, part)
+            return value
+
+        return _Plan(dump, load)
+
+
+def _unquoted(text: str) -> str | None:
+    try:
+        return _from_json(text) if text[:1] == '"' == text[-1] else None  # type: ignore[no-any-return,unused-ignore]
+    except ValueError:
+        return None
+
+
+def _may_be_json(text: str) -> bool:
+    try:
+        json.loads(text or "0", parse_constant=_finite, parse_int=str)
+    except ValueError:
+        return False
+    return True
+
+
+def _missing(old: Any, kept: Any, path: str) -> Iterator[str]:
+    if isinstance(old, dict) and isinstance(kept, dict):
+        renamed = {name.lower(): name for name in kept if name not in old}
+        for name, part in old.items():
+            if (label := name if name in kept else renamed.pop(name.lower(), None)) is not None:
+                yield from _missing(part, kept[label], f"{path}{name}.")
+            elif part is not None:
+                yield path + name
+    elif isinstance(old, list) and isinstance(kept, list):
+        for part, other in zip(old, kept, strict=False):
+            yield from _missing(part, other, path)
+
+
+class Values(Generic[T]):
+    """Stores the values of one type as docs/protocol.md says."""
+
+    def __init__(self, hint: Any, *, as_input: bool = False) -> None:
+        self._as_input = as_input
+        self._hint = hint = None if hint is types.NoneType else hint
+        try:
+            self._plan = _Planner().plan(hint, {})
+        except (TypeError, NameError, RecursionError) as error:
+            raise invalid(f"values of the type {hint!r} cannot be stored: {error}") from error
+        self._is_text, self._is_bytes = self._plan is _SCALARS[str], self._plan is _SCALARS[bytes]
+        self.keeps_all = self._plan in _SCALARS.values()
+
+    def encode(self, value: T) -> bytes:
+        try:
+            if self._is_bytes:
+                return check_plain(bytes(_need(value, bytes, bytearray, memoryview)))
+            data = self._plan.dump(value)
+            is_bare = self._is_text and (not _may_be_json(data) if self._as_input else _unquoted(data) is None)
+            text: str = "" if self._hint is None else data if is_bare else _to_json(data)
+            return text.encode()
+        except _MISFITS as error:
+            raise invalid(f"the value cannot be stored as {self._hint!r}: {error}") from error
+
+    def decode(self, data: bytes) -> T:
+        value: Any = data
+        try:
+            if self._is_text:
+                text = data.decode()
+                value = text if (unquoted := _unquoted(text)) is None else unquoted
+            elif not self._is_bytes:
+                is_nothing = not data or (self._hint is None and data == b"{}")
+                value = self._plan.load(None if is_nothing else _from_json(data.decode().removeprefix("\ufeff")))
+        except _MISFITS as error:
+            raise DecodeError(f"the stored value cannot be read as {self._hint!r}: {error}") from error
+        return value  # type: ignore[no-any-return]
+
+    def unknown_fields(self, data: bytes) -> list[str]:
+        """The paths of what a stored value has, and would lose if it were read and written back."""
+        try:
+            old = _from_json(data.decode())
+            return list(_missing(old, self._plan.dump(self._plan.load(old)), ""))
+        except _MISFITS:
+            return []  # Nobody has read it, so the write is meant to replace it.

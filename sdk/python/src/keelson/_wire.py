@@ -1,0 +1,81 @@
+"""The protocol's messages, and its units."""
+
+import math
+from datetime import UTC, datetime, timedelta
+from importlib.resources import files
+from typing import Any, TypeAlias
+
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
+
+from .errors import invalid
+
+Message: TypeAlias = Any
+Duration: TypeAlias = timedelta | float
+"""A number is so many seconds."""
+
+# The pool is private, so that the names of its files cannot clash with a program's own.
+_pool = descriptor_pool.DescriptorPool()
+for _file in descriptor_pb2.FileDescriptorSet.FromString(files(__package__).joinpath("api.binpb").read_bytes()).file:
+    _pool.Add(_file)
+
+
+def _message(name: str) -> Any:
+    return message_factory.GetMessageClass(_pool.FindMessageTypeByName(f"keelson.v1.{name}"))
+
+
+Request, Response, Effect, KeyValue, Refusal = map(_message, ("ThinRequest", "ThinResponse", "Effect", "KeyValue", "Error"))
+
+_EPOCH = datetime.fromtimestamp(0, UTC)
+_MILLISECOND = timedelta(milliseconds=1)
+_MAX_SECONDS = 100 * 365 * 24 * 3600
+
+
+def word(message: Message, field: str, prefix: str) -> Any:
+    """An enum's value as the SDKs spell it. A newer node may have values that this SDK lacks."""
+    value = message.DESCRIPTOR.fields_by_name[field].enum_type.values_by_number.get(getattr(message, field))
+    return value.name.removeprefix(prefix).lower() if value else "unknown"
+
+
+def millis(name: str, duration: Duration | None, *, zero: bool = False) -> int:
+    """Rounds up, since 0 mostly means that there is none."""
+    if duration is None:
+        return 0
+    seconds = duration.total_seconds() if isinstance(duration, timedelta) else duration
+    if not isinstance(seconds, int | float) or not 0 <= seconds <= _MAX_SECONDS or not (seconds or zero):
+        raise invalid(f"the {name} is {duration!r}, and must be a timedelta or seconds, {'from' if zero else 'above'} 0 up to 100 years")
+    return max(math.ceil(round(seconds * 1000, 3)), int(seconds > 0))
+
+
+def time_ms(time: datetime | None) -> int:
+    if time is None:
+        return 0
+    if not isinstance(time, datetime) or time.utcoffset() is None:
+        raise invalid(f"{time!r} must be a datetime with a time zone")
+    return max(-((_EPOCH - time) // _MILLISECOND), 1)
+
+
+def time_of(ms: int) -> datetime:
+    return _EPOCH + ms * _MILLISECOND
+
+
+def time_or_none(ms: int) -> datetime | None:
+    return time_of(ms) if ms else None
+
+
+def named(what: str, name: str) -> str:
+    """An empty name is mostly a variable that was not set."""
+    if not isinstance(name, str) or not name:
+        raise invalid(f"the {what} is {name!r}, and must be a string that is not empty")
+    return name
+
+
+def named_if_given(what: str, name: str | None) -> str:
+    return "" if name is None else named(what, name)
+
+
+def build(kind: Any, **fields: Any) -> Message:
+    """Fields that are None are left out, and a dict stands for a message."""
+    try:
+        return kind(**fields)
+    except (TypeError, ValueError) as error:
+        raise invalid(f"an argument has the wrong type, is out of range, or is not valid Unicode: {error}") from error

@@ -1,0 +1,189 @@
+"""The client."""
+
+import asyncio
+import os
+import re
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
+from typing import Any, Self, TypeVar
+
+from ._connection import Connection
+from ._link import Credentials, split_addr
+from ._services import Services
+from ._wire import Message, Request, build, named
+from .errors import KeelsonError, invalid
+from .limits import Limits
+from .payload import PayloadCodec, Sealer
+from .runs import Runs
+from .scope import Scope, Started, Write
+from .tx import Tx, enclosing, transact
+
+T = TypeVar("T")
+_CONNECT_SECONDS = 10
+
+
+def connect(
+    addr: str | None = None,
+    *,
+    namespace: str | None = None,
+    token: str | None = None,
+    ca: str | os.PathLike[str] | None = None,
+    codec: PayloadCodec | None = None,
+) -> "Client":
+    """Gives a client, for `async with` or `await`. Those fail if no node is reached within ten seconds.
+
+    Args:
+        addr: A node's host:port, or several with commas between them. The client learns of the others. The default is
+            $KEELSON_ADDR, or else localhost:7420.
+        namespace: Keeps this client's names apart from those of others. The default is $KEELSON_NAMESPACE, or else "default".
+        token: Gives the client its rights. The default is $KEELSON_TOKEN. Without TLS it never leaves the machine.
+        ca: The path of a secured cluster's ca.crt, which turns TLS on. The default is $KEELSON_CA.
+        codec: Encrypts or compresses all that the client stores.
+    """
+    env = os.environ.get
+    addrs = (addr or env("KEELSON_ADDR") or "localhost:7420").replace(",", " ").split()
+    for each in addrs or [""]:
+        split_addr(each)
+    namespace = env("KEELSON_NAMESPACE") or "default" if namespace is None else named("namespace", namespace)
+    if re.search(r"[\0-\x1f\x7f-\x9f\ud800-\udfff]|^ | $", namespace):
+        raise invalid(f"the namespace {namespace!r} must have no control characters, and no space at either end")
+    token = (token or env("KEELSON_TOKEN") or "").strip("\ufeff \t\r\n")
+    if re.search("[^ -~]", token):
+        raise invalid("the token must be one line of ASCII")
+    certs = env("KEELSON_CERTS")
+    credentials = Credentials(namespace, token, os.fspath(ca or env("KEELSON_CA") or (os.path.join(certs, "ca.crt") if certs else "")))
+    credentials.tls()
+    return Client(Connection(addrs, credentials), Sealer(codec))
+
+
+class Client(Scope):
+    """A connection to a cluster, for the tasks of one event loop. Get one from `connect`.
+
+    A request is repeated until it is settled, through whichever node, and a write applies once. To bound that, use
+    `asyncio.timeout`. A write that is canceled, as by such a time-out, may or may not apply.
+    """
+
+    _int: int
+    _str: str
+    _bool: bool
+    _started: Started
+
+    def __init__(self, connection: Connection, sealer: Sealer) -> None:
+        self._connection, self._sealer = connection, sealer
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._services = Services(connection)
+        self.namespace = connection.credentials.namespace
+        self.runs = Runs(self)
+        self.limits = Limits(self)
+
+    async def __aenter__(self) -> Self:
+        if self._loop:
+            return self
+        self._loop = asyncio.get_running_loop()
+        try:
+            await asyncio.wait_for(self._connection.dial(), _CONNECT_SECONDS)
+        except BaseException as error:
+            await self._connection.close()
+            if isinstance(error, TimeoutError):
+                raise KeelsonError("unavailable", f"no node could be reached: {self._connection.dial_problem}") from None
+            raise
+        if self._connection.closed:
+            raise self._connection.closed
+        return self
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self.__aenter__().__await__()
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Stops the client's consumers in good order, and then ends every request that is outstanding."""
+        try:
+            await self._services.close()
+        finally:
+            await self._connection.close()
+
+    async def transact(self, code: Callable[[Tx], Awaitable[T]]) -> T:
+        """Runs a function as a transaction, as often as it takes, and gives what that returns. See `Tx`."""
+        return await transact(self._for_write(), self._sealer, code)
+
+    async def transact_once(self, idempotency_key: str, code: Callable[[Tx], Awaitable[object]]) -> bool:
+        """Does nothing, and reports false, if a transaction has committed under this key. The key must have the transaction's route."""
+        key = "keelson.once/" + named("idempotency key", idempotency_key)
+
+        def mark(effect: Message) -> None:
+            effect.put.key, effect.put.ttl_ms = key, self._connection.layout.settings.idempotency_retention_ms
+
+        async def once(tx: Tx) -> bool:
+            if await tx._read_key(key, lambda stored: stored.version, versioned=False, stale=False):
+                return False
+            await tx._write(Write(mark, plain=True))
+            await code(tx)
+            return True
+
+        return await self.transact(once)
+
+    def from_thread(self, request: Coroutine[Any, Any, T]) -> T:
+        """Makes a request from a plain function on another thread, and waits for it: `client.from_thread(stock.get(client, "anvil"))`."""
+        if not self._loop or asyncio._get_running_loop() is self._loop:
+            request.close()
+            raise invalid("from_thread needs a client that is connected, and another thread than the client's own: use await")
+        return asyncio.run_coroutine_threadsafe(request, self._loop).result()
+
+    def _for_read(self) -> Connection:
+        if asyncio.get_running_loop() is not self._loop:
+            raise invalid("the client is not connected on this event loop: await connect(), or use from_thread")
+        return self._connection
+
+    def _for_write(self) -> Connection:
+        if tx := enclosing.get():
+            tx._refuse_outside_write()
+        return self._for_read()
+
+    def _note_read(self, covers: Callable[[str], bool]) -> None:
+        if tx := enclosing.get():
+            tx._note_outside_read(self.namespace, covers)
+
+    async def _write(self, write: Write) -> Any:
+        connection, request = self._for_write(), Request()
+        effect = write.into(request.command.effects.add())
+        if (key := write.idempotency_key) is not None:
+            request.MergeFrom(build(Request, command={"idempotency_key": named("idempotency key", key)}))
+        is_sealed = self._sealer.codec is not None and not write.plain
+        if is_sealed and key:
+            request.command.request_digest = self._sealer.digest(key, effect.SerializeToString())
+        if write.check_old and effect.put.if_version:
+            old = (await connection.ask(get={"key": effect.put.key})).key
+            if old.version == effect.put.if_version:
+                write.check_old(self._sealer.open(old.value))
+        if is_sealed:
+            if effect.put.HasField("if_value"):  # Equal values have different bytes, so the node cannot compare them.
+                return (await self.transact(lambda tx: tx._write(write))).value
+            self._sealer.seal_effect(effect)
+        return write.answer((await connection.call(request, write=True)).reply.results[0])
+
+    def _consistency(self, stale: bool) -> str | None:
+        # A consumer has a connection of its own, and a stale read must not be older than what that has seen.
+        return "CONSISTENCY_STALE" if stale and not self._services.begun else None
+
+    async def _read_key(self, key: str, convert: Callable[[Message], T], *, versioned: bool, stale: bool) -> T:
+        self._note_read(key.__eq__)
+        return convert((await self._for_read().ask(get={"key": key}, consistency=self._consistency(stale))).key)
+
+    async def _read_end(self, stream: str, *, stale: bool) -> int:
+        return int((await self._for_read().ask(describe_stream={"stream": stream}, consistency=self._consistency(stale))).stream.end)
+
+    async def _list(self, kind: str, items: str, **query: Any) -> AsyncIterator[Message]:
+        """Yields the items of every page."""
+        query["limit"] = 100
+        while True:
+            page = getattr(await self._for_read().ask(0, **{kind: query}), kind)
+            for item in getattr(page, items):
+                yield item
+            if not (page.next_page if kind == "list_runs" else page.more):
+                return
+            query["limit"] = 1000
+            if kind == "list_runs":
+                query["page"] = page.next_page
+            else:
+                query["after"] = page.limits[-1].scope if kind == "list_limits" else page.after

@@ -1,0 +1,67 @@
+"""The errors that the SDK raises."""
+
+import json
+from collections.abc import Mapping
+from typing import Any, Literal, TypeAlias
+
+ErrorCode: TypeAlias = Literal[
+    "invalid", "too_large", "cross_route", "not_found", "conflict", "out_of_bounds", "lease_lost", "truncated", "idempotency_mismatch",
+    "wrong_status", "too_old", "overloaded", "unavailable", "internal", "unauthenticated", "denied", "already_exists", "run_ended",
+    "unknown",
+]  # fmt: skip
+FailureKind: TypeAlias = Literal["application", "timeout", "canceled", "terminated", "refused", "panic", "mismatch", "crashed", "unknown"]
+
+
+class KeelsonError(Exception):
+    """The error of a request. docs/errors.md says what to do about each code.
+
+    If `outcome_unknown` is false, the request has changed nothing, and never will. Otherwise repeat it only if it is harmless
+    twice, or has an idempotency key. `offset` is a stream's end after a conflict. After "truncated" it is, with `epoch`, where to go on.
+    """
+
+    def __init__(self, code: ErrorCode, message: str, outcome_unknown: bool = False, offset: int = 0, epoch: int = 0) -> None:
+        super().__init__(code, message, outcome_unknown, offset, epoch)
+        self.code: ErrorCode = code
+        self.message, self.outcome_unknown, self.offset, self.epoch = message, outcome_unknown, offset, epoch
+        self.key = ""
+        """The key that a conflict or a bound was about."""
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.code}, {'outcome unknown' if self.outcome_unknown else 'not applied'})"
+
+
+def invalid(message: str) -> KeelsonError:
+    return KeelsonError("invalid", message)
+
+
+class DecodeError(ValueError):
+    """A stored value does not fit the type that it is read as."""
+
+
+class CodecError(Exception):
+    """The payload codec has failed, or the data needs one and the client has none."""
+
+
+class Failure(Exception):
+    """How a run or a step has failed. Recognise it by its codes, and never by its message."""
+
+    def __init__(self, kind: FailureKind, message: str, causes: Mapping[str, bytes]) -> None:
+        super().__init__(kind, message, causes)
+        self.kind: FailureKind = kind
+        self.message, self._causes = message, causes
+
+    def __str__(self) -> str:
+        return self.message or self.kind
+
+    @property
+    def code(self) -> str | None:
+        """The code of the request's error that it comes from, if there was one."""
+        return next((code.removeprefix("keelson:") for code in self._causes if code.startswith("keelson:")), None)
+
+    def has(self, code: str) -> bool:
+        """Tells whether the original error, or one of its causes, had a code such as "declined" or "keelson.canceled"."""
+        return code in self._causes
+
+    def details(self, code: str) -> Any:
+        """The JSON that was recorded with that code, or None."""
+        return json.loads(self._causes.get(code) or "null")

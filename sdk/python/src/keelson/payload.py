@@ -1,0 +1,97 @@
+"""Payload codecs, which encrypt or compress all that a client stores."""
+
+import base64
+import hashlib
+from typing import Protocol
+
+from ._wire import Message
+from .errors import CodecError, invalid
+
+_MARK = b"\xffKeelson"
+_TEXT_MARK = "keelson.encoded:"
+_MAX_TEXT_BYTES = 4 << 10
+
+
+class PayloadCodec(Protocol):
+    """Changes the bytes of values, records, jobs, signals and inputs, but not names or counters. It is called from several threads."""
+
+    def encode(self, plain: bytes, /) -> bytes: ...
+
+    def decode(self, encoded: bytes, /) -> bytes: ...
+
+    def digest(self, plain: bytes, /) -> bytes:
+        """Gives the same for the same bytes, in every process, and does not reveal them. Repeats are recognised by it."""
+
+
+class Sealer:
+    """Applies a client's codec, if it has one."""
+
+    def __init__(self, codec: PayloadCodec | None) -> None:
+        self.codec = codec
+
+    def _use(self, method: str, data: bytes) -> bytes:
+        if self.codec is None:
+            raise CodecError("the data was stored with a payload codec, and this client has none")
+        try:
+            return bytes(memoryview(getattr(self.codec, method)(data)))
+        except Exception as error:
+            raise CodecError(f"the payload codec has failed: {error!r}") from error
+
+    def seal(self, plain: bytes) -> bytes:
+        return plain if self.codec is None else _MARK + self._use("encode", plain)
+
+    def open(self, stored: bytes) -> bytes:
+        return self._use("decode", stored[len(_MARK) :]) if stored.startswith(_MARK) else stored
+
+    def show(self, stored: bytes) -> bytes:
+        """Leaves as it is stored what cannot be opened."""
+        try:
+            return self.open(stored)
+        except CodecError:
+            return stored
+
+    def digest(self, name: str, plain: bytes) -> bytes:
+        return hashlib.sha256(self._use("digest", name.encode() + b"\0" + plain)).digest()
+
+    def seal_text(self, text: str) -> str:
+        """A message is only for people, so it is cut to size, and left out if it cannot be sealed."""
+        data = (" " + text if text.startswith(_TEXT_MARK) else text).encode(errors="replace")
+        if self.codec is None or not text:
+            return data[:_MAX_TEXT_BYTES].decode(errors="ignore")
+        try:
+            sealed = _TEXT_MARK + base64.b64encode(self._use("encode", data[: _MAX_TEXT_BYTES // 2])).decode()
+        except CodecError:
+            sealed = ""
+        return sealed if 0 < len(sealed) <= _MAX_TEXT_BYTES else "the message was left out, since the payload codec could not encode it"
+
+    def show_text(self, stored: str) -> str:
+        try:
+            if stored.startswith(_TEXT_MARK):
+                return self._use("decode", base64.b64decode(stored[len(_TEXT_MARK) :], validate=True)).decode(errors="replace")
+        except (CodecError, ValueError):
+            pass
+        return stored
+
+    def seal_effect(self, effect: Message) -> None:
+        """It is only for a client that has a codec."""
+        kind = effect.WhichOneof("kind")
+        part = getattr(effect, kind)
+        start = part if kind == "start" else part.start if kind == "signal" and part.HasField("start") else None
+        if start is not None:
+            start.input_digest, start.input = self.digest(part.run_id, start.input), self.seal(start.input)
+        if kind == "push" and part.run_id:
+            part.input_digest = self.digest(part.run_id, part.payload)
+        if kind in ("push", "signal"):
+            part.payload = self.seal(part.payload)
+        elif kind == "put":
+            part.value = self.seal(part.value)
+        elif kind == "append":
+            part.records[:] = [self.seal(record) for record in part.records]
+        elif kind == "schedule" and part.cron:
+            part.input = self.seal(part.input)
+
+
+def check_plain(data: bytes) -> bytes:
+    if data.startswith(_MARK):
+        raise invalid("a value cannot begin with the bytes that mark the output of a payload codec")
+    return data

@@ -1,0 +1,286 @@
+"""Does what the conformance suite tells it, with the Python SDK. See sdk/conformance/README.md."""
+
+import asyncio
+import json
+import logging
+import os
+import sys
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import keelson
+
+texts, numbers, streams = keelson.Keys("", str), keelson.Counters(""), keelson.Streams("", str)
+jobs, orders, script = keelson.Queue("jobs", str), keelson.Queue("orders", Any), keelson.Workflow("script", Any, str)
+clients, tasks = {}, {}
+ONLY_READ = ("get", "scan", "watch", "read", "follow")
+
+
+class Boom(Exception):
+    pass
+
+
+def say(**line):
+    print(json.dumps(line), flush=True)
+
+
+def seconds(ms):
+    return ms / 1000 if ms else None
+
+
+def given(**options):
+    return {name: value for name, value in options.items() if value is not None}
+
+
+def name_of(error):
+    if not isinstance(error, keelson.Failure):
+        return "boom" if isinstance(error, Boom) else ""
+    if error.has("declined"):
+        return "declined/" + error.details("declined")["reason"]
+    codes = ["boom", *(f"keelson:{code}" for code in ("conflict", "out_of_bounds", "cross_route", "too_large", "already_exists"))]
+    codes += [f"keelson.{kind}" for kind in ("canceled", "terminated", "panic", "mismatch", "crashed")]
+    return next((code.removeprefix("keelson").lstrip(".:") for code in codes if error.has(code)), "")
+
+
+def explain(error):
+    if isinstance(error, keelson.KeelsonError):
+        return {"code": error.code, "unknown": error.outcome_unknown, "offset": error.offset, "message": str(error)}
+    details = error.details("declined") if isinstance(error, keelson.Failure) else None
+    return {"is": name_of(error), "details": details, "message": str(error)}
+
+
+async def collect(items, show, count=None):
+    shown = []
+    async for item in items:
+        shown.append(show(item))
+        if len(shown) == count:
+            break
+    return shown
+
+
+async def gather(count, consume):
+    """Runs a consumer until it has found so many things, or the request is aborted."""
+    found = []
+
+    def find(item):
+        found.append(item)
+        if len(found) == count:
+            consuming.cancel()
+
+    consuming = asyncio.create_task(consume(find))
+    try:
+        await consuming
+    except asyncio.CancelledError:
+        return found
+
+
+def show_job(job):
+    payload = job.payload.decode() if isinstance(job.payload, bytes) else job.payload
+    return {"id": job.id, "lease": job.lease, "payload": payload, "attempt": job.attempt, "lastError": job.last_error}
+
+
+def show_step(step):
+    return f"{step.place} {step.kind} {step.name}"
+
+
+def start_options(r):
+    return {"if_running": r["ifRunning"], "if_ended": r["ifEnded"], "idempotency_key": r["once"]}
+
+
+async def apply(scope, r):
+    """Does the ops that can be part of a transaction."""
+    once, ms = {"idempotency_key": r["once"]}, seconds(r["ms"])
+    match r["op"]:
+        case "get":
+            return await texts.get(scope, r["key"], stale=r["stale"])
+        case "put" | "putString":
+            conditions = given(if_version=r["ifVersion"], if_value=r["ifValue"])
+            version = await texts.put(scope, r["key"], r["value"] * (r["count"] or 1), ttl=ms, **conditions, **once)
+            return version if conditions else None
+        case "delete":
+            return await texts.delete(scope, r["key"], **given(if_version=r["ifVersion"]), **once)
+        case "expires":
+            return (await texts.lookup(scope, r["key"])).expires_at is not None
+        case "add":
+            return await numbers.add(scope, r["key"], r["by"], min=r["min"], max=r["max"], ttl=ms, **once)
+        case "swap":
+            await numbers.put(scope, r["key"], after := (await numbers.get(scope, r["key"]) or 0) + 1)
+            return after
+        case "append":
+            return await streams.append_all(scope, r["name"], r["values"], **given(if_end=r["ifEnd"]), **once)
+        case "end":
+            return await streams.end(scope, r["name"], stale=r["stale"])
+        case "push":
+            keys = given(route=r["route"], priority=r["priority"], order_key=r["orderKey"], fairness_key=r["fairnessKey"])
+            return await jobs.push(scope, r["value"], delay=ms, max_attempts=r["maxAttempts"], **keys, **once)
+        case "ack":
+            return await jobs.ack(scope, r["lease"])
+        case "extend":
+            return await jobs.extend(scope, r["lease"], ms)
+        case "release":
+            return await jobs.release(scope, r["lease"], error=Boom("boom"), delay=ms or 0)
+        case "start" | "begin":
+            started = await script.start(scope, r["run"], r["steps"], **start_options(r))
+            return started.uid if r["op"] == "begin" else started
+        case "order":
+            return await orders.push(scope, r["steps"], run_id=r["run"])
+        case "signal":
+            options = given(key=r["key"], before_start=r["early"], uid=r["uid"], start=r["steps"] and script.new_run(r["steps"]))
+            return await keelson.Signal(r["name"] or "nudge", str).send(scope, r["run"], r["value"] or "", **options)
+        case "fail":
+            raise Boom("it went boom")
+    raise NotImplementedError(f"there is no op {r['op']}")
+
+
+def settled(answer):
+    answer = answer.value if isinstance(answer, keelson.Pending) else answer
+    return answer.created if isinstance(answer, keelson.Started) else answer
+
+
+async def transact(client, r):
+    async def code(tx):
+        answers = []
+        for step in r["steps"]:
+            try:
+                answers.append(await apply(tx, defaultdict(lambda: None, step)))
+            except Exception:
+                if not step.get("catch"):
+                    raise
+                answers.append("caught")
+        return answers
+
+    return await client.transact_once(r["once"], code) if r["once"] else [settled(answer) for answer in await client.transact(code)]
+
+
+async def consume(client, r):
+    async def slowly(_):
+        say(event="called slow", worker=r["id"])
+        await asyncio.sleep(seconds(r["takesMs"]))
+
+    def start(find):
+        async def job_handler(job):
+            if job.payload == "flaky" and job.attempt == 1:
+                raise Boom("boom")
+            find(job.payload + job.last_error)
+
+        async def record_handler(record):
+            find(f"{record.stream} {record.value}")
+
+        is_slow = r["op"].startswith("slow")
+        options = given(**{"stop_timeout" if is_slow else "lease": seconds(r["ms"])})
+        if r["op"] in ("consume", "slowJobs"):
+            return jobs.consume(client, slowly if is_slow else job_handler, **options)
+        return streams.consume(client, r["name"], slowly if is_slow else record_handler, streams=r["values"] or (), **options)
+
+    return await gather(r["count"], start)
+
+
+async def perform(client, r):
+    match r["op"]:
+        case "transact":
+            return await transact(client, r)
+        case "consume" | "group" | "slowJobs" | "slowRecords":
+            return await consume(client, r)
+        case "scan":
+            return await collect(texts.scan(client, **given(prefix=r["prefix"], after=r["after"])), lambda entry: entry.key)
+        case "watch":
+            watch = await texts.watch(client, **given(key=r["key"], prefix=r["prefix"], cursor=r["cursor"]))
+            changes = r["count"] and await collect(watch, lambda c: f"{c.key} deleted" if c.deleted else f"{c.key}={c.value}", r["count"])
+            return {"changes": changes or [], "cursor": watch.cursor}
+        case "read" | "follow":
+            records = getattr(streams, r["op"])(client, r["name"], offset=r["offset"], epoch=r["epoch"], provenance=r["provenance"])
+            return await collect(records, lambda record: f"{record.offset} {record.value}", r["count"])
+        case "retain":
+            return await streams.retain(client, r["name"], max_age=seconds(r["ms"]))
+        case "pop":
+            return show_job(await jobs.pop(client, **given(lease=seconds(r["ms"]), route=r["route"])))
+        case "count":
+            info = await jobs.describe(client)
+            return {name: getattr(info, name) for name in ("ready", "waiting", "leased", "dead", "held")}
+        case "dead":
+            return await collect(jobs.dead(client), show_job)
+        case "undelivered":
+            letters = [(job.undelivered, job.payload.decode(errors="replace")) async for job in keelson.undelivered.dead(client)]
+            return [f"{u.reason} {u.kind} {u.signal}{u.workflow} for {u.target}: {payload}" for u, payload in letters]
+        case "discard":
+            return await keelson.undelivered.discard(client, all=True)
+        case "redrive":
+            return await jobs.redrive(client, all=True)
+        case "limit":
+            return await client.limits.set(queue=jobs.name, key=r["fairnessKey"], concurrency=r["count"])
+        case "unlimit":
+            return await client.limits.remove(queue=jobs.name, key=r["fairnessKey"])
+        case "limits":
+            return await collect(client.limits.list(), lambda limit: [limit.queue, limit.key, limit.concurrency])
+        case "usage":
+            return await collect(client.limits.usage(), lambda usage: [usage.limit.key, usage.active, usage.held])
+    return await operate(client, r)
+
+
+async def operate(client, r):
+    runs, run, uid = client.runs, r["run"], r["uid"]
+    match r["op"]:
+        case "execute":
+            return await script.execute(client, run, r["steps"], **start_options(r))
+        case "result":
+            return await script.result(client, run, uid=uid)
+        case "describe":
+            i = await runs.describe(run, uid=uid)
+            return {
+                "deadline": max((round(step.wake_at.timestamp() * 1000) for step in i.open_steps if step.wake_at), default=0),
+                "status": i.status, "open": list(map(show_step, i.open_steps)), "generation": i.generation, "lostLeases": i.lost_leases,
+                "served": i.served, "uid": i.uid, "previous": i.previous_uid, "undelivered": i.undelivered_signals,
+                "repeats": i.repeated_starts, "children": i.unfinished_child_ids, "awaitsChildren": i.awaits_children,
+                "is": name_of(i.failure), "message": str(i.failure),
+            }  # fmt: skip
+        case "history":
+            return list(map(show_step, (await runs.history(run, uid=uid)).steps))
+        case "runs":
+            return await collect(runs.list(status=r["status"]), lambda info: info.id)
+        case "cancel" | "terminate" | "pause" | "resume" | "stopWaiting":
+            return await getattr(runs, r["op"].replace("W", "_w"))(run, uid=uid)
+        case "fork":
+            return await runs.fork(run, r["name"], r["count"] or 0)
+        case "schedule":
+            return await script.schedule(client, r["name"], r["cron"], r["steps"])
+        case "unschedule":
+            return await runs.unschedule(r["name"])
+        case "schedules":
+            return await collect(runs.schedules(), lambda schedule: f"{schedule.name} {schedule.cron}")
+    return settled(await apply(client, r))
+
+
+async def connect(secret=None, **options):
+    if secret:
+        sys.path.append(str(Path(__file__).parent.parent / "examples"))
+        from encryption import Encryption
+
+        options["codec"] = Encryption({1: secret.encode()}, 1, secret.encode())
+    return await keelson.connect(**options)
+
+
+async def serve(r):
+    try:
+        if r["op"] == "abort":
+            return say(id=r["id"], value=tasks[r["target"]].cancel())
+        if (name := json.dumps(r["client"])) not in clients:
+            clients[name] = asyncio.create_task(connect(**r["client"]))
+        client = await asyncio.shield(clients[name])
+        async with asyncio.timeout(seconds(r["timeoutMs"])):
+            say(id=r["id"], value=await perform(client, r))
+    except (asyncio.CancelledError, TimeoutError):  # In Python, whoever gives up gets the language's own error.
+        say(id=r["id"], error={"code": "unavailable", "unknown": r["op"] not in ONLY_READ})
+    except Exception as error:
+        say(id=r["id"], error=explain(error))
+
+
+async def main():
+    logging.getLogger("keelson").disabled = True
+    while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+        request = defaultdict(lambda: None, json.loads(line))
+        tasks[request["id"]] = asyncio.create_task(serve(request))
+    os._exit(0)
+
+
+asyncio.run(main())

@@ -1,0 +1,74 @@
+import asyncio
+from dataclasses import dataclass
+from typing import Any
+
+import pytest
+from conftest import refused
+
+import keelson
+
+numbers, texts = keelson.Counters("n/"), keelson.Keys("n/", str)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"ttl": 0}, {"ttl": -1}, {"ttl": float("inf")}, {"ttl": "1s"}, {"if_version": None}, {"if_value": None}, {"idempotency_key": ""}],
+)
+async def test_an_option_without_a_value_is_not_taken_for_none(client, options):
+    with refused("invalid"):
+        await texts.put(client, "k", "v", **options)
+    assert await texts.get(client, "k") is None
+
+
+async def test_numbers_and_names_are_not_mended(client):
+    assert await numbers.add(client, "k", 2**63 - 1) == await numbers.get(client, "k") == 2**63 - 1
+    for delta in (2**63, 1.5, None):
+        with refused("invalid"):
+            await numbers.add(client, "k", delta)
+    for request in (texts.put(client, "\ud800", "v"), texts.get(client, "\ud800"), texts.put(client, "k", "v", idempotency_key="\ud800")):
+        with refused("invalid"):
+            await request
+
+
+async def test_a_scan_has_every_page(client):
+    await asyncio.gather(*(numbers.put(client, f"{i:04}", i) for i in range(1100)))
+    assert [entry.value async for entry in numbers.scan(client, after="0002")] == list(range(3, 1100))
+
+
+async def test_a_watch_stays_before_a_change_that_it_cannot_decode(client):
+    watch = await numbers.watch(client)
+    for value in ("1", "two", "3"):
+        await texts.put(client, "k", value)
+    assert (await anext(watch)).value == 1
+    for again in (watch, watch, await numbers.watch(client, cursor=watch.cursor)):
+        with pytest.raises(keelson.DecodeError):
+            await anext(again)
+    watch.skip()
+    watch.skip()
+    assert (await anext(watch)).value == 3
+
+
+async def test_a_watch_goes_on_after_a_time_out(client):
+    watch = await numbers.watch(client, key="k")
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(anext(watch), 0.05)
+    await numbers.put(client, "k", 1)
+    assert (await anext(watch)).value == 1
+
+
+async def test_older_code_does_not_erase_a_field(client):
+    @dataclass
+    class Account:
+        points: int
+
+    newer, older = keelson.Keys("", Any), keelson.Keys("", Account)
+    version = await newer.put(client, "k", {"points": 10, "frozen": False})
+
+    async def add_point(tx, **options):
+        await older.put(tx, "k", Account((await older.get(tx, "k")).points + 1), **options)
+
+    for write in (client.transact(add_point), older.put(client, "k", Account(11), if_version=version)):
+        with refused("invalid", 'erase its field "frozen"'):
+            await write
+    await client.transact(lambda tx: add_point(tx, dropping=["frozen"]))
+    assert await newer.get(client, "k") == {"points": 11}

@@ -1,0 +1,62 @@
+import asyncio
+import json
+import pickle
+from pathlib import Path
+
+import pytest
+from conftest import refused
+from google.protobuf.json_format import ParseDict
+
+import keelson
+from keelson._wire import _message
+from keelson.payload import Sealer
+from keelson.runs import failure_of
+
+flow = keelson.Workflow("flow", int, int)
+VECTORS = json.loads((Path(__file__).parents[2] / "conformance/testdata/vectors.json").read_bytes())
+
+
+@pytest.mark.parametrize("vector", VECTORS["failures"])
+def test_a_failure_has_the_codes_of_the_vectors(vector):
+    failure = failure_of(Sealer(None), ParseDict(vector["failure"], _message("Failure")()))
+    assert all(map(failure.has, vector.get("is", ()))) and not any(map(failure.has, vector.get("isNot", ())))
+    assert failure.code == vector.get("code")
+
+
+def test_an_error_can_cross_to_another_process():
+    assert pickle.loads(pickle.dumps(keelson.KeelsonError("conflict", "no", True))).outcome_unknown
+
+
+async def test_a_wait_that_is_repeated_keeps_to_its_run(client, proxy):
+    has_looked = asyncio.Event()
+    proxy.loses = lambda request, response: has_looked.is_set() or (response.reply.HasField("run") and has_looked.set())
+    await flow.start(client, "r", 1)
+    async with keelson.connect(proxy.addr) as own:
+        result = asyncio.create_task(flow.result(own, "r"))
+        await has_looked.wait()
+        await flow.start(client, "r", 2, if_running="replace")
+        proxy.loses = lambda *_: False
+        with pytest.raises(keelson.Failure) as caught:
+            await result
+    assert caught.value.kind == "terminated"
+
+
+async def test_an_execute_that_has_started_its_run_is_not_called_unapplied(proxy):
+    has_started = asyncio.Event()
+    proxy.loses = lambda request, response: response.reply.results and has_started.set()
+    async with keelson.connect(proxy.addr) as own:
+        result = asyncio.create_task(flow.execute(own, "r", 1))
+        await has_started.wait()
+        await own.runs.describe("r")
+    with refused("unavailable", unknown=True):
+        await result
+
+
+async def test_an_empty_argument_removes_or_widens_nothing(client):
+    await flow.schedule(client, "s", "@yearly", 1)
+    await flow.start(client, "r", 1)
+    for request in (flow.schedule(client, "s", "", 1), client.runs.terminate("r", uid=""), flow.start(client, "r", 1, if_running="typo")):
+        with refused("invalid"):
+            await request
+    assert [schedule.name async for schedule in client.runs.schedules()] == ["s"]
+    assert [run.status async for run in client.runs.list(workflow="flow")] == ["ready"]
