@@ -19,9 +19,12 @@ const (
 
 	// A read that takes this long has waited for the disk. The time of such reads pays for naming rows ahead, at wantCost
 	// each, so a store whose state is in memory spends nothing on that.
-	diskWait  = 60 * time.Microsecond
+	diskWait  = 100 * time.Microsecond
+	fetchCost = 100 * time.Microsecond
 	wantCost  = time.Microsecond
-	maxCredit = 50 * time.Millisecond
+	// A longer read has more likely lost its core.
+	maxReadCredit = time.Millisecond
+	maxCredit     = 50 * time.Millisecond
 )
 
 // readers bounds the threads that all stores have waiting for the disk.
@@ -54,7 +57,7 @@ func (a *ahead) forget() {
 
 func (a *ahead) noteRead(took time.Duration) {
 	if took >= diskWait {
-		a.credit = min(a.credit+took, maxCredit)
+		a.credit = min(a.credit+min(took-diskWait, maxReadCredit), maxCredit)
 	}
 }
 
@@ -123,7 +126,7 @@ func (s *Store) Wants() bool { return len(s.ahead.wanted) > 0 }
 // StartFetch takes the rows that were wanted since the last.
 func (s *Store) StartFetch() *Fetch {
 	f := &Fetch{store: s, epoch: s.ahead.epoch, rows: s.ahead.wanted}
-	s.ahead.wanted = nil
+	s.ahead.wanted, s.ahead.credit = nil, max(s.ahead.credit-fetchCost, 0)
 	return f
 }
 
