@@ -95,7 +95,7 @@ step that is not in the time to reserve, so the relay stays. The price is that `
 ## Visits
 
 Where the relay is worst, the worker takes the direct way, and home knows of it. It asks home to open the step at its site,
-and then sends its attempts there (`workflow/visit.go`, `worker/visit.go`). That is two commits as well, and one request more.
+and then sends its attempts there (`workflow/visit.go`, `worker/steps/visit.go`). That is two commits as well, and one request more.
 The site's row is the fence, and is gone after the attempt that applies, or 1.5 s. It is for [busy keys](busy-keys.md), and for
 steps of 4 KiB or more, whose payload would otherwise be in both partitions' logs.
 
