@@ -137,8 +137,10 @@ func (f *Fetch) Read() {
 	defer s.fetching.RUnlock()
 	var next atomic.Int64
 	work := func() {
+		tables := fetchedTables{timer: readTimer{opened: time.Now()}}
+		defer tables.close()
 		for i := next.Add(1); i <= int64(len(f.rows)) && !s.closed.Load(); i = next.Add(1) {
-			f.rows[i-1].read(s.disk)
+			f.rows[i-1].read(s.disk, &tables)
 		}
 	}
 	if s.disk.repeatable {
@@ -158,19 +160,45 @@ func (f *Fetch) Read() {
 	others.Wait()
 }
 
+// fetchedTables are those that one goroutine of a Fetch has open. Its next row often lies in the blocks that its last did.
+type fetchedTables struct {
+	open  []*files
+	timer readTimer
+}
+
+func (t *fetchedTables) of(d *disk, r *fetched) *files {
+	for _, f := range t.open {
+		if f.table == r.key[0] {
+			return f
+		}
+	}
+	f := newFiles(d, &t.timer, int(r.key[0]), r.shape)
+	t.open = append(t.open, &f)
+	return &f
+}
+
+func (t *fetchedTables) close() {
+	for _, f := range t.open {
+		closeAll(f.takeIterators(nil))
+	}
+	t.open = nil
+}
+
 // read leaves a failure for the loop to meet, if it does need the row. It leaves a large row in the block cache.
-func (r *fetched) read(d *disk) {
-	defer func() { _ = Recovered(recover()) }()
-	timer := readTimer{opened: time.Now()}
-	files := newFiles(d, &timer, int(r.key[0]), r.shape)
-	defer func() { closeAll(files.takeIterators(nil)) }()
+func (r *fetched) read(d *disk, tables *fetchedTables) {
+	defer func() {
+		if Recovered(recover()) != nil {
+			tables.close()
+		}
+	}()
+	files, before := tables.of(d, r), tables.timer.total
 	if r.end != nil {
-		files.budget.rows = r.rows
+		files.budget.rows, files.budget.reached = r.rows, nil
 		files.scan(r.key, r.end, func(_, _ []byte) bool { return true })
 	} else if value, exists := files.get(r.key); len(value) <= maxKeptRow {
 		r.value, r.exists, r.known = value, exists, true
 	}
-	r.took = timer.total
+	r.took = tables.timer.total - before
 }
 
 // Finish hands the rows to the store. It is called on the loop.

@@ -69,7 +69,9 @@ func (l *lookout) advance(s *Sequence, reader, to *Place, want func(at Place, va
 // wantDue names the rows that will be the next to be handled. A flow with a backlog has a lookout of its own.
 func (tx *Tx) wantDue(agenda Table) {
 	s := tx.agenda(agenda)
-	reader, to := timePlace(*tx.agendaStart(agenda)), timePlace((tx.agendaNow(agenda)/lookoutStepMs+1)*lookoutStepMs+lookoutMs)
+	// An idle agenda's scan may begin far ahead. It comes back for a new row, which a lookout does not.
+	horizon := (tx.agendaNow(agenda)/lookoutStepMs+1)*lookoutStepMs + lookoutMs
+	reader, to := timePlace(min(*tx.agendaStart(agenda), horizon)), timePlace(horizon)
 	s.lookout.advance(s, &reader, &to, func(at Place, _ []byte) {
 		if late := tx.lateFlow(at.flow()); late == nil || late.FromMs > tx.Now {
 			tx.Want(at.Rest)

@@ -19,6 +19,8 @@ func TestTheRowsOfTimersAreFetchedBeforeTheyAreHandled(t *testing.T) {
 	const timers, firstMs = 4 * lookoutRows, 1000
 	for name, spreadMs := range map[string]int64{"at one instant": 1, "in a backlog": 20, "in their time": 1000} {
 		tx := openForSequences(t)
+		tx.gapMs = idleLookAheadMs
+		tx.RunDue(Deadlines, 1, nil)
 		for n := range int64(timers) {
 			tx.Enter("")
 			row := tx.Key(sequenceTables + 3).Uint(uint64(n)).In(0)

@@ -187,7 +187,6 @@ func (s *Sequence) NoneFrom(at Place) {
 	if s.knownTo.is(&LastPlace) && !at.before(&s.knownFrom) {
 		return
 	}
-	s.table.writeDeletes()
 	if at.before(&s.knownFrom) || s.knownTo.before(&at) {
 		s.forgetFrom(&s.knownFrom)
 		s.knownFrom.set(&at)

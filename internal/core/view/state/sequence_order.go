@@ -90,7 +90,6 @@ func (s *Sequence) get(at *Place) (value []byte, ok bool) {
 	if s.knows(at) {
 		return nil, false
 	}
-	t.writeDeletes()
 	return t.store().GetUnder(t.keyOf(s, at))
 }
 
@@ -114,12 +113,12 @@ func (s *Sequence) remove(at *Place) int {
 		return i
 	default:
 		h = t.newRow(s, at, nil)
-		t.rows[h].state = rowUnread
+		t.rows[h].fresh = false
 	}
-	if t.rows[h].state != rowFresh {
-		t.doomed = append(t.doomed, h)
-	} else {
+	if r := &t.rows[h]; r.fresh {
 		s.brevity = min(s.brevity+briefRowCounts, maxBrevity)
+	} else {
+		r.removed = t.tx.store.DeleteUnder(t.keyOf(s, at))
 	}
 	t.noteChange(h, true)
 	return s.first + before
@@ -140,7 +139,7 @@ func (s *Sequence) link(i int, h rowHandle) {
 		s.order = slices.Insert(s.order, i, h)
 	}
 	s.version++
-	if s.table.rows[h].state == rowFresh {
+	if s.table.rows[h].fresh {
 		s.table.addFresh(h)
 	} else {
 		s.stored++
@@ -161,7 +160,7 @@ func (s *Sequence) unlink(i int) rowHandle {
 		s.order = append(s.order[:i], s.order[i+1:]...)
 	}
 	s.version++
-	if s.table.rows[h].state == rowFresh {
+	if s.table.rows[h].fresh {
 		s.table.removeFresh(h)
 	} else {
 		s.stored--
@@ -174,7 +173,7 @@ func (s *Sequence) forgetFrom(at *Place) {
 	if t := s.table; s.stored > 0 {
 		kept, end := s.search(at), s.search(&s.knownTo)
 		for _, h := range s.order[kept:end] {
-			if t.rows[h].state == rowFresh {
+			if t.rows[h].fresh {
 				s.order[kept] = h
 				kept++
 			} else {
@@ -195,7 +194,6 @@ func (s *Sequence) load(to *Place) {
 		end := s.knownTo.clone()
 		s.knowNothingAt(&end)
 	}
-	t.writeDeletes()
 	t.bound = append(t.bound[:0], t.keyOf(s, to)...)
 	left := s.loadRows
 	s.loadRows = min(2*s.loadRows, maxLoadRows)
@@ -206,14 +204,14 @@ func (s *Sequence) load(to *Place) {
 			return true
 		}
 		// It stops at the first row of the next load, which the store then need not search for.
-		if full = left == 0 || size > maxSequenceBytes/8; full {
+		if full = left == 0 || size > t.limit/4; full {
 			s.knownTo.set(&at)
 			return false
 		}
 		h := t.newRow(s, &at, value)
-		t.rows[h].state = rowStored
+		t.rows[h].fresh = false
 		s.link(s.search(&at), h)
-		left, size = left-1, size+len(value)
+		left, size = left-1, size+t.rows[h].weight()
 		return true
 	})
 	if !full {
@@ -254,7 +252,6 @@ func (s *Sequence) placeOf(key Key) (at Place, ok bool) {
 
 func (s *Sequence) assertNoneFrom(at *Place) {
 	t, none := s.table, s.search(at) == len(s.order)
-	t.writeDeletes()
 	t.store().ScanUnder(t.keyOf(s, at), s.prefix.End(), func(key, _ []byte) bool {
 		_, isRow := s.placeOf(key)
 		none = none && !isRow

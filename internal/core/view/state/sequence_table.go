@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxFreshRows bounds the rows of one table that wait to be written back, and so the time for which a flush holds up the loop.
-	// A row is old once so many have come after it, and is then written back at the end of the item.
+	// A row is old once so many have come after it, or fresh rows take half of the table's memory. Each item ends by writing back the old.
 	maxFreshRows = 2048
 	// An old row has left the processor's cache, so it costs more than one that is written back at once. A sequence does that
 	// if over briefRowCounts of its rows grow old for each that is deleted in time. It still keeps one in sampledRows, to notice a change.
@@ -34,15 +34,6 @@ const (
 // A rowHandle is a row's place in its table, and 0 is none.
 type rowHandle uint32
 
-type rowState uint8
-
-const (
-	rowFresh  rowState = iota // the store lacks it
-	rowStored                 // the store has it too
-	rowUnread                 // it was deleted without a look, and the store may have it
-	rowAbsent                 // it was unread, and the store has turned out to lack it
-)
-
 // sequenceRow does not change its place or its value before its item ends, even if it is dropped.
 type sequenceRow struct {
 	Place
@@ -53,7 +44,9 @@ type sequenceRow struct {
 	older, newer rowHandle
 	// serial counts the rows that have joined that ring, up to this one.
 	serial uint32
-	state  rowState
+	// fresh says that the store lacks it. Otherwise, once it is deleted, removed can bring it back.
+	fresh   bool
+	removed store.Removed
 }
 
 func (r *sequenceRow) value() []byte {
@@ -116,7 +109,6 @@ func (c *sequenceCache) rollBack(changes int) {
 // WriteBack is part of store.Overlay.
 func (c *sequenceCache) WriteBack(table byte) {
 	t := c.byTable[table]
-	t.writeDeletes()
 	for t.fresh > 0 {
 		t.writeBack(t.rows[0].newer)
 	}
@@ -139,10 +131,8 @@ type sequenceTable struct {
 
 	rows []sequenceRow
 	// spare rows still have their memory, and vacant ones do not. retired ones become either when the item ends.
-	spare, vacant, retired []rowHandle
-	// doomed are the rows that the present item has deleted, and that the store may still have.
-	doomed       []rowHandle
-	fresh, bytes int
+	spare, vacant, retired   []rowHandle
+	fresh, freshBytes, bytes int
 	// serial is that of the newest fresh row, and settledSerial was so when the last item ended.
 	serial, settledSerial uint32
 	unsettled             bool
@@ -217,7 +207,7 @@ func (t *sequenceTable) newRow(s *Sequence, at *Place, value []byte) rowHandle {
 	}
 	r.data = append(append(r.data[:0], at.Rest...), value...)
 	r.Major, r.Minor, r.Rest = at.Major, at.Minor, r.data[:len(at.Rest):len(at.Rest)]
-	r.sequence, r.state = s, rowFresh
+	r.sequence, r.fresh = s, true
 	t.bytes += r.weight()
 	return h
 }
@@ -225,6 +215,7 @@ func (t *sequenceTable) newRow(s *Sequence, at *Place, value []byte) rowHandle {
 func (t *sequenceTable) free(h rowHandle) {
 	r := &t.rows[h]
 	t.bytes -= r.weight()
+	r.sequence, r.removed = nil, store.Removed{}
 	if cap(r.data) <= maxSpareRowBytes && len(t.spare) < maxSpareRows {
 		t.spare = append(t.spare, h)
 		if invariant.Costly {
@@ -259,32 +250,14 @@ func (t *sequenceTable) addFresh(h rowHandle) {
 	t.rows[ring.older].newer = h
 	ring.older = h
 	t.fresh++
+	t.freshBytes += r.weight()
 }
 
 func (t *sequenceTable) removeFresh(h rowHandle) {
 	r := &t.rows[h]
 	t.rows[r.older].newer, t.rows[r.newer].older = r.newer, r.older
 	t.fresh--
-}
-
-// writeDeletes comes before any other use of the store's table. A row that may have to come back is read first.
-func (t *sequenceTable) writeDeletes() {
-	for _, h := range t.doomed {
-		r := &t.rows[h]
-		key, state := t.keyOf(r.sequence, &r.Place), rowFresh
-		if r.state == rowUnread && t.tx.meter.atomic {
-			value, ok := t.store().GetUnder(key)
-			if !ok {
-				state = rowAbsent
-			}
-			t.bytes -= r.weight()
-			r.data = append(r.data, value...)
-			t.bytes += r.weight()
-		}
-		r.state = state
-		t.tx.store.WriteBack(key, nil, true, false)
-	}
-	t.doomed = t.doomed[:0]
+	t.freshBytes -= r.weight()
 }
 
 // writeBack stores a fresh row, which stays in memory if it lies in its sequence's known range.
@@ -300,7 +273,7 @@ func (t *sequenceTable) writeBack(h rowHandle) {
 		return
 	}
 	t.removeFresh(h)
-	r.state = rowStored
+	r.fresh = false
 	if s.stored++; s.stored > 2*maxStoredRows {
 		s.forgetFrom(&t.rows[s.order[s.search(&s.knownFrom)+maxStoredRows]].Place)
 	}
@@ -311,7 +284,7 @@ func (t *sequenceTable) undoInsert(h rowHandle) {
 	s, at := t.rows[h].sequence, &t.rows[h].Place
 	if i := s.search(at); s.hasAt(i, at) {
 		h = s.unlink(i)
-		if t.retire(h); t.rows[h].state == rowFresh {
+		if t.retire(h); t.rows[h].fresh {
 			return
 		}
 	}
@@ -321,32 +294,28 @@ func (t *sequenceTable) undoInsert(h rowHandle) {
 func (t *sequenceTable) undoDelete(h rowHandle) {
 	r := &t.rows[h]
 	s := r.sequence
-	if r.state == rowStored || r.state == rowUnread {
-		last, _ := takeLast(&t.doomed)
-		invariant.Assert(last == h, "deletions are undone from the last")
-	}
-	if r.state == rowFresh || r.state == rowStored && s.knows(&r.Place) {
+	if r.fresh {
 		s.link(s.search(&r.Place), h)
-	} else {
-		t.retire(h)
+		return
+	}
+	t.tx.store.PutBack(t.keyOf(s, &r.Place), r.removed)
+	if t.retire(h); s.knows(&r.Place) { // It may never have been read.
+		s.forgetFrom(&r.Place)
 	}
 }
 
 // settle makes the item's changes final, and brings the table within its bounds.
 func (t *sequenceTable) settle() {
-	if len(t.doomed) > 0 {
-		t.writeDeletes()
-	}
 	for _, change := range t.tx.sequences.changes {
 		if change.deleted && change.table == t.table {
 			t.free(change.row)
 		}
 	}
-	if t.serial != t.settledSerial {
-		t.writeBackLasting()
-	}
 	if t.limitAt != t.tx.Now {
 		t.limit, t.limitAt = min(t.tx.store.OverlayBytes()/sequenceShare, maxSequenceBytes), t.tx.Now
+	}
+	if t.serial != t.settledSerial {
+		t.writeBackLasting()
 	}
 	for t.freeRetired(); t.bytes > t.limit; t.freeRetired() {
 		t.hand = (t.hand + 1) % len(t.sequences)
@@ -361,7 +330,7 @@ func (t *sequenceTable) settle() {
 
 // writeBackLasting writes back the rows that have grown old, and those of this item that are expected to.
 func (t *sequenceTable) writeBackLasting() {
-	for h := t.rows[0].newer; h != 0 && t.serial-t.rows[h].serial >= maxFreshRows; h = t.rows[0].newer {
+	for h := t.rows[0].newer; h != 0 && (t.serial-t.rows[h].serial >= maxFreshRows || t.freshBytes > t.limit/2); h = t.rows[0].newer {
 		s := t.rows[h].sequence
 		s.brevity = max(s.brevity-1, minBrevity)
 		t.writeBack(h)

@@ -201,6 +201,23 @@ func TestAShortLivedRowCostsTheStoreNothing(t *testing.T) {
 	}
 }
 
+func TestADeletionAndItsUndoReadNothing(t *testing.T) {
+	t.Parallel()
+	tx, prefix, at := openForSequences(t), Key{byte(sequenced[1])}, Place{Major: 1, Rest: NoSlot}
+	tx.Sequence(prefix).Put(at, []byte("value"))
+	flushStore(t, tx.store)
+	before := tx.store.ReadTime()
+	_ = tx.Atomically(func() *api.Error {
+		tx.Sequence(prefix).Delete(at)
+		tx.sequences.WriteBack(prefix[0])
+		return new(api.Error)
+	})
+	read := tx.store.ReadTime() - before
+	if value, _ := tx.Sequence(prefix).Get(at); string(value) != "value" || read != 0 || tx.store.Dirty() != 0 {
+		t.Errorf("the row is %q after %v of reads, and the store holds %d bytes", value, read, tx.store.Dirty())
+	}
+}
+
 func TestALongSequenceStaysWithinItsMemory(t *testing.T) {
 	t.Parallel()
 	const rows = 4 * maxStoredRows
