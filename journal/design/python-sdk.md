@@ -31,6 +31,10 @@ The conformance suite found the first two, and the third came from thinking abou
 - A node abandoned a pop when its own time-out came. With answers 2.2 s late, the job was taken and given back for ever.
 - A client left a node after 2 s without a success, however often. In a cluster that is slow all over, nothing would have finished.
 
+A transaction of nothing but pushes without routes got a random route on each node, since the driver addresses a transaction before
+it looks for the client's id. So a repeat could make its jobs twice. That was found by reading, after every test had passed.
+`TestAPushWithoutARouteIsOneJobThroughEveryNode` now fails without the fix.
+
 A run of the tests on protobuf 4.25 showed that no run could be started there, since it takes no enum's name in an assignment.
 They now pass on that, and on Python 3.14. CI has only Python 3.11 with protobuf 7.
 

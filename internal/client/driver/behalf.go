@@ -6,9 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +29,7 @@ type clientRequestKey struct{}
 
 // OnBehalf has a shared Driver send the commands of ctx under a client's id. The client's session must have only one
 // request at a time. It then serves all partitions, each of which keeps just one reply for it. prefix is that of the client's token.
+// A push must have its route already, or each copy would get a random one.
 func OnBehalf(ctx context.Context, id *api.RequestId, prefix []byte, inDoubt bool) context.Context {
 	return context.WithValue(ctx, clientRequestKey{}, &clientRequest{id: id, prefix: prefix, inDoubt: inDoubt})
 }
@@ -60,17 +59,8 @@ func (d *Driver) takeBehalf(ctx context.Context, cmd *api.Command) *behalf {
 	return &behalf{id, r.inDoubt}
 }
 
-// route stands in for a random one.
-func (b *behalf) route() string {
-	sum := crc32.Update(crc32.ChecksumIEEE(b.id.Session), crc32.IEEETable, binary.BigEndian.AppendUint64(nil, b.id.Number))
-	return strconv.FormatUint(uint64(sum), 36)
-}
-
 // doOnBehalf leaves it to the client to begin again after TOO_OLD, which is safe unless the outcome is unknown.
 func (d *Driver) doOnBehalf(ctx context.Context, cmd *api.Command, b *behalf, turn *Turn) (*api.Reply, error) {
-	if cmd.IdempotencyKey == "" {
-		_ = cmd.Address(b.route) // prepare meets the same error
-	}
 	size, refusal := prepare(cmd)
 	if refusal != nil {
 		return nil, &api.Error{Code: refusal.Code, Message: refusal.Message, OutcomeUnknown: b.inDoubt}

@@ -3,6 +3,9 @@ package thin
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
+	"hash/crc32"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -48,7 +51,7 @@ func (l *link) respond(ctx context.Context, r *api.ThinRequest, refusal *api.Err
 	return response
 }
 
-// check puts a request in the link's namespace, and says why the client may not send it. The driver itself may do anything.
+// check addresses a request within the link's namespace, and says why the client may not send it. The driver itself may do anything.
 func (l *link) check(r *api.ThinRequest) *api.Error {
 	needs := api.Right_RIGHT_ADMIN
 	switch kind := r.Kind.(type) {
@@ -65,6 +68,9 @@ func (l *link) check(r *api.ThinRequest) *api.Error {
 		if cmd.Step != nil || len(cmd.Effects) > 0 && cmd.Effects[0].Needs() == api.Right_RIGHT_WORKER {
 			return errNoWorker
 		}
+		if cmd.IdempotencyKey == "" {
+			_ = cmd.Address(func() string { return routeOf(r.Id) }) // The driver meets the same error.
+		}
 		// A transaction's rights are judged later, since its reads must be confirmed before it is refused.
 		if refusal := cmd.Permitted(l.Grant); refusal != nil && r.GetCommand() != nil {
 			return refusal
@@ -74,6 +80,12 @@ func (l *link) check(r *api.ThinRequest) *api.Error {
 		return errNoID
 	}
 	return l.Grant.Allows(needs, l.Namespace)
+}
+
+// routeOf stands in for a random route, and is the same on every node.
+func routeOf(id *api.RequestId) string {
+	sum := crc32.ChecksumIEEE(append(binary.BigEndian.AppendUint64(nil, id.GetNumber()), id.GetSession()...))
+	return strconv.FormatUint(uint64(sum), 36)
 }
 
 func (l *link) onBehalf(ctx context.Context, r *api.ThinRequest) context.Context {

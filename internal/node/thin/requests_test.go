@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -65,20 +66,24 @@ func write(effect *api.Effect) *api.ThinRequest {
 func TestAPushWithoutARouteIsOneJobThroughEveryNode(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 2})
-	push := write(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q"}}})
-	ids := map[string]int{}
-	for _, addr := range c.Addrs() {
-		for _, result := range dial(t, addr).call(push).GetResults() {
-			ids[result.GetPush().JobId]++
+	push := &api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "q"}}}
+	alone, transaction := write(push), write(push)
+	transaction.Kind, transaction.Id.Session[0] = &api.ThinRequest_Transaction{Transaction: transaction.GetCommand()}, 1
+	// A copy that is given another route still meets the first one's record half of the time.
+	for number := range uint64(8) {
+		for _, request := range []*api.ThinRequest{alone, transaction} {
+			var ids []string
+			for i, addr := range c.Addrs() {
+				request.Id.Number, request.InDoubt = number+1, i > 0
+				for _, result := range dial(t, addr).call(request).GetResults() {
+					ids = append(ids, result.GetPush().JobId)
+				}
+			}
+			if len(ids) != len(c.Nodes) || slices.Min(ids) != slices.Max(ids) {
+				t.Fatalf("the copies of %v have made the jobs %v", request, ids)
+			}
 		}
-		push.InDoubt = true
 	}
-	for _, copies := range ids {
-		if copies == len(c.Nodes) {
-			return
-		}
-	}
-	t.Errorf("the copies have made the jobs %v", ids)
 }
 
 func TestAMistakeIsRefusedAndTheLinkStays(t *testing.T) {
