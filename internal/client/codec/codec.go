@@ -105,10 +105,6 @@ func encodeCustom(value customEncoding) ([]byte, error) {
 	return data, nil
 }
 
-
-
-
-
 func findCustom(t reflect.Type, seen map[reflect.Type]bool) reflect.Type {
 	if t == nil || seen[t] || reflect.PointerTo(t).Implements(reflect.TypeFor[json.Marshaler]()) {
 		return nil

@@ -40,7 +40,6 @@ type typeCheck struct {
 	textKey func(reflect.Type) bool
 }
 
-
 // walk fails if t has a map or a field that the two versions treat differently. It cannot see into interfaces.
 func (c *typeCheck) walk(t reflect.Type, seen map[reflect.Type]bool) error {
 	if t == nil || seen[t] || c.ownJSON(reflect.PointerTo(t)) {

@@ -17,8 +17,6 @@ type loneMethods struct {
 	throughNil bool
 }
 
-
-
 func (l *loneMethods) note(writes, reads bool) {
 	l.marshaler = l.marshaler || writes && !reads
 	l.unmarshaler = l.unmarshaler || reads && !writes

@@ -17,8 +17,6 @@ import (
 // the value can be refused. Values are walked only if their type has such a field, or an interface, which may hold one.
 // It likewise finds a value whose own MarshalJSON would be skipped, and with embedded.go a field that embedding loses.
 
-
-
 func hasDroppedField(t reflect.Type, seen map[reflect.Type]bool) bool {
 	if t == nil || seen[t] {
 		return false

@@ -10,7 +10,6 @@ import (
 // and AddDate, Format and others then go by that zone's rules. The next worker may be in another zone, so a workflow's
 // code is given every time with a fixed offset.
 
-
 // WithFixedZones gives each time in a value that has just been decoded a fixed offset.
 func WithFixedZones[T any](value T) T {
 	if !planOf(reflect.TypeFor[T]()).holdsTime {
@@ -20,8 +19,6 @@ func WithFixedZones[T any](value T) T {
 	fixZones(reflect.ValueOf(fixed).Elem(), map[visit]bool{})
 	return *fixed
 }
-
-
 
 func findTime(t reflect.Type, seen map[reflect.Type]bool) bool {
 	if seen[t] {

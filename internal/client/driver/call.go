@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/scope"
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
@@ -54,6 +55,8 @@ type call struct {
 	// swept is set by the first sweep, which may have begun to wait before the attempt did.
 	swept bool
 	ended chan answer
+	lane  *lane
+	watch scope.Watch
 }
 
 // answer is how an attempt ended.
@@ -66,6 +69,8 @@ type answer struct {
 	resent    bool
 	// withheld is the size of a reply for which there was no room, here or on its way.
 	withheld int
+	// interrupted says that the caller's context has ended.
+	interrupted bool
 }
 
 // admit drops a reply for which there is no room. It copies any other out of the connection's buffer, which the next
@@ -168,22 +173,39 @@ func (d *Driver) attempt(ctx context.Context, lane *lane, c *call) (*api.Reply, 
 	if c.onSent != nil {
 		c.onSent()
 	}
-	select {
-	case a := <-c.ended:
-		if c.room != nil && a.withheld > smallReplyBytes {
-			// Asking again before there is room would only have the leader make another reply to be dropped.
-			c.maybeApplied = c.wire.Command != nil
-			if err := c.room.Await(ctx, a.withheld); err != nil || !a.heard {
-				return nil, err
-			}
-		}
-		return d.replyOf(lane, c, a), nil
-	case <-ctx.Done():
+	a := c.awaitEnd(ctx)
+	if a.interrupted {
 		c.maybeApplied = c.wire.Command != nil
-		c.withdraw(lane)
 		return nil, ctx.Err()
 	}
+	if c.room != nil && a.withheld > smallReplyBytes {
+		// Asking again before there is room would only have the leader make another reply to be dropped.
+		c.maybeApplied = c.wire.Command != nil
+		if err := c.room.Await(ctx, a.withheld); err != nil || !a.heard {
+			return nil, err
+		}
+	}
+	return d.replyOf(lane, c, a), nil
 }
+
+// awaitEnd waits until the attempt or ctx ends. A scope ends the attempt itself, which spares it a channel.
+func (c *call) awaitEnd(ctx context.Context) answer {
+	if s, ok := ctx.(*scope.Scope); ok {
+		s.Watch(&c.watch, c)
+		defer s.Unwatch(&c.watch)
+		return <-c.ended
+	}
+	select {
+	case a := <-c.ended:
+		return a
+	case <-ctx.Done():
+		c.withdraw(c.lane)
+		return answer{interrupted: true}
+	}
+}
+
+// ScopeEnded is for awaitEnd.
+func (c *call) ScopeEnded(error) { c.lane.endAttempt(c.wire.Tag, answer{interrupted: true}) }
 
 // replyOf decodes an answer, and notes what it tells of the call and the cluster. It gives nil if the attempt was lost.
 func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {

@@ -78,7 +78,7 @@ func (l *lane) beginAttempt(c *call, on *link) {
 	defer l.mu.Unlock()
 	l.attempts++
 	c.wire.Tag = l.attempts<<laneBits | uint64(l.partition)
-	c.link = on
+	c.link, c.lane = on, l
 	c.swept = false
 	c.sweepsLeft = int64((c.wait + c.patience) / sweepEvery)
 	l.pending[c.wire.Tag] = c

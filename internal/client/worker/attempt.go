@@ -139,6 +139,7 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 	}
 	e := &execution{step: s, policy: policy}
 	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
+	e.within, e.timerCanWait = &s.run.scope, policy.Timeout >= surelyWatchedAfter
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}

@@ -11,11 +11,9 @@ import (
 )
 
 // keepClaiming keeps one claim waiting at the leader whenever there is credit, and starts the runs that it brings.
-// An extra loop, which claimMore has started, ends when its claim has waited in vain.
-func (l *lease) keepClaiming(extra bool) {
-	most := claimLimit
+// An extra loop, which claimMore has started, ends when its claim has waited in vain, or for a backlog, once that is gone.
+func (l *lease) keepClaiming(most int, extra bool) {
 	if extra {
-		most = extraClaimLimit
 		defer l.extraClaims.Add(-1)
 	}
 	for {
@@ -35,11 +33,13 @@ func (l *lease) keepClaiming(extra bool) {
 			return
 		}
 		activations := result.GetClaim().GetRuns()
+		full := len(activations) == claimLimit
 		l.credit.add(limit - len(activations))
 		l.runs.add(len(activations))
 		l.claimed.Add(int64(len(activations)))
 		if len(activations) > 0 {
 			nudge(l.gotRuns)
+			l.claimMore(activations, full)
 		}
 		keys, claimed := l.Driver.ReceivePrefetched(l.Namespace, result.GetClaim()), time.Now()
 		for _, activation := range activations {
@@ -47,20 +47,23 @@ func (l *lease) keepClaiming(extra bool) {
 			go l.execute(activation, keys[:n], claimed)
 			keys = keys[n:]
 		}
-		if len(activations) > 0 {
-			l.claimMore(activations)
-		} else if extra {
+		if extra && (len(activations) == 0 || most == claimLimit && !full) {
 			return
 		}
 	}
 }
 
-// claimMore parks one more claim, if the leader prefers this worker: for its zone, or because it keeps the turn on a busy key.
+// claimMore starts one more loop after a claim that has come back full, so that round trips do not limit how fast a backlog goes.
+// It also starts one if the leader prefers this worker: for its zone, or because it keeps the turn on a busy key.
 // The leader keeps no work back for such a worker, which therefore needs a claim for each entry that is on its way.
-func (l *lease) claimMore(claimed []*api.Activation) {
+func (l *lease) claimMore(claimed []*api.Activation, full bool) {
 	n := l.extraClaims.Load()
-	if n < maxExtraClaims && l.credit.plenty() && (l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
-		l.claims.Go(func() { l.keepClaiming(true) })
+	if n < maxExtraClaims && l.credit.plenty() && (full || l.isNear(l.partition) || keepsTurn(claimed)) && l.extraClaims.CompareAndSwap(n, n+1) {
+		most := extraClaimLimit
+		if full {
+			most = claimLimit
+		}
+		l.claims.Go(func() { l.keepClaiming(most, true) })
 	}
 }
 

@@ -2,14 +2,15 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/scope"
 )
 
 const (
@@ -23,21 +24,27 @@ const (
 // cluster holds up the code's requests, so the deadline only ever moves later. If one stall lasts as long as
 // the time-out, the context ends too, so that the step can be put off and leave the worker's memory.
 //
-// The timer is made only once somebody asks for more than the deadline. Most attempts never do, and a timer for each would
-// cost more than their code.
+// A timer for each attempt would cost more than most attempts' code. So it is made only once somebody asks for the context's end,
+// and if that is far off, only once the attempt has a watcher.
 type attemptClock struct {
-	parent    context.Context // has no deadline
+	// parent has the context's values, and no deadline. The context ends with within, unless that is nil.
+	parent    context.Context
+	within    *scope.Scope
 	began     time.Time
 	timeout   time.Duration
 	stopwatch driver.Stopwatch
 	// unlisted says that CallersStopwatch cannot find the attempt.
 	unlisted bool
 
-	mu     sync.Mutex
-	made   context.Context
-	cancel context.CancelCauseFunc
-	timer  *time.Timer
-	ended  bool
+	// made is of use once isMade is set.
+	made   scope.Scope
+	isMade atomic.Bool
+
+	mu    sync.Mutex
+	timer *time.Timer
+	// timerCanWait says that startTimer will be called before the time is up.
+	timerCanWait bool
+	ended        bool
 	// expiredAt is when the time was up, if it is. stalled says that a stall was why.
 	expiredAt time.Time
 	stalled   bool
@@ -96,31 +103,16 @@ func (p *deadlineProbe) Deadline() (time.Time, bool) {
 
 func (c *attemptClock) Done() <-chan struct{} { return c.context().Done() }
 
-func (c *attemptClock) Err() error {
-	err := c.context().Err()
-	if err != nil && errors.Is(context.Cause(c.made), context.DeadlineExceeded) {
-		return context.DeadlineExceeded
-	}
-	return err
-}
+func (c *attemptClock) Err() error { return c.context().Err() }
 
 // AfterFunc spares each derived context a goroutine.
-func (c *attemptClock) AfterFunc(f func()) (stop func() bool) {
-	return context.AfterFunc(c.context(), f)
-}
+func (c *attemptClock) AfterFunc(f func()) (stop func() bool) { return c.context().AfterFunc(f) }
 
 func (c *attemptClock) Value(key any) any {
 	if key == (driver.StopwatchKey{}) {
 		return &c.stopwatch
 	}
-	made := c.context()
-	value := made.Value(key)
-	// That is how package context finds a cause. But a derived context would also attach itself there, and
-	// then end with context.Canceled at the time-out, where otherwise it asks Err.
-	if value == any(made) && !errors.Is(c.Err(), context.Canceled) {
-		return nil
-	}
-	return value
+	return c.parent.Value(key)
 }
 
 // read gives the deadline as it stands, and how soon the time can be up. That is not positive if it is.
@@ -150,20 +142,35 @@ func (c *attemptClock) read() (deadline time.Time, soonest time.Duration, stalle
 	return c.expiredAt, c.expiredAt.Sub(now), c.stalled
 }
 
-func (c *attemptClock) context() context.Context {
-	c.mu.Lock()
-	isNew := c.made == nil
-	if isNew {
-		c.made, c.cancel = context.WithCancelCause(c.parent)
-		if c.ended {
-			c.cancel(nil)
-		}
-	}
-	c.mu.Unlock()
-	if isNew {
+func (c *attemptClock) context() *scope.Scope {
+	if !c.isMade.Load() && c.makeContext() {
 		c.check()
 	}
-	return c.made
+	return &c.made
+}
+
+func (c *attemptClock) makeContext() (needsTimer bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.isMade.Load() {
+		return false
+	}
+	if c.made.Begin(c.parent, c.within); c.ended {
+		c.made.End(context.Canceled)
+	}
+	c.isMade.Store(true)
+	return !c.timerCanWait
+}
+
+// startTimer makes up for timerCanWait.
+func (c *attemptClock) startTimer() {
+	c.mu.Lock()
+	needed := c.timerCanWait && c.isMade.Load()
+	c.timerCanWait = false
+	c.mu.Unlock()
+	if needed {
+		c.check()
+	}
 }
 
 // check ends the context if the time is up, and otherwise comes back when it may be.
@@ -174,7 +181,7 @@ func (c *attemptClock) check() {
 	switch {
 	case c.ended:
 	case soonest <= 0:
-		c.cancel(context.DeadlineExceeded)
+		c.made.End(context.DeadlineExceeded)
 	default:
 		c.timer = time.AfterFunc(soonest, c.check)
 	}
@@ -184,8 +191,8 @@ func (c *attemptClock) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ended = true
-	if c.cancel != nil {
-		c.cancel(nil)
+	if c.isMade.Load() {
+		c.made.End(context.Canceled)
 	}
 	if c.timer != nil {
 		c.timer.Stop()

@@ -10,13 +10,17 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keelson.dev/keelson/internal/client/scope"
 )
 
 func TestAContextThatIsDerivedFromAnAttemptsSaysWhyThatHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, want := range []error{context.DeadlineExceeded, context.Canceled} {
-			parent, stop := context.WithCancel(t.Context())
-			clock := &attemptClock{parent: parent, began: time.Now(), timeout: time.Minute}
+			parent := new(scope.Scope)
+			parent.Begin(t.Context(), nil)
+			stop := func() { parent.End(context.Canceled) }
+			clock := &attemptClock{parent: parent, within: parent, began: time.Now(), timeout: time.Minute}
 			derived, cancel := context.WithCancel(context.WithValue(clock, t, 1))
 			if errors.Is(want, context.Canceled) {
 				stop()

@@ -11,6 +11,9 @@ import (
 	"keelson.dev/keelson/api"
 )
 
+// surelyWatchedAfter is many of the worker's ticks.
+const surelyWatchedAfter = 20 * joinEvery
+
 // execution is a step's code while it runs, and is the context that the code is given.
 //
 // The code runs in its branch's goroutine, and most returns within milliseconds. So it costs no goroutine and no
@@ -194,6 +197,7 @@ func (e *execution) untilAbandoned() time.Duration {
 // It does so too if the worker has been cut off for so long that it has probably lost the run.
 func (e *execution) watch() {
 	s, r := e.step, e.step.run
+	e.startTimer()
 	for check := e.began.Add(holdCheckEvery); e.untilAbandoned() > 0; check = time.Now().Add(holdCheckEvery) {
 		select {
 		case <-e.left:

@@ -25,11 +25,15 @@ type track struct {
 }
 
 func (h *history) load(activation *api.Activation) {
-	h.main.events = make([]*api.Event, 0, len(activation.History))
-	for _, event := range activation.History {
+	// Up to its first parallel step, a history is the main line, in order.
+	events, plain := activation.History, 0
+	for plain < len(events) && events[plain].Place.GetBranch() == "" && events[plain].Place.GetNumber() == uint32(plain) {
+		plain++
+	}
+	h.main.events, h.unmatched = events[:plain:plain], len(events)
+	for _, event := range events[plain:] {
 		t := h.add(event.Place.GetBranch())
 		t.events = append(t.events, event)
-		h.unmatched++
 	}
 	for _, open := range activation.OpenSteps {
 		h.add(open.Place.GetBranch()).open = open

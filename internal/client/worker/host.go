@@ -147,7 +147,7 @@ func (s *step) takenByHome(step *api.Step, outcome *api.StepOutcome, sent time.T
 // meanwhile, which is safe, because the partition applies it at most once, and only while the hold is good.
 func (s *step) contextFor(cmd *api.Command) context.Context {
 	if r := s.run; cmd.Step.Finish != nil && r.ctx.Err() == nil {
-		return r.lease.answers
+		return &r.lease.answers
 	}
 	return s.run.ctx
 }

@@ -9,6 +9,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/scope"
 )
 
 // lease is a worker's hold on runs of one partition.
@@ -37,12 +38,12 @@ type lease struct {
 	split     chan struct{}
 	noteSplit sync.Once
 	id        uint64
-	// ctx ends with the lease, and takes its runs along.
-	ctx context.Context
-	end context.CancelCauseFunc
+	// ctx and held end with the lease. The second takes its runs along.
+	ctx  context.Context
+	held scope.Scope
+	end  context.CancelCauseFunc
 	// answers ends some time after ctx. It is for the requests whose answers matter even when the lease has ended.
-	answers     context.Context
-	dropAnswers context.CancelFunc
+	answers scope.Scope
 
 	// liveUntil is until when the lease is sure to be live. The renewal that opens the lease sets it.
 	liveUntil atomic.Pointer[time.Time]
@@ -80,8 +81,14 @@ func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.R
 	l.slot = result.GetSlot()
 	l.slotEnd = result.GetSlotEnd()
 	l.aheadOfSplit = l.slot != p.Slot
-	l.ctx, l.end = context.WithCancelCause(context.WithoutCancel(ctx))
-	l.answers, l.dropAnswers = context.WithCancel(context.WithoutCancel(ctx))
+	values := context.WithoutCancel(ctx)
+	life, cancel := context.WithCancelCause(values)
+	l.ctx, l.end = life, func(cause error) {
+		cancel(cause)
+		l.held.End(context.Canceled)
+	}
+	l.held.Begin(life, nil)
+	l.answers.Begin(values, nil)
 	return l, result.GetShortHanded(), nil
 }
 
@@ -97,7 +104,7 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 		}
 	})
 	for range parkedClaims {
-		l.claims.Go(func() { l.keepClaiming(false) })
+		l.claims.Go(func() { l.keepClaiming(claimLimit, false) })
 	}
 	loops.Go(func() {
 		l.claims.Wait()
@@ -123,7 +130,7 @@ func (l *lease) work(ctx context.Context, canSpare func() bool) {
 	case <-ctx.Done():
 		l.runs.awaitNone(stopGrace)
 	}
-	l.dropAnswers()
+	l.answers.End(context.Canceled)
 }
 
 // drain waits until the runs of a stopping worker have finished their steps and left. It gives up

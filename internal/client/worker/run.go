@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/scope"
 )
 
 // run is one activation of a workflow: its code runs from the top, with a goroutine for each branch.
@@ -25,9 +26,9 @@ type run struct {
 	worker *worker
 	// lease is nil when a history is only being checked against the code.
 	lease *lease
-	// ctx ends when the run stops.
-	ctx    context.Context
-	cancel context.CancelFunc
+	// ctx is scope, which ends when the run stops, or its lease ends.
+	ctx   context.Context
+	scope scope.Scope
 
 	main     Branch
 	history  history
@@ -62,8 +63,7 @@ type run struct {
 }
 
 func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation) *run {
-	r := &run{Activation: activation, worker: w, lease: l, live: 1}
-	r.ctx, r.cancel = context.WithCancel(ctx)
+	r := &run{Activation: activation, worker: w, lease: l, live: 1, ctx: ctx}
 	r.history.load(activation)
 	r.main = Branch{run: r, track: &r.history.main}
 	r.versions.recorded = activation.NeedsVersion
@@ -72,6 +72,12 @@ func newRun(ctx context.Context, w *worker, l *lease, activation *api.Activation
 	if w.Tracer != nil {
 		r.joinTrace()
 	}
+	var held *scope.Scope
+	if l != nil {
+		held = &l.held
+	}
+	r.scope.Begin(r.ctx, held)
+	r.ctx = &r.scope
 	return r
 }
 
@@ -103,7 +109,7 @@ func (r *run) stop(exit *api.Effect) {
 func (r *run) stopLocked(exit *api.Effect) {
 	if !r.stopped {
 		r.stopped, r.exit = true, exit
-		r.cancel()
+		r.scope.End(context.Canceled)
 	}
 }
 
@@ -114,7 +120,7 @@ func (r *run) leave(exit *api.Effect) {
 }
 
 func (r *run) leaveIfStopped() {
-	if r.ctx.Err() != nil {
+	if r.scope.Err() != nil {
 		r.leave(nil)
 	}
 }
