@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // customEncoding has the methods of keelson.CustomEncoding.
@@ -52,6 +50,13 @@ func encodeByType[T any](value T) ([]byte, error) {
 		}
 		return encodeCustom(custom)
 	}
+	p := planOf(reflect.TypeFor[T]())
+	if p.shape != nil {
+		if data := p.shape.write(make([]byte, 0, p.usualBytes.Load()), reflect.ValueOf(&value).Elem()); data != nil {
+			p.noteSize(len(data))
+			return data, nil
+		}
+	}
 	if inner := planOf(reflect.TypeOf(value)).customWithin; inner != nil {
 		return nil, fmt.Errorf("a %T would be stored as JSON, without the EncodeKeelson of the %v in it: store that by itself, or give it MarshalJSON", value, inner)
 	}
@@ -62,7 +67,6 @@ func encodeByType[T any](value T) ([]byte, error) {
 	if string(data) == nothing && hidesAllFields(reflect.TypeOf(value)) {
 		return nil, fmt.Errorf("a %T would be stored as {}, since it has no exported field: export those that are to be kept", value)
 	}
-	p := planOf(reflect.TypeFor[T]())
 	if p.mayLoseFields || p.lone.throughNil {
 		if lost := lostField(reflect.ValueOf(&value).Elem(), false); lost != "" {
 			return nil, fmt.Errorf("a %T would be stored without %s", value, lost)
@@ -237,9 +241,9 @@ func decodeByType[T any](data []byte, fixedZones bool) (value T, err error) {
 
 // decodeJSON fails where JSON would quietly give another value than the one that was written.
 func decodeJSON[T any](data []byte, into *T) error {
-	if p := planOf(reflect.TypeFor[T]()); p.plain {
-		if p.unreadable == nil && jsonv2.Unmarshal(data, into, plainOptions) == nil {
-			return checkNulls(reflect.TypeFor[T](), data)
+	if s := planOf(reflect.TypeFor[T]()).shape; s != nil && len(data) <= maxShapedBytes {
+		if s.readAll(data, reflect.ValueOf(into).Elem()) {
+			return nil
 		}
 		*into = *new(T)
 	}

@@ -21,12 +21,13 @@ import (
 // jsonOptions make the second version of Go's JSON package write and read what encoding/json does, except where that
 // would change a value without a word: it puts U+FFFD in place of text that is not UTF-8, and cuts or pads a list to
 // the length of the array that it is read into. Both are errors here. The second version also decodes faster.
-var jsonOptions = jsonv2.JoinOptions(baseOptions, jsonv2.WithMarshalers(ownMarshalers), jsonv2.WithUnmarshalers(ownUnmarshalers))
-
-var baseOptions = jsonv2.JoinOptions(jsonv1.DefaultOptionsV1(), jsontext.AllowInvalidUTF8(false), jsonv1.UnmarshalArrayFromAnyLength(false))
-
-// plainOptions read a plain type in one pass, where jsonOptions validate the data first. They refuse more, and with other errors.
-var plainOptions = jsonv2.JoinOptions(baseOptions, jsonv1.ReportErrorsWithLegacySemantics(false))
+var jsonOptions = jsonv2.JoinOptions(
+	jsonv1.DefaultOptionsV1(),
+	jsontext.AllowInvalidUTF8(false),
+	jsonv1.UnmarshalArrayFromAnyLength(false),
+	jsonv2.WithMarshalers(ownMarshalers),
+	jsonv2.WithUnmarshalers(ownUnmarshalers),
+)
 
 var (
 	ownMarshalers   = jsonv2.JoinMarshalers(jsonv2.MarshalToFunc(writeNumber), jsonv2.MarshalToFunc(writeText))

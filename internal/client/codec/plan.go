@@ -1,15 +1,12 @@
 package codec
 
 import (
-	"encoding/json"
 	"reflect"
 	"sync"
-	"time"
-
-	jsonv2 "github.com/go-json-experiment/json"
+	"sync/atomic"
 )
 
-// A plan has all that a type's declaration says about storing its values. It is made once, and never changed.
+// A plan has all that a type's declaration says about storing its values. It is made once.
 type plan struct {
 	// unwritable and unreadable say why JSON is refused for the type, if it is.
 	unwritable, unreadable error
@@ -20,11 +17,20 @@ type plan struct {
 	lone                loneMethods
 	// mayLoseFields says that a value has to be searched for data that JSON would leave out.
 	mayLoseFields bool
-	// plain says that reading a value calls none of the user's methods, and meets no interface or json.Number.
-	plain     bool
+	// shape is set for a plain type, whose values need no check.
+	shape     *shape
 	holdsTime bool
 	// timeFields are the indexes of a struct's fields that hold a time.
 	timeFields []int
+	// usualBytes is how much room to begin a value's JSON with.
+	usualBytes atomic.Int32
+}
+
+// noteSize takes the size of a value's JSON. It seldom writes to the plan, which all cores read.
+func (p *plan) noteSize(size int) {
+	if size, usual := int32(min(size, maxShapedBytes)), p.usualBytes.Load(); size > usual || size < usual/2 {
+		p.usualBytes.Store(size)
+	}
 }
 
 // plans has a *plan for each type. A program has only so many types.
@@ -47,7 +53,7 @@ func newPlan(t reflect.Type) *plan {
 	p := &plan{
 		unwritable: writable.walk(t, seen{}), unreadable: readable.walk(t, seen{}),
 		customWithin: findCustom(t, seen{}), embedsCustomPointer: inheritsThroughNil(t, customForm.has),
-		mayLoseFields: hasDroppedField(t, seen{}), plain: isPlain(t, seen{}), holdsTime: findTime(t, seen{}),
+		mayLoseFields: hasDroppedField(t, seen{}), shape: shapeOf(t), holdsTime: findTime(t, seen{}),
 	}
 	p.lone.search(t, seen{})
 	if p.holdsTime && t.Kind() == reflect.Struct {
@@ -58,28 +64,4 @@ func newPlan(t reflect.Type) *plan {
 		}
 	}
 	return p
-}
-
-func isPlain(t reflect.Type, seen map[reflect.Type]bool) bool {
-	if seen[t] || t == reflect.TypeFor[time.Time]() {
-		return true
-	}
-	seen[t] = true
-	if t == reflect.TypeFor[json.Number]() || decodesItself(t) || isTextUnmarshaler(t) ||
-		reflect.PointerTo(t).Implements(reflect.TypeFor[jsonv2.UnmarshalerFrom]()) {
-		return false
-	}
-	switch t.Kind() {
-	case reflect.Pointer, reflect.Slice, reflect.Array:
-		return isPlain(t.Elem(), seen)
-	case reflect.Map:
-		return isPlain(t.Key(), seen) && isPlain(t.Elem(), seen)
-	case reflect.Struct:
-		for field := range t.Fields() {
-			if !isPlain(field.Type, seen) {
-				return false
-			}
-		}
-	}
-	return t.Kind() != reflect.Interface
 }
