@@ -91,7 +91,7 @@ func NameSlot(namespace, name string) uint32 {
 
 // JobID names a job, and carries its route so that the job can be found again.
 func JobID(number uint64, route string) string {
-	return strconv.FormatUint(number, 10) + "@" + route
+	return string(strconv.AppendUint(make([]byte, 0, maxNumberBytes), number, 10)) + "@" + route
 }
 
 // ParseJobID undoes JobID.

@@ -147,8 +147,10 @@ In about the order of the work.
 | [frozen-views](frozen-views.md) | How the frozen views meet the partition |
 | [review-of-tests-for-full-histories](review-of-tests-for-full-histories.md) | A review of the tests that full histories and unknown fields have changed |
 | [object-table](object-table.md) | The object table |
-| [flat-commands](flat-commands.md) | Commands are decoded in one pass, into an arena |
+| [flat-commands](flat-commands.md) | Commands are decoded in one pass, into pools |
 | [ci](ci.md) | CI in a third of the time |
 | [lean-leader](lean-leader.md) | A leader spends less on each request |
 | [transfers](transfers.md) | A snapshot is checked as it is sent |
 | [python-sdk](python-sdk.md) | The Python SDK leaves the driver's work to a node |
+| [session-cache](session-cache.md) | Sessions and their replies stay out of the store |
+| [warming](warming.md) | The objects that commands name are prefetched together |

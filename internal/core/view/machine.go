@@ -4,8 +4,8 @@
 //
 // This package only says which view handles what, and in which order. Begin with Machine.Apply.
 // commands.go leads from there to each effect, and background.go to the work that no client waits for.
-// queries.go and browse.go answer reads. polls.go and arrivals.go tell a leader what it needs to know
-// about requests that wait.
+// lookahead.go decodes both, with package flat. queries.go and browse.go answer reads. polls.go and arrivals.go
+// tell a leader what it needs to know about requests that wait.
 //
 // The views are the subpackages, and package state is what they are written against. Users see kv,
 // stream, queue, workflow and limit. Under those, session applies each command once, relay carries

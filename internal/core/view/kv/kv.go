@@ -140,7 +140,7 @@ func Put(tx *state.Tx, put *api.Put) (*api.PutResult, *api.Error) {
 	if put.TtlMs > 0 {
 		expiresAt, doubt = tx.Delay(put.TtlMs)
 	}
-	return &api.PutResult{Version: e.set(tx, put.Value, expiresAt, doubt, 0)}, nil
+	return state.Lend(tx, api.PutResult{Version: e.set(tx, put.Value, expiresAt, doubt, 0)}), nil
 }
 
 // Delete removes a key, if it is as the delete expects.

@@ -48,7 +48,7 @@ func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 	j := newJob(tx, push)
 	j.admit(tx)
 	j.create(tx)
-	return &api.PushResult{JobId: api.JobID(j.number, j.Route)}
+	return state.Lend(tx, api.PushResult{JobId: api.JobID(j.number, j.Route)})
 }
 
 func newJob(tx *state.Tx, push *api.Push) *job {

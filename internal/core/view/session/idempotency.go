@@ -19,8 +19,8 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 		request.Conditions, request.Effects = cmd.Conditions, cmd.Effects
 	}
 	fingerprint := xxhash.Sum64(tx.EncodeForCopy(request))
-	var record viewpb.IdempotencyRecord
-	if tx.Load(key, &record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), &record) {
+	record := state.Borrow[viewpb.IdempotencyRecord](tx)
+	if tx.Load(key, record) || hasRoutelessKeys(tx) && tx.Load(recordKey(tx, cmd, ""), record) {
 		if record.Fingerprint != fingerprint {
 			return api.Errorf(api.Code_CODE_IDEMPOTENCY_MISMATCH,
 				"the idempotency key %q was used for a different request: use a new key", cmd.IdempotencyKey).Encoded()
@@ -29,7 +29,8 @@ func oncePerKey(tx *state.Tx, cmd *api.Command, run func() []byte) []byte {
 	}
 	reply := run()
 	if reply != nil {
-		tx.Create(key, &viewpb.IdempotencyRecord{Fingerprint: fingerprint, Reply: reply, AgingMs: tx.Aging()})
+		record.Fingerprint, record.Reply, record.AgingMs = fingerprint, reply, tx.Aging()
+		tx.Create(key, record)
 		tx.Reschedule(state.Chores, key, 0, tx.Aged(tx.Settings().IdempotencyRetentionMs))
 	}
 	return reply

@@ -100,7 +100,7 @@ func Append(tx *state.Tx, a *api.Append) (*api.AppendResult, *api.Error) {
 	}
 	s.save(tx)
 	tx.Wake(s.topic(tx))
-	return &api.AppendResult{FirstOffset: first, End: s.End}, nil
+	return state.Lend(tx, api.AppendResult{FirstOffset: first, End: s.End}), nil
 }
 
 // hasBegunEpoch is false from a loss until the next append.
