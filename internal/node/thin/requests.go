@@ -14,6 +14,9 @@ import (
 	"keelson.dev/keelson/internal/client/driver"
 )
 
+// onlyLookSince is the first format whose leaders know TURN_ONLY_LOOK.
+const onlyLookSince = 7
+
 var (
 	errNoID     = api.Errorf(api.Code_CODE_INVALID, "a write needs an id with a session of %d bytes, and a number", api.SessionBytes)
 	errNoWorker = api.Errorf(api.Code_CODE_INVALID, "a thin link does not carry a worker's requests")
@@ -176,6 +179,13 @@ func (l *link) ask(ctx context.Context, r *api.ThinRequest, q *api.Query) (*api.
 	d, namespace := l.driver, l.Namespace
 	switch kind := q.Kind.(type) {
 	case *api.Query_Get:
+		if q.Turn == api.Turn_TURN_NOT_YET {
+			look := &api.Query{Namespace: namespace, Consistency: api.Consistency_CONSISTENCY_HINT, Turn: q.Turn, Kind: kind}
+			if d.HasFormat(onlyLookSince) {
+				look.Turn = api.Turn_TURN_ONLY_LOOK
+			}
+			return d.Ask(ctx, look)
+		}
 		if q.Turn != api.Turn_TURN_UNSPECIFIED {
 			return l.takeTurn(ctx, r.Tag, kind.Get.GetKey(), q.Turn == api.Turn_TURN_AFTER_CONFLICT)
 		}

@@ -104,3 +104,21 @@ async def test_a_transaction_that_is_too_large_is_refused(client):
 async def test_an_empty_idempotency_key_is_refused(client):
     with refused("invalid"):
         await client.transact_once("", fail)
+
+
+async def test_a_busy_key_that_was_read_out_of_turn_is_read_again_in_turn(client, proxy):
+    wishes = []
+
+    def call_it_busy(request, response):
+        if request.query.get.key == "{t}/truck":
+            wishes.append(keelson._wire.word(request.query, "turn", "TURN_"))
+            response.reply.busy = wishes[-1] == "not_yet"
+
+    async def code(tx):
+        await numbers.put(tx, "truck", await numbers.get(tx, "tariff") + (await numbers.get(tx, "truck") or 0))
+
+    proxy.loses = call_it_busy
+    await numbers.put(client, "tariff", 3)
+    async with keelson.connect(proxy.addr) as own:
+        await own.transact(code)
+    assert (wishes[0], wishes[-1], await numbers.get(client, "truck")) == ("not_yet", "after_conflict", 3)

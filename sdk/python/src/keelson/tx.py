@@ -54,7 +54,8 @@ class Tx(Scope):
         self._effects: list[Message] = []
         self._results: list[Message] = []
         self._unchecked: list[Callable[[str], bool]] = []
-        self._turn, self._chose_turn = 0, False
+        self._turn, self._turn_key, self._chose_turn = 0, "", False
+        self._out_of_turn: set[str] = set()
         self._in_order = asyncio.Lock()
         self._under_way = 0
         self._failed: Exception | None = None
@@ -157,10 +158,13 @@ class Tx(Scope):
         """One read takes a turn: that of the key which was last lost on, or else the first that finds something."""
         past = self._contention
         wants_turn = past.takes_turns and not self._chose_turn and key not in past.versioned and past.lost_on in ("", key)
-        turn = ("TURN_AFTER_CONFLICT" if past.lost_on else "TURN_IF_BUSY") if wants_turn else None
+        turn = ("TURN_AFTER_CONFLICT" if past.lost_on else "TURN_IF_BUSY") if wants_turn else "TURN_NOT_YET"
         reply = await self._connection.ask(get={"key": key}, consistency="CONSISTENCY_HINT", turn=turn)
         stored = self._keys[key] = reply.key
+        if reply.busy:
+            self._out_of_turn.add(key)
         if wants_turn:
+            self._turn_key = key
             self._turn, self._chose_turn = reply.turn, bool(reply.turn or stored.version)
         unchanged = {"value": stored.value} if stored.version == _UNCOMMITTED else {"version": stored.version}
         self._conditions.append({"key": {"key": key, **unchanged}})
@@ -192,6 +196,15 @@ class Tx(Scope):
             if key and key not in self._keys and any(covers(key) for covers in self._unchecked):
                 raise invalid(f'a transaction overwrote the key "{key}" after a read through the client: read it through the Tx')
         return value
+
+    def _gives_way(self) -> bool:
+        """A write to a busy key that was read out of turn could beat a slow holder of that turn every time. So it runs again in turn."""
+        written = {effect.put.key or effect.delete.key or effect.add.key for effect in self._effects}
+        keys = (self._out_of_turn & written) - self._contention.versioned
+        if not keys or (self._turn and self._turn_key in written):
+            return False
+        self._contention.lost_on = min(keys)
+        return True
 
     async def _commit(self, effects: list[Message]) -> bool:
         """Reports false if the function must run again. Without effects, it only confirms the reads."""
@@ -225,7 +238,10 @@ async def transact(connection: Connection, sealer: Sealer, code: Callable[[Tx], 
             if await tx._commit([]):  # An error counts only if what led to it was true.
                 raise
         else:
-            if await tx._commit(tx._effects):
+            if losses < _EAGER_RERUNS and tx._gives_way():
+                if tx._turn:
+                    await tx._commit([])  # This passes the turn on.
+            elif await tx._commit(tx._effects):
                 return value
         if (losses := losses + 1) > _EAGER_RERUNS:
             await pause.wait()
