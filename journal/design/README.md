@@ -154,3 +154,4 @@ In about the order of the work.
 | [python-sdk](python-sdk.md) | The Python SDK leaves the driver's work to a node |
 | [session-cache](session-cache.md) | Sessions and their replies stay out of the store |
 | [warming](warming.md) | The objects that commands name are prefetched together |
+| [run-objects](run-objects.md) | Runs as objects |

@@ -2,7 +2,7 @@
 
 Apply ran 218,000 instructions for a booking on each replica. Every use of a row built a key, searched the store, decoded the row, and
 encoded, copied and hashed it again. The object table keeps busy rows decoded under `state.Tx`, and commands change them in place.
-Keys, the heads of change logs and the heads of streams are on it. The rows are the same as before.
+Keys, the heads of change logs and of streams, [runs](run-objects.md), leases, cohorts and the census are on it. The rows are the same as before.
 
 ## The contract
 
@@ -22,10 +22,11 @@ o.Save()                        // or o.Delete()
 - **Work.** `Get`, `Save` and `Delete` count what reading or writing the row would, hit or miss. Write-back counts nothing.
 - **The digest.** `Save` folds in the key, the row's size and the kind's sum. Write-back leaves the digest alone. Rows that are written directly are folded as before, so `view5` is unchanged.
 - **Write-back.** The table is the store's `Overlay`. The store itself asks for a table's changes before a scan, a direct read or a direct write of it, and for all of them before a flush or a clone.
-  So no caller can forget to. Each item ends by writing back the oldest changes beyond 512 KiB, which bounds that pause: `BenchmarkWriteBack` took 1.7 ms for the smallest objects, on a machine with several times more work than cores.
+  So no caller can forget to. Each item ends by writing back a table's oldest changes beyond 256 KiB, which bounds that pause: `BenchmarkWriteBack` took 1.7 ms for 512 KiB of the smallest objects, on a machine with several times more work than cores.
 - **Direct writes** are for the sweep of a split. They may not come within `Atomically`, and they make every object of the table read its row again.
 - **Memory.** A row is cached at its second miss. At the first it is a *visitor*, which is written back and dropped when its item ends. Clean objects are evicted between items, with a second chance, from the table that has most.
   A node's objects may take an eighth as much as its cache of rows, in equal shares for its replicas.
+- **Lives.** A kind that is `Living` has no visitors. Its values say when they are active, and any other is written back and dropped when its item ends. It may have an index, which only write-back maintains.
 
 With the tag `keelson_invariants`, each object has a checksum, which catches a change without `Edit` and a write through a pointer.
 
@@ -68,7 +69,7 @@ The figures are instructions for a put to a new key, which is the worst case: 39
 | Cache every row at its first miss | 46,200, and 37,500 without the collector. We had guessed at 1,000 more, and overlooked marking and write barriers. Busy rows did best so: 30,100 for a put and 31,100 for an append. |
 | Visitors | 41,200, and 36,400. Chosen. They also keep a listing or a bulk load from emptying the cache. |
 | Also reuse the change log's encoding, and remember the last hit | 39,500, and 36,000. Chosen. |
-| Link objects by pointers | A booking of `BenchmarkPeak` took 244,400 against 241,300, with 4,000 more in the collector. They are now linked by numbers. |
+| Link objects by pointers | A booking of `BenchmarkPeak` took 244,400 against 241,300, with 4,000 more in the collector. They were then linked by numbers, until [that proved to cost cache misses](run-objects.md#options). Clean objects now have no links. |
 
 These were only reasoned about:
 
@@ -109,9 +110,6 @@ The digest covers saves, and not write-backs. So a wrong write-back would show i
 
 ## What is left
 
-- Runs, jobs, lines, sessions and the outbox, and flat decoding of commands. Nearly all of the gain lies there.
-- Write-back makes one row for each object. Deriving index rows there needs a hook, and scans of those indexes would have to ask for it.
-- Write-back does not call `Keep`, which sleeping runs need. A run should also be cached at its first miss.
 - A table that is scanned in every entry, such as the outbox, is written back as often, and gains nothing until its reader uses `Get`.
 - A miss still reads the disk on the loop, and nothing is prefetched.
 - An object's memory is estimated from its row's size. A busy replica gets no larger share than an idle one, and gives up memory only as it applies entries.

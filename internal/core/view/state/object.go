@@ -164,7 +164,9 @@ func (o *Object[T]) save(size int, sum Sum) {
 	if !o.exists {
 		tx.inserted++
 	}
-	t.countListing(o, t.listedUnder(t.saved(o)), t.listedUnder(&o.Value))
+	if number := t.life.Index.Number; number != nil {
+		t.countListing(o, number(t.saved(o)), number(&o.Value))
+	}
 	o.noteChange(sum.Of(uint64(size) + 1))
 	t.commit(o, true, size)
 }

@@ -14,7 +14,7 @@ const (
 	// indexBytes is about what an object takes in its table's index.
 	indexBytes = 56
 	// maxSpareObjects bounds the evicted objects whose memory a table keeps for the next misses.
-	maxSpareObjects = 64
+	maxSpareObjects = 256
 	// maxVisitors bounds the visitors of a table in one item, since they are searched one by one.
 	maxVisitors = 8
 	// missesRemembered is about how many misses of a table may lie between the two that get an object cached.

@@ -35,12 +35,14 @@ func (k *keeper) bytes(kept *[]byte, now []byte) {
 	}
 }
 
+//go:noinline
 func (k *keeper) otherText(kept *string, now string) {
 	if *kept != now {
 		*kept = asText(k.copy(asBytes(now)))
 	}
 }
 
+//go:noinline
 func (k *keeper) otherBytes(kept *[]byte, now []byte) {
 	if !bytes.Equal(*kept, now) {
 		*kept = k.copy(now)
@@ -80,4 +82,12 @@ func (k *keeper) take(size int) []byte {
 	taken := k.room[:0:size]
 	k.room = k.room[size:size]
 	return taken
+}
+
+// pair and mix make one number of several, which differs if any one of them does.
+func pair(a, b uint32) uint64 { return uint64(a)<<32 | uint64(b) }
+
+func mix(a, b, c, d uint64) uint64 {
+	const odd = 0xC2B2AE3D27D4EB4F
+	return ((a*odd+b)*odd+c)*odd + d
 }

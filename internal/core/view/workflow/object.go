@@ -198,8 +198,9 @@ func (v *runObject) keep(tx *state.Tx, r *pb.Run) state.Sum {
 	v.keepRare(tx, k, r)
 	v.room = k.room
 	return k.sum.Of(
-		uint64(v.createdAtMs), uint64(v.scheduledMs), uint64(v.endedAtMs), uint64(v.expiresAtMs), uint64(v.keptSinceMs), v.news, v.lease, v.epoch,
-		v.lossSeen, pair(v.steps, v.next), pair(v.version, v.newestVersion), pair(v.holderVersion, uint32(v.status)<<8|uint32(v.flags)))
+		mix(uint64(v.createdAtMs), uint64(v.scheduledMs), uint64(v.endedAtMs), uint64(v.expiresAtMs)),
+		mix(uint64(v.keptSinceMs), v.news, v.lease, v.epoch),
+		mix(v.lossSeen, pair(v.steps, v.next), pair(v.version, v.newestVersion), pair(v.holderVersion, uint32(v.status)<<8|uint32(v.flags))))
 }
 
 // keepIndexState follows keep. It leaves out a state with the name of a step, which lies in the draft's memory.
@@ -212,8 +213,6 @@ func (v *runObject) keepIndexState(s *indexState) {
 	v.indexed.flow.workflow = v.workflow
 }
 
-func pair(a, b uint32) uint64 { return uint64(a)<<32 | uint64(b) }
-
 func (v *runObject) keepStep(k *keeper, o *pb.Open) {
 	to, s := &v.step, o.Step
 	v.flags |= hasPlainStep | stepIsRemote.when(s.Remote) | stepIsRelative.when(o.Relative)
@@ -223,8 +222,9 @@ func (v *runObject) keepStep(k *keeper, o *pb.Open) {
 	to.number, to.kind, to.wakeAtMs, to.attempts, to.version = s.Place.Number, s.Kind, s.WakeAtMs, s.Attempts, s.Version
 	to.reservedBytes, to.site, to.request, to.recovered = o.ReservedBytes, o.Site, o.Request, o.Recovered
 	to.beganInTerm, to.stayEpoch = o.BeganInTerm, o.StayEpoch
-	k.sum = k.sum.Of(uint64(to.wakeAtMs), to.beganInTerm, to.stayEpoch, to.request, to.recovered,
-		pair(to.number, to.version), pair(to.reservedBytes, to.site), pair(to.attempts, uint32(to.kind)))
+	k.sum = k.sum.Of(
+		mix(uint64(to.wakeAtMs), to.beganInTerm, to.stayEpoch, to.request),
+		mix(to.recovered, pair(to.number, to.version), pair(to.reservedBytes, to.site), pair(to.attempts, uint32(to.kind))))
 }
 
 // keepRare encodes what is left of a run without the fields that the object has taken. So a new field of pb.Run needs no code here.
