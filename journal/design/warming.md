@@ -23,6 +23,19 @@ It costs about 7,000 instructions a booking. Whole runs in turn differed by 25% 
 
 So it gains 1 to 6%, and more with larger entries. The machine was crowded, and the real nodes shared three cores with their load.
 
+## Smaller waits
+
+Each of these was switched at random from entry to entry of `BenchmarkPeak`, in one run with `-cold 2` and two with `-cold 16`.
+
+| | its gain in apply, % |
+|---|---|
+| Fetch the entry's first 32 KiB at once | 0.0, 1.1, 0.9 |
+| Make a row while its slot in the store's layer is being fetched | 0.8, 1.6, 1.8 |
+| Fetch the memory behind a row that has just been allocated | 0.5, 0.4, 0.7 |
+| Fetch `Borrow`'s values and `Scratch` when an entry begins. This is left out. | -0.1, -0.1, -0.4 |
+
+The record of the item at hand is now written by a plain store. The code around the atomic one had 0.8 of apply's 66 seconds at full size. That gain was not measured by itself.
+
 ## Wrong guesses
 
 - That it would take off 22%, as it did in the prototype. That applied a booking in 15 µs. Here the instructions, and 10,000 misses of code, still weigh most.

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// warmEntryBytes are fetched at once, since an entry has left the processor's cache while it was being committed.
+	warmEntryBytes = 32 << 10
 	// groupItems are enough to keep the memory busy, and few enough for all that they name to stay in the processor's cache.
 	groupItems = 24
 	// A longer item is decoded only when its turn has come, since it can take far more memory then.

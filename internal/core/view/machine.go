@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/prefetch"
 	"keelson.dev/keelson/internal/core/view/flat"
 	"keelson.dev/keelson/internal/core/view/queue"
 	"keelson.dev/keelson/internal/core/view/relay"
@@ -155,6 +156,7 @@ func (m *Machine) Sweeping() bool { return m.tx.Sweeping() }
 
 // Apply applies one entry. An error means that this code cannot, and that nothing has changed.
 func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, error) {
+	prefetch.Bytes(data[:min(len(data), warmEntryBytes)])
 	m.entries.Reset()
 	entry, err := m.entries.Entry(data)
 	if err != nil {

@@ -1,5 +1,7 @@
 package store
 
+import "keelson.dev/keelson/internal/base/prefetch"
+
 const (
 	// Rows up to maxSpareBytes take memory in steps of spareStep, so that one can have another's.
 	spareStep     = 32
@@ -34,7 +36,9 @@ func (s *spares) retire(r *row) {
 func (s *spares) take(bodyBytes int) *row {
 	steps := stepsFor(bodyBytes)
 	if steps >= len(s.free) || len(s.free[steps]) == 0 {
-		return allocateRow(steps * spareStep)
+		r := allocateRow(steps * spareStep)
+		prefetch.From(r, 2*min(steps*spareStep, maxSpareBytes)) // The next allocation of this size usually lies behind it.
+		return r
 	}
 	free := s.free[steps]
 	r := free[len(free)-1]
