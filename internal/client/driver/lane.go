@@ -34,7 +34,7 @@ const (
 type lane struct {
 	partition      uint32
 	sessionPrefix  []byte
-	rooms          [purposes]*semaphore.Weighted
+	rooms          [purposes]room
 	outside        atomic.Int64              // the calls of enterSoon that have found no room
 	index          atomic.Uint64             // the highest in any answer
 	effectsCovered atomic.Uint64             // how many of Driver.effectsHeard are known to lie at or below index
@@ -65,7 +65,7 @@ func newLane(partition uint32, sessionPrefix []byte, shared bool) *lane {
 		if shared && purpose(i).waits() {
 			size = math.MaxInt64
 		}
-		l.rooms[i] = semaphore.NewWeighted(size)
+		l.rooms[i] = room{semaphore.NewWeighted(size)}
 	}
 	return l
 }
@@ -196,8 +196,19 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 	return forNews
 }
 
+// room bounds a lane's requests of one purpose.
+type room struct{ *semaphore.Weighted }
+
+// Acquire looks at ctx only if it has to wait, since that makes the context a channel.
+func (r room) Acquire(ctx context.Context, weight int64) error {
+	if r.TryAcquire(weight) {
+		return nil
+	}
+	return r.Weighted.Acquire(ctx, weight)
+}
+
 // roomFor gives the semaphore that a request must acquire, and how much of it.
-func (l *lane) roomFor(p purpose, size int) (room *semaphore.Weighted, weight int64) {
+func (l *lane) roomFor(p purpose, size int) (_ room, weight int64) {
 	if !p.waits() {
 		return l.rooms[p], int64(size + requestBytes)
 	}
@@ -206,7 +217,7 @@ func (l *lane) roomFor(p purpose, size int) (room *semaphore.Weighted, weight in
 
 // enterSoon acquires a room, or reports false once it is time to poll. Those who are inside may stay
 // for api.MaxWait, and the news that this one is for may have come long before that.
-func (l *lane) enterSoon(ctx context.Context, room *semaphore.Weighted, weight int64) bool {
+func (l *lane) enterSoon(ctx context.Context, room room, weight int64) bool {
 	if room.TryAcquire(weight) {
 		return true
 	}

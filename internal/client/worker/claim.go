@@ -70,7 +70,7 @@ func (l *lease) claimMore(claimed []*api.Activation, full bool) {
 // execute is the goroutine of a run's main line.
 func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, claimed time.Time) {
 	stack.Grow() // A step needs about half, which leaves the rest for the user's code.
-	r := newRun(l.ctx, l.worker, l, activation)
+	r := newRun(&l.held, l.worker, l, activation)
 	r.firstReads.keys, r.firstReads.claimed = keys, claimed
 	r.main.heard = claimed
 	defer func() { r.main.unwound(recover()) }()

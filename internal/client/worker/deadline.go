@@ -36,9 +36,8 @@ type attemptClock struct {
 	// unlisted says that CallersStopwatch cannot find the attempt.
 	unlisted bool
 
-	// made is of use once isMade is set.
-	made   scope.Scope
-	isMade atomic.Bool
+	// made is nil until somebody asks for the context's end.
+	made atomic.Pointer[scope.Scope]
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -143,29 +142,30 @@ func (c *attemptClock) read() (deadline time.Time, soonest time.Duration, stalle
 }
 
 func (c *attemptClock) context() *scope.Scope {
-	if !c.isMade.Load() && c.makeContext() {
+	if c.made.Load() == nil && c.makeContext() {
 		c.check()
 	}
-	return &c.made
+	return c.made.Load()
 }
 
 func (c *attemptClock) makeContext() (needsTimer bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.isMade.Load() {
+	if c.made.Load() != nil {
 		return false
 	}
-	if c.made.Begin(c.parent, c.within); c.ended {
-		c.made.End(context.Canceled)
+	made := new(scope.Scope)
+	if made.Begin(c.parent, c.within); c.ended {
+		made.End(context.Canceled)
 	}
-	c.isMade.Store(true)
+	c.made.Store(made)
 	return !c.timerCanWait
 }
 
 // startTimer makes up for timerCanWait.
 func (c *attemptClock) startTimer() {
 	c.mu.Lock()
-	needed := c.timerCanWait && c.isMade.Load()
+	needed := c.timerCanWait && c.made.Load() != nil
 	c.timerCanWait = false
 	c.mu.Unlock()
 	if needed {
@@ -181,7 +181,7 @@ func (c *attemptClock) check() {
 	switch {
 	case c.ended:
 	case soonest <= 0:
-		c.made.End(context.DeadlineExceeded)
+		c.made.Load().End(context.DeadlineExceeded)
 	default:
 		c.timer = time.AfterFunc(soonest, c.check)
 	}
@@ -191,8 +191,8 @@ func (c *attemptClock) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ended = true
-	if c.isMade.Load() {
-		c.made.End(context.Canceled)
+	if c.made.Load() != nil {
+		c.made.Load().End(context.Canceled)
 	}
 	if c.timer != nil {
 		c.timer.Stop()

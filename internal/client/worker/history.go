@@ -118,11 +118,15 @@ func (i identity) String() string {
 
 // KindName is a step's kind as people see it, such as "commit".
 func KindName(kind api.StepKind) string {
+	if kind < 0 || int(kind) >= len(kindNames) {
+		return ""
+	}
 	return kindNames[kind]
 }
 
-var kindNames = func() map[api.StepKind]string {
-	names := map[api.StepKind]string{api.StepKind_STEP_KIND_UNSPECIFIED: "take"}
+var kindNames = func() []string {
+	names := make([]string, slices.Max(slices.Collect(maps.Keys(api.StepKind_name)))+1)
+	names[api.StepKind_STEP_KIND_UNSPECIFIED] = "take"
 	for number, name := range api.StepKind_name {
 		if kind := api.StepKind(number); kind != api.StepKind_STEP_KIND_UNSPECIFIED {
 			names[kind] = strings.ToLower(strings.TrimPrefix(name, "STEP_KIND_"))

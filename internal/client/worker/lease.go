@@ -87,8 +87,8 @@ func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.R
 		cancel(cause)
 		l.held.End(context.Canceled)
 	}
-	l.held.Begin(life, nil)
-	l.answers.Begin(values, nil)
+	l.held.Begin(withoutStopwatch(life), nil) // Each request asks for that, so it should be near.
+	l.answers.Begin(withoutStopwatch(values), nil)
 	return l, result.GetShortHanded(), nil
 }
 

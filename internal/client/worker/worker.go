@@ -119,7 +119,7 @@ type worker struct {
 // will never accept this worker, or the driver is closed.
 func Run(ctx context.Context, config Config) error {
 	hasWorkers.Store(true)
-	ctx, stop := context.WithCancel(context.WithValue(ctx, driver.StopwatchKey{}, (*driver.Stopwatch)(nil))) // Its own requests are no step's.
+	ctx, stop := context.WithCancel(withoutStopwatch(ctx))
 	defer stop()
 	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
 	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
@@ -129,6 +129,11 @@ func Run(ctx context.Context, config Config) error {
 	w.stays.most = config.MaxRuns / 4
 	context.AfterFunc(ctx, w.stays.close)
 	return newChooser(w, stop).run(ctx)
+}
+
+// withoutStopwatch is for the worker's own requests, which are no step's.
+func withoutStopwatch(ctx context.Context) context.Context {
+	return context.WithValue(ctx, driver.StopwatchKey{}, (*driver.Stopwatch)(nil))
 }
 
 func (w *worker) isStopping() bool { return isClosed(w.stopping) }
