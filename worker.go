@@ -19,7 +19,8 @@ type WorkerOptions struct {
 	// Name is shown with the runs that the worker holds. The default is host/pid.
 	Name string
 	// MaxRuns bounds the runs that the worker has in memory from each partition, apart from those in
-	// a [Call]. A run that waits for long is in no worker's memory. The default is 2048.
+	// a [Call]. The default is 2048. A run that waits for long is in no worker's memory, unless its history has 64 steps
+	// or 256 KiB. A worker keeps up to a quarter as many of those, with 64 MiB of history in all, to spare them their replays.
 	MaxRuns int
 	// MaxCalls bounds the Calls in progress. Those of one step name get at most half, so a service
 	// that hangs holds up no other. A call that finds no room is put off. The default is 8192.

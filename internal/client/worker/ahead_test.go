@@ -111,3 +111,26 @@ func TestLastCallThatIsRefusedDoesNotEndTheRunAsIfItWereNot(t *testing.T) {
 	want(t, "it is blocked for the result's size", errors.Is(info.Err, keelson.ErrPanic) && strings.Contains(info.Err.Error(), "the limit is"), true)
 	want(t, "the call was made", calls.Load() > 0, true)
 }
+
+func TestACallSharesAnEntryWithTheWaitAfterIt(t *testing.T) {
+	t.Parallel()
+	const rounds = 20
+	s, c := newSite(t), new(conversation)
+	s.start("run", "")
+	for _, word := range append(strings.Split(strings.Repeat("x", rounds), ""), "end") {
+		check(t, errorOf(answer.Send(t.Context(), s.client, "run", word)))
+	}
+	s.serve(keelson.WorkerOptions{}, c.code)
+	want(t, "result", s.await("run"), strings.Repeat("x", rounds))
+	history, err := s.client.RunHistory(t.Context(), "run")
+	check(t, err)
+	shared := 0
+	for i, step := range history.Steps {
+		if step.Kind == keelson.StepCall && step.Time.Equal(history.Steps[i+1].Time) {
+			shared++
+		}
+	}
+	if shared < rounds-3 { // A call is recorded alone while a starved worker is unsure of its lease.
+		t.Errorf("%d of %d calls were recorded at the same time as their waits", shared, rounds)
+	}
+}

@@ -88,3 +88,24 @@ func TestTheTimeOutsOfAnHTTPClientAndOfADialerHoldThoughTheAttemptsDeadlineMoves
 		})
 	}
 }
+
+func TestALongTimeOutEndsTheContextOnceTheAttemptHasAWatcher(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, askedEarly := range []bool{true, false} {
+			s := &step{Branch: &Branch{run: &run{worker: new(worker)}}}
+			all, e := &s.run.worker.executions, &execution{step: s}
+			e.parent, e.began, e.timeout, e.timerCanWait = t.Context(), time.Now(), surelyWatchedAfter, true
+			all.add(e)
+			if askedEarly {
+				e.Done()
+			}
+			time.Sleep(joinEvery)
+			all.watchAll()
+			<-e.Done()
+			all.returned(e)
+			if took := time.Since(e.began); took != surelyWatchedAfter || !errors.Is(e.Err(), context.DeadlineExceeded) {
+				t.Errorf("the context ended after %v with %v", took, e.Err())
+			}
+		}
+	})
+}
