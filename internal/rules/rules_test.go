@@ -34,6 +34,7 @@ var floors = [][]string{
 	{".", "internal/client/sdktest"},
 	{"internal/client/worker"},
 	{"internal/client/driver", "internal/client/codec"},
+	{"internal/client/scope"},
 	{"internal/wire/trust"},
 	{"internal/wire/transport"},
 	{"api", "workloads", "internal/base"},
