@@ -91,7 +91,15 @@ func NameSlot(namespace, name string) uint32 {
 
 // JobID names a job, and carries its route so that the job can be found again.
 func JobID(number uint64, route string) string {
-	return string(strconv.AppendUint(make([]byte, 0, maxNumberBytes), number, 10)) + "@" + route
+	return string(AppendJobID(make([]byte, 0, usualIDBytes), number, route))
+}
+
+// usualIDBytes of an id or a lease are put together on the stack.
+const usualIDBytes = 64
+
+// AppendJobID appends a JobID.
+func AppendJobID(to []byte, number uint64, route string) []byte {
+	return append(append(strconv.AppendUint(to, number, 10), '@'), route...)
 }
 
 // ParseJobID undoes JobID.
@@ -103,7 +111,12 @@ func ParseJobID(id string) (number uint64, route string, ok bool) {
 
 // Lease names one hold on a job.
 func Lease(secret uint64, jobID string) string {
-	return strconv.FormatUint(secret, 10) + ":" + jobID
+	return string(AppendLease(make([]byte, 0, usualIDBytes), secret, jobID))
+}
+
+// AppendLease appends a Lease.
+func AppendLease(to []byte, secret uint64, jobID string) []byte {
+	return append(append(strconv.AppendUint(to, secret, 10), ':'), jobID...)
 }
 
 // ParseLease undoes Lease and JobID.

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func (q *diskQueue) take() {
 	}
 	leases := make([]string, 0, jobsInEntry)
 	for _, job := range popped.Jobs {
-		leases = append(leases, string([]byte(job.Lease)))
+		leases = append(leases, strings.Clone(job.Lease))
 	}
 	for _, lease := range leases {
 		q.tx.Enter(api.DefaultNamespace)

@@ -282,13 +282,29 @@ func (j *job) size() int {
 		len(j.OrderKey) + len(j.FairnessKey) + len(j.RunId) + len(j.LastError) + j.Undelivered.SizeVT()
 }
 
+// toAPI is for a list, and leaves out the lease.
 func (j *job) toAPI(tx *state.Tx) *api.Job {
-	out := &api.Job{
-		Id: api.JobID(j.number, j.Route), Queue: j.Queue, Payload: j.payload(tx), Attempt: j.Attempts, PushedAtMs: j.PushedAtMs,
+	return j.show(tx, new(api.Job), api.JobID(j.number, j.Route))
+}
+
+// handOut is toAPI for the job's holder. It is valid until the next Enter.
+func (j *job) handOut(tx *state.Tx) *api.Job {
+	out := j.show(tx, state.Borrow[api.Job](tx), j.briefID(tx))
+	out.Lease, out.FencingToken = state.Text(api.AppendLease(tx.Scratch(numberBytes+len(out.Id)), j.Secret, out.Id)), j.Token
+	return out
+}
+
+// numberBytes is room for a number's digits and the sign that follows them.
+const numberBytes = 21
+
+func (j *job) briefID(tx *state.Tx) string {
+	return state.Text(api.AppendJobID(tx.Scratch(numberBytes+len(j.Route)), j.number, j.Route))
+}
+
+func (j *job) show(tx *state.Tx, out *api.Job, id string) *api.Job {
+	*out = api.Job{
+		Id: id, Queue: j.Queue, Payload: j.payload(tx), Attempt: j.Attempts, PushedAtMs: j.PushedAtMs,
 		Priority: j.Priority, OrderKey: j.OrderKey, FairnessKey: j.FairnessKey, LastError: j.LastError, Undelivered: j.Undelivered,
-	}
-	if j.State == stateLeased {
-		out.Lease, out.FencingToken = api.Lease(j.Secret, out.Id), j.Token
 	}
 	return out
 }

@@ -131,7 +131,7 @@ func ListLeased(tx *state.Tx, slots state.Slots, q *api.ListLeased) *api.ListLea
 		last = api.JobID(j.number, j.Route)
 		if wanted {
 			listed := j.toAPI(tx)
-			listed.Lease, listed.LeaseEndsAtMs = "", j.DueMs
+			listed.FencingToken, listed.LeaseEndsAtMs = j.Token, j.DueMs
 			result.Jobs = append(result.Jobs, listed)
 		}
 	}

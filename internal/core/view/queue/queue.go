@@ -10,6 +10,7 @@ package queue
 
 import (
 	"iter"
+	"slices"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
@@ -43,12 +44,12 @@ func recalledLine(queue, route string) ready.Line {
 // Topic is woken when a job of the queue becomes ready.
 func Topic(namespace, queue string) state.Topic { return state.TopicOf(Jobs, namespace, queue) }
 
-// Push adds a job.
+// Push adds a job. Its result, like that of Pop and Take, is valid until the next Enter.
 func Push(tx *state.Tx, push *api.Push) *api.PushResult {
 	j := newJob(tx, push)
 	j.admit(tx)
 	j.create(tx)
-	return state.Lend(tx, api.PushResult{JobId: api.JobID(j.number, j.Route)})
+	return state.Lend(tx, api.PushResult{JobId: j.briefID(tx)})
 }
 
 func newJob(tx *state.Tx, push *api.Push) *job {
@@ -109,7 +110,7 @@ func lease(tx *state.Tx, pop *api.Pop, met *obstacles) *api.PopResult {
 		j.DueMs = tx.FromSteady(j.LeaseEndMs)
 		j.enter(tx, stateLeased)
 		j.save(tx)
-		result.Jobs = append(result.Jobs, j.toAPI(tx))
+		result.Jobs = append(result.Jobs, j.handOut(tx))
 	}
 	return result
 }
@@ -132,9 +133,12 @@ type Taken struct {
 	Repetition *viewpb.Repetition
 }
 
+// usualTake is how many jobs can be taken without an allocation.
+const usualTake = 8
+
 // Take pops and acks ready jobs in one go: up to n, and as many as fit in tx.Room.
 func Take(tx *state.Tx, queue string, n int) []Taken {
-	jobs := make([]Taken, 0, n)
+	jobs := slices.Grow(state.Borrow[[usualTake]Taken](tx)[:0], n)
 	for j := range takeReady(tx, queue, "", n, new(obstacles)) {
 		taken := Taken{j.number, j.Route, j.RunId, j.FairnessKey, j.payload(tx), j.InputDigest, j.Origin, j.Trace, j.Permits, nil, j.Repetition}
 		taken.Repetition = state.Either(taken.Repetition, tx.RepeatedIf(j.number <= tx.LastLoss()))
@@ -196,6 +200,9 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 				}
 				limit.Use(tx, j.Permits)
 				j.Recalls = 0
+				if j.Next != 0 && tx.Cold() {
+					tx.Want(tx.Key(Jobs).Uint(j.Next).In(j.slot))
+				}
 				if !yield(j) {
 					return
 				}

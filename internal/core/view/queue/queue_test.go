@@ -19,9 +19,9 @@ func TestTakeGivesWhatARunNeedsAndLeavesNothing(t *testing.T) {
 	tx.Origin = []byte("the push")
 	first := queue.Push(tx, &api.Push{Queue: "q", Payload: large, Route: "r", RunId: "{r}1", OrderKey: "r", FairnessKey: "f"})
 	queue.Push(tx, &api.Push{Queue: "q", Payload: []byte("second"), OrderKey: "r"})
+	number, _, _ := api.ParseJobID(first.JobId)
 	tx.Enter(tx.Namespace)
 
-	number, _, _ := api.ParseJobID(first.JobId)
 	want := []queue.Taken{{Number: number, Route: "r", RunID: "{r}1", FairnessKey: "f", Payload: large, Origin: []byte("the push"),
 		Place: &viewpb.OrderPlace{Job: number, Slot: api.RouteSlot(tx.Namespace, "r")}}}
 	if got := queue.Take(tx, "q", 10); !reflect.DeepEqual(got, want) {

@@ -19,7 +19,7 @@ func (v *openLevel) find(ticket Ticket) (row, bool) {
 	at := ticket.place()
 	value, ok := v.items.Get(at)
 	if !ok {
-		if value, ok = v.shares().Get(followerPlace(v.line.tx, view(ticket[ticketBytes:]), at.Minor)); ok {
+		if value, ok = v.shares().Get(followerPlace(v.line.tx, state.Text(ticket[ticketBytes:]), at.Minor)); ok {
 			r := numbers(value)
 			at.Major = r.next()
 			value, ok = v.items.Get(at)

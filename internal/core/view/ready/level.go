@@ -3,7 +3,6 @@ package ready
 import (
 	"bytes"
 	"encoding/binary"
-	"unsafe"
 
 	"keelson.dev/keelson/internal/core/view/state"
 )
@@ -22,11 +21,8 @@ type openLine struct {
 func (l Line) open(tx *state.Tx) openLine {
 	const otherBytes = 5
 	key := state.Key(tx.Scratch(len(tx.Namespace) + len(l.Name) + len(l.Lane) + otherBytes)).Bytes(0).Name(tx.Namespace).Name(l.Name).Name(l.Lane)
-	return openLine{tx, l.Base, key.Bytes(0), headKinds[l.Base].Get(tx, tx.ID(view(key[len(tx.Namespace)+2:])))}
+	return openLine{tx, l.Base, key.Bytes(0), headKinds[l.Base].Get(tx, tx.ID(state.Text(key[len(tx.Namespace)+2:])))}
 }
-
-// view is a string that is valid only as long as its bytes are.
-func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // levels gives a copy that may be changed.
 func (l *openLine) levels(into head) head { return append(into, l.head.Value.levels()...) }
@@ -78,7 +74,7 @@ type row struct {
 
 func rowOf(at state.Place, value []byte) row {
 	end := bytes.IndexByte(value, 0)
-	return row{Item{Subject: value[end+1:], Slot: at.Rest.Slot()}, at, view(value[:end])}
+	return row{Item{Subject: value[end+1:], Slot: at.Rest.Slot()}, at, state.Text(value[:end])}
 }
 
 func placeOf(at state.Place) place { return place{at.Major, at.Minor} }

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"encoding/binary"
+	"unsafe"
 )
 
 // Table is the first byte of every key. The values are on disk: never change or reuse one.
@@ -83,6 +84,9 @@ func (k Key) Namespace() string { return string(k[1:bytes.IndexByte(k, 0)]) }
 
 // Parts reads back what was added to a whole key between Tx.Key and In.
 func (k Key) Parts() Parts { return Parts(k[bytes.IndexByte(k, 0)+1 : len(k)-2]) }
+
+// Text is a string that shares some bytes, and so is valid only as long as they are.
+func Text(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
 // Parts is the unread rest of a key.
 type Parts []byte

@@ -111,6 +111,7 @@ func (s *Sequence) noteWrite(at *Place, value []byte) {
 	checkRowSize(len(value))
 	invariant.Assert(s.keyLen+len(at.Rest) <= math.MaxUint16, "the store will take the key") // A write-back could not be undone.
 	s.table.tx.meter.countRow(s.keyLen + len(at.Rest) + len(value))
+	s.table.tx.store.NoteSum(s.sumOf(at) + xxhash.Sum64(value))
 }
 
 // Delete removes a row, if it exists. It reads nothing.
@@ -118,14 +119,17 @@ func (s *Sequence) Delete(at Place) {
 	tx := s.table.tx
 	s.abbreviate(&at)
 	tx.meter.countRow(s.keyLen + len(at.Rest))
-	tx.store.NoteSum(s.sumOf(&at, 0, at.Rest))
+	tx.store.NoteSum(s.sumOf(&at))
 	s.remove(&at)
 }
 
-func (s *Sequence) sumOf(at *Place, restLen int, data []byte) uint64 {
+func (s *Sequence) sumOf(at *Place) uint64 {
 	const odd = 0x9E3779B97F4A7C15
-	sum := (s.sum+at.Major)*odd + at.Minor
-	return (sum^sum>>32+uint64(restLen))*odd + xxhash.Sum64(data)
+	sum := ((s.sum+at.Major)*odd + at.Minor) * odd
+	if len(at.Rest) == len(NoSlot) {
+		return (sum ^ sum>>32 + uint64(at.Rest.Slot())) * odd
+	}
+	return (sum ^ sum>>32 + xxhash.Sum64(at.Rest)) * odd
 }
 
 // Get reads a row. An empty value is nil.

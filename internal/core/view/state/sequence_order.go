@@ -27,7 +27,9 @@ type Sequence struct {
 	// version rises with each change of the order or loss of what was known.
 	version uint64
 
+	// prefix lies in room if it fits, which spares a wait for memory.
 	prefix Key
+	room   [48]byte
 	// keyLen counts the prefix and the numbers, and sum is the prefix's part in the digest.
 	keyLen int
 	sum    uint64
@@ -96,7 +98,9 @@ func (s *Sequence) get(at *Place) (value []byte, ok bool) {
 func (s *Sequence) insert(i int, at *Place, value []byte) {
 	t := s.table
 	h := t.newRow(s, at, value)
-	t.tx.store.NoteSum(s.sumOf(at, len(at.Rest), t.rows[h].data))
+	if s.brevity < 0 {
+		t.tx.store.Warm(t.keyOf(s, at))
+	}
 	s.link(i, h)
 	t.noteChange(h, false)
 }

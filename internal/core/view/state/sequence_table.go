@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"keelson.dev/keelson/internal/base/invariant"
+	"keelson.dev/keelson/internal/base/prefetch"
 	"keelson.dev/keelson/internal/storage/store"
 )
 
@@ -170,7 +171,7 @@ func (t *sequenceTable) find(prefix Key) *Sequence {
 	if !ok {
 		s = new(Sequence)
 	}
-	s.table, s.prefix, s.keyLen, s.sum = t, append(s.prefix[:0], prefix...), len(prefix)+8*t.numbers, xxhash.Sum64(prefix)
+	s.table, s.prefix, s.keyLen, s.sum = t, append(s.room[:0], prefix...), len(prefix)+8*t.numbers, xxhash.Sum64(prefix)
 	s.hash, s.sameHash, s.used, s.loadRows, s.brevity = hash, first, false, firstLoadRows, -minBrevity
 	t.index[hash], t.sequences, t.lastHit = s, append(t.sequences, s), s
 	t.bytes += s.weight()
@@ -199,6 +200,10 @@ func (t *sequenceTable) newRow(s *Sequence, at *Place, value []byte) rowHandle {
 		if h, ok = takeLast(&t.vacant); !ok {
 			h, t.rows = rowHandle(len(t.rows)), append(t.rows, sequenceRow{})
 		}
+	}
+	if n := len(t.spare); n >= 2 { // The next rows were last used an entry ago or more.
+		prefetch.Bytes(t.rows[t.spare[n-1]].data)
+		prefetch.Value(&t.rows[t.spare[n-2]])
 	}
 	r := &t.rows[h]
 	if size := len(at.Rest) + len(value); size > cap(r.data) {
