@@ -55,7 +55,7 @@ func (d *disk) collectIfDue(parts []*part) {
 	due := false
 	for _, p := range parts {
 		due = due || p.shape != noHistory
-		if p.shape != noHistory && (p.kinds[deleted] || p.kinds[replaced]) {
+		if p.shape != noHistory && p.keyBytes[deleted]+p.keyBytes[replaced] > 0 {
 			d.segments.suspect(p.table)
 		}
 	}

@@ -33,8 +33,8 @@ type part struct {
 	series [][]*row
 	// batchBytes is about what they take in a batch, once they are sorted.
 	batchBytes int
-	// kinds tells which there are among them, by then.
-	kinds [appended]bool
+	// keyBytes is the part of that which is not values, for each kind of row.
+	keyBytes [appended]int
 
 	cached  bool
 	builder *filterBuilder
@@ -45,7 +45,7 @@ func (p *part) list(l *layer) { p.rows, p.series = l.unordered(), l.appended.lis
 func (p *part) sort() {
 	for i, r := range p.rows {
 		warmKeysAhead(p.rows, i)
-		p.kinds[r.kind] = true
+		p.keyBytes[r.kind] += batchOverhead + int(r.keyLen)
 		p.batchBytes += batchOverhead + int(r.keyLen)
 		if !r.archived {
 			p.batchBytes += int(r.valueLen)

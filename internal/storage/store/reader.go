@@ -59,11 +59,12 @@ func (r *reader) locate(key []byte) (value []byte, ok bool, err error) {
 	if r.isLocated && r.located.covers(key) {
 		return nil, true, nil
 	}
+	isBeyond := r.isLocated && bytes.Compare(key, r.located.last) > 0
 	r.isLocated = false
 	if err := r.open(); err != nil {
 		return nil, false, err
 	}
-	if !r.seek(key) {
+	if !r.seek(key, isBeyond) {
 		return nil, false, r.rows.Error()
 	}
 	if value, err = r.rows.ValueAndErr(); err != nil {
@@ -81,12 +82,17 @@ func (r *reader) locate(key []byte) (value []byte, ok bool, err error) {
 }
 
 // seek goes by prefix if it can, which here is the whole key, since pebble.DB.Get ignores the last level's filters.
-func (r *reader) seek(key []byte) bool {
+func (r *reader) seek(key []byte, isBeyondLocated bool) bool {
 	series := r.shape.series(key)
 	if series == nil {
 		return r.rows.SeekPrefixGE(key)
 	}
 	r.limit = append(append(r.limit[:0], series[:len(series)-1]...), 1)
+	if isBeyondLocated && bytes.HasPrefix(r.located.last, series) { // A step moves in one file, and a seek in all.
+		if at := r.rows.NextWithLimit(r.limit); at != pebble.IterValid || bytes.Compare(r.rows.Key(), key) >= 0 {
+			return at == pebble.IterValid
+		}
+	}
 	return r.rows.SeekGEWithLimit(key, r.limit) == pebble.IterValid
 }
 

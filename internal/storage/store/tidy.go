@@ -17,7 +17,8 @@ const (
 	rowsPerTombstone = 8
 )
 
-// tidier compacts tables that have gone quiet with many of their rows deleted. Otherwise only later flushes would bring their room back.
+// tidier compacts tables with many of their rows deleted. If one has gone quiet, only later flushes would bring its room back. And Pebble
+// sizes its levels by all files, segments included, so a busy table's tombstones would take very long to reach the last level.
 // It also gives the collector of segments its rounds.
 type tidier struct {
 	disk  *disk
@@ -30,6 +31,8 @@ type tidier struct {
 	timer *time.Timer // nil unless it is set or at work
 	// untidy tables may have tombstones that have not been looked at. written ones have been flushed since the timer was set.
 	untidy, written [ownTable]bool
+	// tombstoneBytes were flushed since the last turn. A busy table waits until they outweigh its files, which are compressed.
+	tombstoneBytes [ownTable]uint64
 }
 
 func newTidier(d *disk, after time.Duration) *tidier {
@@ -47,7 +50,8 @@ func newTidier(d *disk, after time.Duration) *tidier {
 func (t *tidier) noteFlush(parts []*part) {
 	for _, p := range parts {
 		t.mu.Lock()
-		t.untidy[p.table], t.written[p.table] = t.untidy[p.table] || p.kinds[deleted], true
+		t.untidy[p.table], t.written[p.table] = t.untidy[p.table] || p.keyBytes[deleted] > 0, true
+		t.tombstoneBytes[p.table] += uint64(p.keyBytes[deleted])
 		t.mu.Unlock()
 	}
 	t.mu.Lock()
@@ -82,9 +86,21 @@ func (t *tidier) run() {
 func (t *tidier) take(table int) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	due := t.untidy[table] && !t.written[table] && t.ctx.Err() == nil
-	t.untidy[table] = t.untidy[table] && !due
+	due := t.untidy[table] && t.ctx.Err() == nil && (!t.written[table] || t.isMostlyTombstones(table))
+	if due {
+		t.untidy[table], t.tombstoneBytes[table] = false, 0
+	}
 	return due
+}
+
+// isMostlyTombstones needs mu, and reads no file.
+func (t *tidier) isMostlyTombstones(table int) bool {
+	levels, _ := t.disk.db.SSTables(pebble.WithKeyRangeFilter(tableStart(table), tableStart(table+1)))
+	var bytes uint64
+	for _, file := range slices.Concat(levels...) {
+		bytes += file.Size
+	}
+	return t.tombstoneBytes[table] >= bytes
 }
 
 func (t *tidier) tidy(from, to []byte) error {

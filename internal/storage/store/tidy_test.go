@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -50,4 +51,28 @@ func TestAnIdleStoreFreesTheRoomOfValuesThatWereDeleted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABusyTableShedsItsTombstones(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 1200
+		s := open(t, vfs.NewMem(), dir)
+		defer s.Close()
+		key := func(n int) []byte { return append(numbered(n), make([]byte, tidyBytes/count)...) }
+		for n := range count {
+			s.Put(key(n), nil)
+		}
+		mustFlush(t, s)
+		for n := range count {
+			s.Delete(key(n))
+		}
+		for n := range 4 {
+			s.Put(key(n), nil)
+			mustFlush(t, s)
+			time.Sleep(defaultTidyAfter * 2 / 5)
+		}
+		if s.disk.measure(); s.Bytes() > 10*count {
+			t.Errorf("4 rows take %d bytes", s.Bytes())
+		}
+	})
 }
