@@ -442,11 +442,6 @@ func (tx *Tx) Insert(key Key, value []byte) {
 	tx.store.Insert(key, value)
 }
 
-// InsertAndGet is Insert, and gives the row's copy of the value. That never changes, and may be kept.
-func (tx *Tx) InsertAndGet(key Key, value []byte) []byte {
-	tx.CountInsert(len(key), len(value))
-	return tx.store.InsertAndGet(key, value)
-}
 
 // Keep says that the row just written will be read again, perhaps minutes from now.
 func (tx *Tx) Keep(key Key) { tx.store.Keep(key) }
