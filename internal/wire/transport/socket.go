@@ -47,22 +47,25 @@ func eager(socket net.Conn) eagerSocket {
 	return direct(unwrapped(socket))
 }
 
-// direct is bare, unless the socket has its own way to write without waiting, as those of the lab's delayed network do.
+// direct is bare, unless the socket has its own ways to write and read without waiting, as those of the lab's delayed network do.
 func direct(socket net.Conn) eagerSocket {
-	if s, ok := socket.(tryWriter); ok {
+	if s, ok := socket.(trier); ok {
 		return ownSocket{s}
 	}
 	return bare(socket)
 }
 
-type tryWriter interface {
+type trier interface {
 	net.Conn
 	TryWrite([]byte) int
+	TryRead([]byte) (int, error)
 }
 
-type ownSocket struct{ tryWriter }
+type ownSocket struct{ trier }
 
-func (s ownSocket) tryWrite(b []byte) int { return s.TryWrite(b) }
+func (s ownSocket) tryWrite(b []byte) int         { return s.TryWrite(b) }
+func (s ownSocket) tryRead(b []byte) (int, error) { return s.TryRead(b) }
+func (ownSocket) wakeAt(int) error                { return nil }
 
 // Bare gives a TCP socket the cheap system calls that a Conn makes. It allows one reader and one writer at a time.
 func Bare(socket net.Conn) net.Conn { return bare(socket) }

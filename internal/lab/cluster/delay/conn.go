@@ -173,9 +173,16 @@ func (s *sender) Close() error {
 	return s.SetReadDeadline(time.Now())
 }
 
-// eagerSender is a sender that always has a delay. Its TryWrite lets package transport send from the
-// caller's goroutine, as it does on a real socket.
+// eagerSender is a sender that always has a delay. Its TryWrite and TryRead let package transport use it
+// without waiting, as it does a real socket. It lies over a receiver.
 type eagerSender struct{ *sender }
+
+func (s eagerSender) TryRead(b []byte) (int, error) {
+	if s.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	return s.Conn.(receiver).line.takeDue(b)
+}
 
 func (s eagerSender) TryWrite(b []byte) int {
 	l, err := s.openLine()

@@ -168,8 +168,16 @@ func (l *line) take(b []byte) (n int, err error) {
 	} else if err != nil {
 		return 0, net.ErrClosed
 	}
+	return l.takeDue(b)
+}
+
+// takeDue is take that does not wait.
+func (l *line) takeDue(b []byte) (n int, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.parcels) == 0 || time.Until(l.parcels[0].due) > 0 {
+		return 0, nil
+	}
 	if err := l.parcels[0].err; err != nil {
 		return 0, err
 	}
