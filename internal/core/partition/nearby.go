@@ -65,7 +65,14 @@ func (l *leader) locate(r *Request) {
 
 // claimPatience is how long a near worker may take over its next claim: as long as a commit takes. With replicas in
 // several zones that is a little over one round trip between them, which is about what a far worker would add to a step.
-func (l *leader) claimPatience() time.Duration { return max(l.ration.usual, leastClaimPatience) }
+// On the beat, a claim may also have lain unread since the last one.
+func (l *leader) claimPatience() time.Duration {
+	patience := max(l.ration.usual, leastClaimPatience)
+	if l.isOnBeat() {
+		patience += EntryInterval
+	}
+	return patience
+}
 
 // noteClaim keeps a worker behind for a while if it was late. One that is short of CPU runs in bursts, and sends all
 // of its claims in each. If that made it near again, it would get work just before every stall. The time grows with
