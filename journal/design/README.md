@@ -155,3 +155,5 @@ In about the order of the work.
 | [session-cache](session-cache.md) | Sessions and their replies stay out of the store |
 | [warming](warming.md) | The objects that commands name are prefetched together |
 | [run-objects](run-objects.md) | Runs as objects |
+| [deep-queues](deep-queues.md) | Draining a deep queue |
+| [sequences](sequences.md) | Sequences |

@@ -2,6 +2,7 @@
 //
 // job.go has the states that a job goes through. queue.go pushes jobs and hands them out, lease.go has
 // what their holders can do, and dead.go deals with those that have used up their attempts.
+// route.go has the lines of routes.
 // undelivered.go keeps, as dead letters of one queue, whatever the views have accepted and cannot deliver.
 //
 // A lease is counted on the steady clock. It is judged whenever it is used, so it ends on time
