@@ -63,7 +63,7 @@ func shapeOf(t reflect.Type, outer ...reflect.Type) *shape {
 		return &shape{form: bytesForm}
 	case t == reflect.TypeFor[json.Number](), slices.Contains(outer, t), slices.ContainsFunc([]reflect.Type{
 		reflect.TypeFor[json.Marshaler](), reflect.TypeFor[json.Unmarshaler](), reflect.TypeFor[encoding.TextAppender](),
-		reflect.TypeFor[jsonv2.MarshalerTo](), reflect.TypeFor[jsonv2.UnmarshalerFrom](),
+		reflect.TypeFor[jsonv2.MarshalerTo](), reflect.TypeFor[jsonv2.UnmarshalerFrom](), reflect.TypeFor[customEncoding](),
 	}, pointer.Implements):
 		return nil
 	case isTextMarshaler(t) && isTextUnmarshaler(t) && (zero.CanInt() || zero.CanUint() || t.Kind() == reflect.String):

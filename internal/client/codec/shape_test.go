@@ -91,3 +91,14 @@ func checkShapeWrites(t *testing.T, value plainValue) {
 		t.Errorf("wrote %s, want %s, %v", got, want, err)
 	}
 }
+
+type ownNumber int
+
+func (*ownNumber) EncodeKeelson() ([]byte, error) { return nil, nil }
+func (*ownNumber) DecodeKeelson([]byte) error     { return nil }
+
+func TestATypeWithAnEncodingOfItsOwnInsideIsNotPlain(t *testing.T) {
+	if data, err := Encode(struct{ N []ownNumber }{[]ownNumber{1}}); err == nil {
+		t.Errorf("it was stored as %s", data)
+	}
+}
