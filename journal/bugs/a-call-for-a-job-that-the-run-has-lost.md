@@ -20,6 +20,13 @@ The tests are in `steps_jobs_test.go` and `popped-jobs.test.ts`.
 | Count all jobs ever popped. | A loop that lets a job's lease lapse on purpose would fail at its next job. |
 | A lease that belongs to the run. | It closes every case. But `Lease` would no longer be how long the job is held, a paused run would hold its job and order key for ever, and each end of a run would need a message to the job's partition. `HandleQueue` already gives a job to a run. Not built. |
 
+## The fix refused sound calls in a parallel step
+
+A second reading found it. Each arm had its own copy of the jobs, so one arm's ack looked like a lost lease to the others. A run that popped several jobs and gave each a branch failed, though it worked with format 5.
+
+The arms now share one check, made before the first step of any of them that could end a lease. If the leases are live then, or the history shows such a step, no arm's call is refused.
+To end the check at every parallel step would be simpler, but would let calls begin for a job that was lost before it. `TestABranchMayAckAPoppedJobBeforeItsSiblingsCall` failed before.
+
 ## What is left
 
 A run that loses the lease after its first call has begun, or after a step that carries a payload, goes on until its ack is refused. That is the position of any consumer that is frozen in its handler.

@@ -134,3 +134,40 @@ func TestAPoppedJobsLeaseIsKeptDuringACall(t *testing.T) {
 	f.ok(errorOf(courier.Start(f.ctx, f.client, "r", "")))
 	f.ok(errorOf(courier.Await(f.ctx, f.client, "r")))
 }
+
+func TestABranchMayAckAPoppedJobBeforeItsSiblingsCall(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.startCourier(time.Hour, leaveParcel, func(run *keelson.Run, job parcel) error {
+		return keelson.Parallel(run, "both", func(run *keelson.Run) error { return run.Commit("ack", job.AckTx) }, func(run *keelson.Run) error {
+			return errors.Join(errorOf(setOff.Wait(run, time.Hour)), deliverParcel(run, job))
+		})
+	})
+	f.ok(errorOf(setOff.Send(f.ctx, f.client, "r", "")))
+	f.cluster.Await("the ack", func() bool {
+		info, err := parcels.Describe(f.ctx, f.client)
+		return err == nil && info.Leased == 0
+	})
+	f.ok(f.finishCourier())
+}
+
+func TestNoBranchBeginsACallForAJobThatWasLostBeforeTheParallelStep(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	f.startCourier(time.Millisecond, leaveParcel, func(run *keelson.Run, job parcel) error {
+		isRefused := func(run *keelson.Run) error {
+			if err := deliverParcel(run, job); !errors.Is(err, keelson.ErrLeaseLost) {
+				t.Errorf("the call gave %v", err)
+			}
+			return nil
+		}
+		return keelson.Parallel(run, "both", isRefused, func(run *keelson.Run) error {
+			return errors.Join(errorOf(setOff.Wait(run, time.Hour)), isRefused(run))
+		})
+	})
+	f.ok(errorOf(parcels.Pop(f.ctx, f.client)))
+	f.ok(errorOf(setOff.Send(f.ctx, f.client, "r", "")))
+	f.cluster.Await("the second branch to wait", func() bool {
+		info, _ := f.client.DescribeRun(f.ctx, "r")
+		return info.Status == keelson.RunWaiting
+	})
+	f.ok(f.finishCourier())
+}

@@ -193,6 +193,7 @@ func (b *Branch) replay(s *step) *api.Event {
 		b.run.matched()
 	}
 	s.goLive()
+	s.checkSharedJobs()
 	return nil
 }
 

@@ -3,6 +3,8 @@ package worker
 import (
 	"context"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -23,6 +25,49 @@ type poppedJobs struct {
 	passedOn bool
 	// extended is when the last extension before a call was sent.
 	extended time.Time
+	// shared is set in the arms of a parallel step that came after the pop.
+	shared *sharedJobs
+}
+
+// sharedJobs are jobs that any arm may rightly ack. So a loss counts only if it came before the first step that could do that.
+type sharedJobs struct {
+	check sync.Once
+	// inUse says that such a step has begun under live leases.
+	inUse bool
+}
+
+func mayEndLeases(kind api.StepKind) bool {
+	return kind != api.StepKind_STEP_KIND_WAIT && kind != api.StepKind_STEP_KIND_VALUE && kind != api.StepKind_STEP_KIND_JOIN
+}
+
+// jobsForArms is for a parallel step whose arms have not begun to replay.
+func (s *step) jobsForArms() poppedJobs {
+	p := s.popped
+	if !p.areNeeded() || p.shared != nil {
+		return p
+	}
+	p.shared = new(sharedJobs)
+	hasActed := func(e *api.Event) bool { return mayEndLeases(e.Kind) && e.Failure.GetKind() != api.Failure_KIND_REFUSED }
+	for path, t := range s.run.history.branches {
+		if strings.HasPrefix(path, PlaceName(&s.place)+".") && (slices.ContainsFunc(t.events, hasActed) || t.open != nil && mayEndLeases(t.open.Kind)) {
+			p.shared.inUse = true
+		}
+	}
+	return p
+}
+
+// checkSharedJobs comes before each live step.
+func (s *step) checkSharedJobs() {
+	p := &s.popped
+	if p.shared == nil || !mayEndLeases(s.kind) {
+		return
+	}
+	p.shared.check.Do(func() {
+		if !p.shared.inUse {
+			kept, _ := s.run.extend(s.run.ctx, p.jobs) // A call's own extension meets the same error.
+			p.shared.inUse = len(kept) == len(p.jobs)
+		}
+	})
 }
 
 // note takes account of a step's event.
@@ -77,7 +122,7 @@ func (s *step) extendJobs() *api.Failure {
 	}
 	defer func() { p.jobs = kept }()
 	lost := slices.IndexFunc(p.jobs, func(job *api.Job) bool { return !slices.Contains(kept, job) })
-	if begun := s.called || s.open != nil; lost < 0 || p.passedOn || begun || s.compensating {
+	if begun := s.called || s.open != nil || p.shared != nil && p.shared.inUse; lost < 0 || p.passedOn || begun || s.compensating {
 		return nil
 	}
 	return api.Errorf(api.Code_CODE_LEASE_LOST,

@@ -98,12 +98,12 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 
 	siblings := &arms{running: n}
 	siblings.all.Add(n)
-	all := make([]*Branch, n)
+	all, popped := make([]*Branch, n), s.jobsForArms()
 	for i := range n {
 		path := armPath(&s.place, i)
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs, used: b.used,
-			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: b.popped,
+			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped,
 		}
 		all[i] = arm
 		go func() {

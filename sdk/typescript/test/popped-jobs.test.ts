@@ -52,6 +52,20 @@ for (const [name, ack] of Object.entries(acks)) {
   test(`a call begins after ${name} has acked the job`, async (t) => assert.equal(await play(t, 3_600_000, ack, deliver), "delivered"));
 }
 
+/** Gives what `first` does in one branch, and what a later call does in another. */
+function beside(first: Part): Part {
+  const second: Part = (run, ...rest) => run.sleep("nap", 300).then(() => deliver(run, ...rest));
+  return (run, ...rest) => run.parallel("both", [(run) => first(run, ...rest), (run) => second(run, ...rest)]);
+}
+
+test("a branch may ack a popped job before its sibling's call", async (t) => {
+  assert.equal(await play(t, 3_600_000, nothing, beside(acks["a step"]!)), ",delivered");
+});
+
+test("no branch begins a call for a job that was lost before the parallel step", async (t) => {
+  assert.equal(await play(t, 1, nothing, beside(deliver)), "lease_lost,lease_lost");
+});
+
 test("a popped job's lease is kept during a call", async (t) => {
   const client = await open(t);
   const courier = workflow("courier", async (run) => {

@@ -132,6 +132,7 @@ export class Branch {
       { length: count },
       (_, index) => new Branch(this.run, armPath(step.place, index), this, `${step.keyPath}\t${index}\t`),
     );
+    this.popped.shareAmong(arms, () => this.run.history.tracksAt(placeName(step.place)));
     const play = async (arm: Branch, index: number) => {
       noteProgress(); // No continuation lies between the beginnings of two arms.
       await code(index, arm);
@@ -263,6 +264,8 @@ export class Branch {
     run.asked = step;
     // A Promise.all or a missing await shows here, before the step has done anything.
     await (run.history.unmatched > 0 ? run.stall() : drained());
+    const check = run.lease && this.popped.checkShared(step, run.lease.config.driver);
+    if (check) await check;
     if (run.stopped || !run.lease) return run.leave(HAND_BACK);
     run.firstReads?.begin(this, step.kind === StepKind.COMMIT && !step.open);
     if (run.mustStandDown) return step.standDown();

@@ -69,8 +69,12 @@ export class History {
 
   /** Whether a parallel step at a place has left anything. */
   hasBranchesAt(place: string): boolean {
-    const began = ([branch, track]: [string, Track]) => branch.startsWith(place + ".") && track.next;
-    return [...this.#tracks].some(began);
+    return this.tracksAt(place).some((track) => track.next);
+  }
+
+  /** The tracks of the arms of a parallel step at a place, and of all within those. */
+  tracksAt(place: string): Track[] {
+    return [...this.#tracks].filter(([branch]) => branch.startsWith(place + ".")).map(([, track]) => track);
   }
 
   /** Describes a step that the code has passed by: in a branch if there is one, since that comes before its join. */

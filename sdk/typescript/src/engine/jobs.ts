@@ -5,10 +5,14 @@ import { Code } from "../gen/api/errors_pb.js";
 import { Failure_Kind, StepKind } from "../gen/api/runs_pb.js";
 import type { Event } from "../gen/api/workers_pb.js";
 import { JobLease } from "../job-lease.js";
+import type { Track } from "./history.js";
 
 /** By how much the leases are extended, and for how long that needs no other extension. */
 const [EXTENSION_MS, TRUST_MS] = [30_000, 10_000];
 const WITHOUT_PAYLOAD = ["extend", "add", "delete"];
+const WITHOUT_EFFECTS = [StepKind.WAIT, StepKind.VALUE, StepKind.JOIN];
+
+const mayEndLeases = ({ kind }: { kind: StepKind }): boolean => !WITHOUT_EFFECTS.includes(kind);
 
 type Job = Event["effects"][number]["jobs"][number];
 
@@ -24,10 +28,33 @@ export class PoppedJobs {
   #passedOn: boolean;
   /** When the last extension before a call was sent. */
   #extendedMs = -Infinity;
+  /**
+   * Any arm of a parallel step may rightly ack a job that was popped before it. So a loss counts only if it came before the first
+   * step that could do that. `inUse` says that such a step has begun under live leases.
+   */
+  #shared?: { inUse: boolean; check?: Promise<void> };
 
   constructor(parent?: PoppedJobs) {
     this.#jobs = parent ? parent.#jobs : [];
     this.#passedOn = !!parent && parent.#passedOn;
+    this.#shared = parent && parent.#shared;
+  }
+
+  /** Is for the arms of a parallel step, before they begin. `tracks` gives their part of the history. */
+  shareAmong(arms: readonly { popped: PoppedJobs }[], tracks: () => Track[]): void {
+    if (!this.areNeeded || this.#shared) return;
+    const hasActed = (event: Event): boolean => mayEndLeases(event) && event.failure?.kind !== Failure_Kind.REFUSED;
+    const shared = { inUse: tracks().some(({ events, open }) => events.some(hasActed) || (open && mayEndLeases(open))) };
+    for (const { popped } of arms) popped.#shared = shared;
+  }
+
+  /** Gives what a live step must wait for, if anything. A call's own extension meets the same error. */
+  checkShared(step: { kind: StepKind }, driver: Driver): Promise<void> | undefined {
+    const shared = this.#shared;
+    if (!shared || shared.inUse || !mayEndLeases(step)) return undefined;
+    return (shared.check ??= extendAll(driver, this.#jobs)
+      .catch(() => [true])
+      .then((kept) => void (shared.inUse = !kept.includes(false))));
   }
 
   /** Whether a call may begin only while the leases are live. */
@@ -56,13 +83,13 @@ export class PoppedJobs {
     this.#passedOn ||= arm.#passedOn || this.#jobs.some((job) => !arm.#jobs.includes(job));
   }
 
-  /** Extends the leases, and gives a job whose lease is lost, if there is one. */
+  /** Extends the leases, and gives a job whose lease is lost, if there is one and no other arm can have ended it. */
   async extend(driver: Driver): Promise<Job | undefined> {
     const jobs = this.#jobs;
     this.#extendedMs = leaseClock();
     const kept = await extendAll(driver, jobs);
     this.#jobs = jobs.filter((_, i) => kept[i]);
-    return jobs.find((_, i) => !kept[i]);
+    return this.#shared?.inUse ? undefined : jobs.find((_, i) => !kept[i]);
   }
 
   /** Extends the leases while `isWanted` holds, also if the event loop is blocked, until the function that it gives is called. */
