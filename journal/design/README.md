@@ -157,3 +157,4 @@ In about the order of the work.
 | [run-objects](run-objects.md) | Runs as objects |
 | [deep-queues](deep-queues.md) | Draining a deep queue |
 | [sequences](sequences.md) | Sequences |
+| [segments](segments.md) | Segments |
