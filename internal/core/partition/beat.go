@@ -1,5 +1,7 @@
 package partition
 
+import "time"
+
 // A host may have a clock that beats once in EntryInterval for all of its partitions. A leader whose entries keep waiting for
 // the budget then makes them at the beats, and at no other time. So the host need not bring it commands in between.
 
@@ -31,12 +33,27 @@ func (p *pacer) beat() {
 	}
 }
 
-// noteSteadiness counts an entry that had to wait for the budget in favor of the beat, and any other twice against it.
-func (p *pacer) noteSteadiness(d demand) {
-	if p.isRipe(d) || !p.nodeCrowded && d.queued < int(EntryInterval/gatherPerRequest) {
-		p.steadiness = max(p.steadiness-2, 0)
-	} else {
+// suitsBeat tells whether an entry that has gathered for so long would have lost little by waiting for a beat.
+//
+// When cores are short, entries are late and large, and ever more requests are unanswered. That must not pass for
+// ripeness: to leave the beat would cost CPU just when there is none to spare.
+func (p *pacer) suitsBeat(d demand, gathered time.Duration) bool {
+	beats := max(float64(gathered)/float64(EntryInterval), 1)
+	switch {
+	case float64(d.queued) >= beats*beatRequests || float64(d.bytes) >= beats*payingBytes:
+		return false
+	case d.queued < int(EntryInterval/gatherPerRequest):
+		return p.nodeCrowded && !p.hasAllCallers(d)
+	}
+	return !p.hasAllCallers(d) || p.queueing >= EntryInterval/2
+}
+
+// noteSteadiness counts an entry that suits the beat in its favor, and any other twice against it.
+func (p *pacer) noteSteadiness(suits bool) {
+	if suits {
 		p.steadiness = min(p.steadiness+1, 2*steadyEntries)
+	} else {
+		p.steadiness = max(p.steadiness-2, 0)
 	}
 	p.steady = p.steadiness >= steadyEntries || p.steady && p.steadiness > 0
 }

@@ -47,10 +47,11 @@ const (
 	payingBytes    = 128 << 10
 	crowdMemory    = 32
 	// A wait for a turn on a key is seldom alone, so a leader hurries for this long after one.
-	contentionMemory = 3 * EntryInterval
+	contentionMemory = EntryInterval
 	// A leader takes up its host's beat after steadyEntries that waited for the budget, and leaves it after idleBeats
-	// without an entry. It waits for no beat longer than beatPatience.
-	steadyEntries = 4
+	// without an entry. It waits for no beat longer than beatPatience. Past beatRequests in one, its loop needs help with reading.
+	beatRequests  = 128
+	steadyEntries = 6
 	idleBeats     = 3
 	beatPatience  = idleBeats * EntryInterval
 	// The interval of ripe entries, times the requests of one, is at least gatherTotal. And no more than entriesPerCommit

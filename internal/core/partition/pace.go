@@ -57,11 +57,14 @@ type demand struct {
 	onBeat bool
 }
 
-// isRipe is true of an entry that has enough requests to pay for it. It is also true once as many requests are unanswered as
-// have lately ever been. Callers who each wait for an answer before they go on are then all here, and no company is coming.
+// isRipe is true of an entry that has enough requests to pay for it, or for which no company is coming.
 func (p *pacer) isRipe(d demand) bool {
-	return d.queued >= payingRequests || d.unanswered >= max(p.crowd, p.lastCrowd) || d.bytes >= payingBytes
+	return d.queued >= payingRequests || d.bytes >= payingBytes || p.hasAllCallers(d)
 }
+
+// hasAllCallers is true once as many requests are unanswered as have lately ever been. Callers who each wait
+// for an answer before they go on are then all here.
+func (p *pacer) hasAllCallers(d demand) bool { return d.unanswered >= max(p.crowd, p.lastCrowd) }
 
 // nextAt is when the next entry may be made, unless it is full. When none is in flight, a few requests need
 // not wait for others: a lone client's next one is logged as soon as it arrives.
@@ -84,10 +87,10 @@ func (p *pacer) nextAt(d demand) time.Duration {
 
 // proposed takes the demand that an entry has met.
 func (p *pacer) proposed(now time.Duration, d demand) {
-	p.lastAt, p.lastSize, p.beats = now, d.queued, 0
 	if !d.contended {
-		p.noteSteadiness(d)
+		p.noteSteadiness(p.suitsBeat(d, now-p.lastAt))
 	}
+	p.lastAt, p.lastSize, p.beats = now, d.queued, 0
 	if p.entries++; p.entries%crowdMemory == 0 {
 		p.lastCrowd, p.crowd = p.crowd, 0
 	}

@@ -159,3 +159,13 @@ func TestOnACrowdedNodeSmallEntriesSuitABeatAndALoneCallerDoesNot(t *testing.T) 
 		t.Errorf("it suits a light load: %v, and a lone caller: %v", light.steady, lone.steady)
 	}
 }
+
+func TestALeaderWhoseCoresAreShortStaysOnTheBeat(t *testing.T) {
+	p := pacer{steady: true, steadiness: steadyEntries, queueing: EntryInterval}
+	for i := range 2 * steadyEntries {
+		p.proposed(p.lastAt+4*EntryInterval, demand{queued: 200, unanswered: 200 * (i + 1)})
+		if !p.steady {
+			t.Fatalf("it has left after %d late entries", i+1)
+		}
+	}
+}

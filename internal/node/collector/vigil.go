@@ -3,11 +3,20 @@ package collector
 import (
 	"os"
 	"runtime"
+	"sync/atomic"
 	_ "unsafe" // for go:linkname
 )
 
 // napTime is well under the 10 ms after which the runtime takes a processor back from a system call.
 const napTime = lookEvery / 8
+
+// frequentSyncs in lookEvery are worth a vigil, however little the node allocates.
+const frequentSyncs = 6
+
+var syncs atomic.Int64
+
+// NoteSync counts a sync of a log.
+func NoteSync() { syncs.Add(1) }
 
 // keepVigil sleeps for lookEvery in the kernel, so that the runtime never sees all processors idle.
 //

@@ -3,6 +3,8 @@ package hosting
 import (
 	"sync/atomic"
 	"time"
+
+	"keelson.dev/keelson/internal/node/collector"
 )
 
 // A write of the log is best made by the goroutine whose turn asked for it, once that turn is over. Any other would have to
@@ -37,6 +39,7 @@ type logWrites struct {
 // writeLog is replica.Config.WriteLog. A write is not kept waiting while its turn goes on to apply entries.
 func (l *loop) writeLog(work, done func()) {
 	w := &l.logWrites
+	collector.NoteSync()
 	number := l.cfg.Waiting.logWrites.Add(1)
 	if w.inARow++; number != w.number+1 {
 		w.inARow = 0
