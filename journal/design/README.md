@@ -158,3 +158,4 @@ In about the order of the work.
 | [deep-queues](deep-queues.md) | Draining a deep queue |
 | [sequences](sequences.md) | Sequences |
 | [segments](segments.md) | Segments |
+| [beat](beat.md) | A budget for entries, and one clock for a node |

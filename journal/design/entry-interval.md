@@ -23,6 +23,8 @@ We had expected to win the cost back from rows and allocations, and there is too
 
 ## The rule
 
+This now holds only for ripe entries. The others have [a budget](beat.md).
+
 `partition/pace.go` takes the longest of three times, between 0.5 and 3 ms.
 
 - **36 ms divided by an entry's requests.** That is 1.4 ms at a partition's share of the peak, and the old 3 ms below 4,000 requests a second. So many small partitions cost what they did.
