@@ -281,3 +281,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-wait-for-a-rival-through-other-runs](a-wait-for-a-rival-through-other-runs.md) | Under a full limit, A waited for ever for a B that waited for another A |
 | [rivals-that-read-another-key-first](rivals-that-read-another-key-first.md) | A slow transaction starved behind rivals that read another key first |
 | [trials-on-a-starved-machine](trials-on-a-starved-machine.md) | Three failures on a starved machine |
+| [a-list-shows-another-runs-step](a-list-shows-another-runs-step.md) | A list of runs showed another run's open step |
+| [the-fuzzer-and-stand-in-forks](the-fuzzer-and-stand-in-forks.md) | The fuzzer took a wait for a forked child to be stuck |

@@ -12,6 +12,7 @@ import (
 
 // Query answers from the state as of the last entry. If the answer is only "nothing yet", it also
 // gives the topic to wait on, and may have changed the query so that the next try goes on from here.
+// The reply may be kept, so it points to nothing that a Tx lends.
 func (m *Machine) Query(q *api.Query) (reply *api.Reply, wait state.Topic) {
 	m.tx.Enter(q.Namespace)
 	return m.query(q)

@@ -62,7 +62,7 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 			}
 			if c := w.Run(s.ChildRunId); quiet {
 				mine := func(f *pb.Follower) bool { return f.GetRunId() == r.ID && f.Ticket == child.Ticket }
-				if (c.EndedAtMs != 0 || !slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) {
+				if (c.EndedAtMs != 0 || !slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) && !standInWillTell(c, mine) {
 					w.fail("follower", "%s waits for %s, which will not tell it: %v", r.ID, c.ID, c.Followers)
 				}
 			}
@@ -82,6 +82,27 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		w.fail("stuck", "%s: %v", r.ID, r.Run)
 	}
 
+}
+
+// standInWillTell is true if a live fork has a follower, and will answer it under the name of a run with the child's id that it stands in for.
+func standInWillTell(child rows.Run, follows func(*pb.Follower) bool) bool {
+	all := append(child.Home.Runs(), child.Home.PastRuns()...)
+	return slices.ContainsFunc(all, func(source rows.Run) bool {
+		if source.ID != child.ID || source.StandInUid == "" {
+			return false
+		}
+		fork := source
+		for depth := 0; fork.StandInUid != ""; depth++ {
+			i := slices.IndexFunc(all, func(r rows.Run) bool { return r.ID == fork.Heir && r.UID() == fork.StandInUid })
+			if i < 0 || depth == api.MaxForkDepth {
+				return false
+			}
+			fork = all[i]
+		}
+		return fork.Live() && slices.ContainsFunc(fork.Followers, func(f *pb.Follower) bool {
+			return follows(f) && f.KnownId == source.ID && f.KnownUid == source.UID()
+		})
+	})
 }
 
 // checkAwaited demands that a run whose compensations wait has a child that can still end that wait.

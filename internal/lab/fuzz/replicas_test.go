@@ -36,6 +36,8 @@ type partition struct {
 	frozenAt  int
 	room      int
 	unflushed []logEntry
+	// answers are those that the twin has given since the last entry, with their encodings of that time.
+	answers map[*api.Reply][]byte
 
 	oracle    *oracle.Machine
 	plainRows *store.Store
@@ -67,6 +69,7 @@ func (p *partition) close() {
 // load gives both replicas new stores with some rows.
 func (w *trial) load(p *partition, all [][2]string) {
 	p.fs, p.Store, p.frozen, p.unflushed = vfs.NewMem(), store.NewMemory(), nil, nil
+	p.answers = map[*api.Reply][]byte{}
 	p.openDisk()
 	for _, row := range all {
 		p.Store.Put([]byte(row[0]), []byte(row[1]))
@@ -106,8 +109,7 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 			}
 		}
 	}
-	b, err := p.twin.Apply(entry.at, entry.term, bytes.Clone(entry.data))
-	rows.Must(err)
+	b := w.applyToTwin(p, entry)
 	p.unflushed = append(p.unflushed, entry)
 	if !slices.EqualFunc(slices.Concat(a.Commands, a.Polls, a.Relayed), slices.Concat(b.Commands, b.Polls, b.Relayed), bytes.Equal) ||
 		p.Store.Digest() != p.disk.Digest() || a.Work != b.Work || !slices.Equal(a.Woken, b.Woken) {
@@ -122,6 +124,22 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 		w.observe(p)
 	}
 	return a
+}
+
+// applyToTwin also shows that nothing which lasts points into the entry, or into memory that the entry uses again.
+func (w *trial) applyToTwin(p *partition, entry logEntry) *view.Applied {
+	data := bytes.Clone(entry.data)
+	p.twin.Foresee(data)
+	applied, err := p.twin.Apply(entry.at, entry.term, data)
+	rows.Must(err)
+	clear(data)
+	for reply, was := range p.answers {
+		if now := api.Encode(reply); !bytes.Equal(now, was) {
+			w.fail("answer", "%q has become %q", was, now)
+		}
+	}
+	clear(p.answers)
+	return applied
 }
 
 // disturbTwin now and then begins a flush, ends one, or loses all since the last. It also gives the twin

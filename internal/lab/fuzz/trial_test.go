@@ -171,7 +171,9 @@ func (w *trial) read(p *partition) {
 		w.agreeOnQuery(p, q)
 	}
 	for q != nil {
-		if _, _, draft = p.twin.Browse(q, draft, func() bool { return w.OneIn(2) }); draft == nil {
+		var reply *api.Reply
+		reply, _, draft = p.twin.Browse(q, draft, func() bool { return w.OneIn(2) })
+		if p.answers[reply] = api.Encode(reply); draft == nil {
 			break
 		}
 	}

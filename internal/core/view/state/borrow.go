@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/internal/base/invariant"
 )
 
 const (
@@ -98,6 +100,9 @@ func Borrow[T any](tx *Tx) *T {
 	value := (*T)(tx.borrow((*T)(nil)))
 	var zero T
 	*value = zero
+	if invariant.Costly {
+		tx.lenders.lent = append(tx.lenders.lent, value)
+	}
 	return value
 }
 
@@ -114,6 +119,8 @@ type lenders struct {
 	index [256]uint8
 	count uint8
 	all   [256]lender
+	// lent points to the present item's values, if invariant.Costly.
+	lent []any
 }
 
 // lender has a block of values of one type. All types share its code.
@@ -157,7 +164,22 @@ func (l *lender) lendFromNewBlock(t reflect.Type) unsafe.Pointer {
 	return l.block
 }
 
+// spoil makes what has outlived its item wrong at once, and not only when a busy partition uses the memory again.
+func (tx *Tx) spoil() {
+	for i := range tx.arena {
+		tx.arena[i] = '?'
+	}
+	for _, value := range tx.lenders.lent {
+		reflect.ValueOf(value).Elem().SetZero()
+	}
+	clear(tx.lenders.lent)
+	tx.lenders.lent = tx.lenders.lent[:0]
+}
+
 func (tx *Tx) reclaim() {
+	if invariant.Costly {
+		tx.spoil()
+	}
 	tx.round++
 	tx.Decoder.Reset()
 	tx.arena = tx.arena[:0]

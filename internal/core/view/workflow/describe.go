@@ -2,6 +2,9 @@ package workflow
 
 import (
 	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/limit"
@@ -47,7 +50,7 @@ func (r *run) describe() *api.RunInfo {
 func (r *run) info(w workers) *api.RunInfo {
 	info := &api.RunInfo{
 		RunId: r.id, Workflow: r.Workflow, Status: r.status(), CreatedAtMs: r.CreatedAtMs, EndedAtMs: r.EndedAtMs,
-		Failure: r.Trouble, OpenSteps: r.openSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
+		Failure: r.Trouble, OpenSteps: r.lastingOpenSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
 		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Paused && r.mayHaveUnrecordedCall(), LostLeases: r.Losses.GetLeases(),
@@ -81,6 +84,15 @@ func (r *run) openSteps() (steps []*api.OpenStep) {
 		if isShown(o) {
 			steps = append(steps, o.Step)
 		}
+	}
+	return steps
+}
+
+// lastingOpenSteps is openSteps for an answer that may outlive the draft, as a page does that takes several slices of time.
+func (r *run) lastingOpenSteps() []*api.OpenStep {
+	steps := r.openSteps()
+	if i := slices.Index(steps, &r.parts.step); i >= 0 {
+		steps[i] = proto.CloneOf(steps[i])
 	}
 	return steps
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -81,6 +82,10 @@ func (r *run) draw(tx *state.Tx, id string, object *state.Object[runObject]) *ru
 		object.Value.open(&r.draft)
 		if r.was = object.Value.indexed; !r.was.stored {
 			r.readIndexState(&r.was)
+		} else if invariant.Costly {
+			var read indexState
+			r.readIndexState(&read)
+			invariant.Assert(read == r.was, "a run's object remembers the index state that its row would give")
 		}
 	}
 	return r

@@ -1,6 +1,8 @@
 package rows
 
 import (
+	"encoding/hex"
+
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
@@ -16,6 +18,14 @@ type Run struct {
 
 // Live tells whether it has started and not ended.
 func (r Run) Live() bool { return r.Workflow != "" && r.EndedAtMs == 0 }
+
+// UID names it among the runs that have had its id.
+func (r Run) UID() string {
+	if len(r.FirstIncarnation) > 0 {
+		return hex.EncodeToString(r.FirstIncarnation)
+	}
+	return hex.EncodeToString(r.Incarnation)
+}
 
 // Run is empty if there is no such row.
 func (p *Partition) Run(id string) Run {
