@@ -15,8 +15,9 @@ type liveStep struct {
 	*task
 	*activation
 	*step
-	place   *api.Place
-	machine steps.Machine
+	place    *api.Place
+	machine  steps.Machine
+	lastSent *api.Command
 	// lost is set after a conflict.
 	lost bool
 	// busy is set if the last attempt has read a busy key without a turn.
@@ -201,13 +202,14 @@ func (s *liveStep) send(cmd *api.Command) (*api.StepOutcome, *api.Error) {
 	outcome, fenced := reply.GetStep(), reply.Error.GetCode() == leaseLost
 	c.require(!superseded || fenced, stepsOnce, "a former holder of %s was not fenced: %v", s.run.id, reply)
 	for what, happened := range map[string]bool{
-		"visits asked for": step.OpenAt != "", "attempts at the site": step.AtSite, "fenced steps": fenced && !step.AtSite,
+		"visits asked for": step.OpenAt != "", "attempts at the site": step.AtSite && cmd != s.lastSent, "fenced steps": fenced && !step.AtSite,
 		"steps too early": outcome.GetTooEarly(), "calls that carry a wait": outcome.GetWaitBegan(), "waits in memory": step.Stay,
 	} {
 		if happened {
 			c.counts[what]++
 		}
 	}
+	s.lastSent = cmd
 	s.sawOutcome(outcome)
 	s.left = s.left || outcome.GetYielded()
 	if outcome.GetWaitBegan() {
