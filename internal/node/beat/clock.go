@@ -18,7 +18,6 @@ import (
 // Interval is the time between beats.
 const Interval = partition.EntryInterval
 
-
 // Clock runs only while some partition follows it. The zero value is ready.
 type Clock struct {
 	// Clients are swept at each beat, before any partition hears of it. Their polls must never wait.
