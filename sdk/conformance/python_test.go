@@ -18,7 +18,28 @@ func TestPythonsOwnTests(t *testing.T) {
 	check(t, err)
 	program, err := process.Program(process.Keelson)
 	check(t, err)
-	node{t, "../python", ""}.run("env", "KEELSON_PROGRAM="+program, python, "-m", "pytest", "-q", "-p", "keelson.testing", "-p", "no:cacheprovider")
+	// By default, all runs of pytest on a machine share a folder, and one can fail while it cleans up after another.
+	node{t, "../python", ""}.run("env", "KEELSON_PROGRAM="+program,
+		python, "-m", "pytest", "-q", "-p", "keelson.testing", "-p", "no:cacheprovider", "--basetemp", t.TempDir())
+}
+
+func TestPythonWorksThroughTheOneNewNodeOfAnOlderCluster(t *testing.T) {
+	t.Parallel()
+	c, _ := startReleasedCluster(t, process.LastRelease, 3)
+	check(t, c.Nodes[2].Terminate())
+	startThisBuild(t, c.Nodes[2])
+	operate(t, c, "cluster", "wait")
+	user := userOf(t, startSubject(t, "python"), c)
+	var swaps []call
+	for range 10 {
+		swaps = append(swaps, user.begin(`transact {"steps": [{"op": "swap", "key": "{a}/first"}, {"op": "swap", "key": "{a}/second"}]}`))
+	}
+	for _, swap := range swaps {
+		swap.value()
+	}
+	user.begin(`get {"key": "{a}/second"}`).want(`"10"`)
+	user.begin(`push {"value": "job"}`).value()
+	user.begin(`consume {"count": 1, "ms": 3600000}`).want(`["job"]`)
 }
 
 func TestThePythonGuidesProgram(t *testing.T) {

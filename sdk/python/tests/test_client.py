@@ -43,15 +43,16 @@ async def test_writes_apply_once_though_responses_are_lost_and_tasks_canceled(cl
 
     async def write(own, key):
         for i in range(10):
-            async with running(numbers.add(own, "given up", 1)):
+            async with running(numbers.add(own, f"given up {key} {i}", 1)):
                 await asyncio.sleep(0)
             assert await numbers.add(own, key, 1) == i + 1
-            await jobs.push(own, i)
+            async with running(numbers.add(own, f"given up later {key} {i}", 1)):
+                await jobs.push(own, i)
 
     async with keelson.connect(proxy.addr) as own:
         await asyncio.gather(*(write(own, f"k{i}") for i in range(10)))
     assert (await jobs.describe(client)).ready == 100
-    assert await numbers.get(client, "given up") <= 100
+    assert {entry.value async for entry in numbers.scan(client, prefix="given up")} <= {1}
     assert len(proxy.links) > 1
 
 
