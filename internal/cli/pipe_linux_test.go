@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -95,5 +96,22 @@ func TestAProgramThatWaitsForTheExitAndNeverReadsSkipsNoRecord(t *testing.T) {
 	}
 	if next := piped(t, addr, "", "stream", "consume", "billing", "--limit", "1"); !strings.HasSuffix(next, "\tfirst\n") {
 		t.Errorf("the group goes on with %q", next)
+	}
+}
+
+func TestASuccessorLeavesBeforeLinesThatAreNotReadInItsLife(t *testing.T) {
+	t.Parallel()
+	out, in, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer out.Close()
+	defer in.Close()
+	fmt.Fprintln(in, "unread")
+	left := legacy{Reader: os.Getpid(), Stay: &api.SyncGroup{LeaseMs: 1000}, Leave: &api.SyncGroup{Leave: true}}
+	var last *api.SyncGroup
+	err = left.settle(t.Context(), out, time.Millisecond, func(request *api.SyncGroup) error { last = request; return nil })
+	if err != nil || last != left.Stay || !last.Leave {
+		t.Errorf("it has ended with %v: %v", last, err)
 	}
 }

@@ -1,8 +1,9 @@
 package cli
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,9 +18,12 @@ import (
 
 const (
 	// successorVariable is set for a successor. It gets its legacy as its input, and the pipe as its first extra file.
+	// It prints a line once it is connected.
 	successorVariable = "KEELSON_SUCCESSOR"
 	// successorPoll is how often it looks at the pipe. It cannot wait for the pipe as a writer does, or the reader would see no end.
 	successorPoll = 10 * time.Millisecond
+	// successorLife is how long a reader that keeps the pipe, and never empties it, can keep the streams from other members.
+	successorLife = time.Hour
 )
 
 type legacy struct {
@@ -40,14 +44,23 @@ func (r *pipeReader) startSuccessor() error {
 	}
 	defer readingEnd.Close()
 	successor := &exec.Cmd{Path: "/proc/self/exe", Args: os.Args, Env: append(os.Environ(), successorVariable+"=1"), ExtraFiles: []*os.File{readingEnd}}
-	input, err := successor.StdinPipe()
+	left, err := json.Marshal(legacy{r.awaitingExit, r.stay, r.leave})
+	if err != nil {
+		return err
+	}
+	successor.Stdin = bytes.NewReader(left)
+	output, err := successor.StdoutPipe()
 	if err == nil {
 		err = successor.Start()
 	}
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(input).Encode(legacy{r.awaitingExit, r.stay, r.leave}), input.Close())
+	// The reader's container may end soon after the read, so by then the successor must need only one request.
+	if _, err := output.Read(make([]byte, 1)); err != nil {
+		return fmt.Errorf("the process that was to stay behind has ended: %w", successor.Wait())
+	}
+	return nil
 }
 
 // succeed is all that a successor does.
@@ -60,13 +73,19 @@ func (s *session) succeed() error {
 		_, err := s.do(&api.Command{Effects: []*api.Effect{{Kind: &api.Effect_SyncGroup{SyncGroup: request}}}}, s.DoInTurn)
 		return err
 	}
-	pipe := os.NewFile(3, "pipe")
+	fmt.Fprintln(s.cmd.OutOrStdout())
+	return left.settle(s.ctx, os.NewFile(3, "pipe"), successorLife, send)
+}
+
+// settle renews the membership until it can leave the group: after the lines if they are read in time, and otherwise before them.
+func (left legacy) settle(ctx context.Context, pipe *os.File, life time.Duration, send func(*api.SyncGroup) error) error {
+	began := time.Now()
 	for renewals := time.Tick(time.Duration(left.Stay.LeaseMs) * time.Millisecond / 4); ; {
 		hasReader := isReadBy(left.Reader, pipe) // This comes first, since the reader may empty the pipe just before it goes.
 		if isDrained(pipe) {
 			return send(left.Leave)
 		}
-		if !hasReader {
+		if !hasReader || time.Since(began) >= life {
 			left.Stay.Leave = true
 			return send(left.Stay)
 		}
@@ -74,7 +93,7 @@ func (s *session) succeed() error {
 		case <-renewals:
 			_ = send(left.Stay) // If the lease ends, the lines are printed again.
 		case <-time.After(successorPoll):
-		case <-s.ctx.Done():
+		case <-ctx.Done():
 			return nil
 		}
 	}

@@ -12,4 +12,7 @@ A program that held the pipe and had not read for 3 s was taken to wait for the 
 The successor keeps the membership, so the program's next `consume` waits for it and sees no line twice. It holds a reading end, opened through `/proc`, since a writing end would keep the reader from seeing the end.
 A reader that takes only some of the lines gets all of them again. So does one whose container ends within moments of the read.
 
+A second reading changed two things. A reader that kept the pipe open and never emptied it held the group's streams for ever, through a process that nobody knew of. The successor now leaves after an hour, before the lines.
+And the command now exits only once the successor is connected, so a successor that cannot start is reported, and those moments are one poll and one request.
+
 `TestAProgramThatWaitsForTheExitAndNeverReadsSkipsNoRecord` failed before. `TestAProgramMayReadItsRecordsAfterTheExit` now has a lease of an hour, so that only the successor can free the stream.
