@@ -287,3 +287,38 @@ func TestAParentsCompensationsMakeRoomForARunFurtherBelow(t *testing.T) {
 	f.ok(f.client.CancelRun(f.ctx, "run-0", "no stock"))
 	received(f, undone)
 }
+
+func TestAParentThatStandsAsideStillLearnsOfARunFurtherBelow(t *testing.T) {
+	f := newFixture(t, nodetest.Options{})
+	order, leg := keelson.NewWorkflow[bool, int]("order"), keelson.NewWorkflow[int, int]("leg")
+	f.ok(order.SetLimit(f.ctx, f.client, keelson.Limit{Concurrency: 1}))
+	awaitOrder := func(run *keelson.Run, id string) error {
+		child, err := order.StartChild(run, "order", id, false)
+		return errors.Join(err, errorOf(child.Wait(run)))
+	}
+	worker := keelson.NewWorker(f.client)
+	order.Handle(worker, func(run *keelson.Run, isRoot bool) (int, error) {
+		if !isRoot {
+			return 0, errorOf(setOff.Wait(run, time.Hour))
+		}
+		child, err := leg.StartChild(run, "leg", "leg", 0)
+		return 0, errors.Join(err, awaitOrder(run, "direct"), errorOf(setOff.Wait(run, time.Hour)), errorOf(child.Wait(run)))
+	})
+	leg.Handle(worker, func(run *keelson.Run, _ int) (int, error) {
+		return 0, errors.Join(errorOf(setOff.Wait(run, time.Hour)), awaitOrder(run, "first"), errorOf(setOff.Wait(run, time.Hour)), awaitOrder(run, "second"))
+	})
+	f.background(worker.Run)
+	f.ok(errorOf(order.Start(f.ctx, f.client, "root", true)))
+	// Each run is signaled once the other waits in the step with this name.
+	for _, next := range []struct{ other, step, run string }{
+		{"direct", "set off", "leg"}, {"leg", "order", "direct"}, {"first", "set off", "first"}, {"root", "set off", "leg"},
+		{"leg", "order", "root"}, {"second", "set off", "second"},
+	} {
+		f.cluster.Await(next.other+" to wait in "+next.step, func() bool {
+			info, _ := f.client.DescribeRun(f.ctx, next.other)
+			return len(info.OpenSteps) > 0 && info.OpenSteps[0].Name == next.step
+		})
+		f.ok(errorOf(setOff.Send(f.ctx, f.client, next.run, "")))
+	}
+	f.ok(errorOf(order.Await(f.ctx, f.client, "root")))
+}

@@ -44,6 +44,9 @@ func noticeSlot(namespace string, notice *pb.Notice) uint32 {
 	case *pb.Notice_Left, *pb.Notice_MoreOrders:
 		return notice.Membership.Slot
 	case *pb.Notice_Ended, *pb.Notice_Search, *pb.Notice_RollCall, *pb.Notice_Needs:
+		if notice.GetNeeds().GetOnlyStarted() {
+			return notice.Membership.Slot
+		}
 		return api.NameSlot(namespace, notice.Follower.RunId)
 	}
 	return api.NameSlot(namespace, notice.RunId)
@@ -94,6 +97,9 @@ func takeNotice(tx *state.Tx, notice *pb.Notice, origin []byte) (further []*pb.M
 	case *pb.Notice_Search:
 		further = load(tx, notice.Follower.RunId).takeSearch(notice, kind.Search)
 	case *pb.Notice_Needs:
+		if kind.Needs.OnlyStarted {
+			return takeStarted(tx, notice.Membership, kind.Needs)
+		}
 		further = load(tx, notice.Follower.RunId).takeNeeds(notice, kind.Needs)
 	}
 	return further
@@ -342,7 +348,7 @@ func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
 	rooms, awaited := r.roomsFor(start), !start.Detached && !compensating
 	r.follow(notice, uid, origin, &pb.Child{NeedsNoRoom: keepsRoom, Needs: rooms, Awaited: keepsRoom && awaited})
 	if rooms != nil && awaited && !sharesLimit {
-		r.outbox = append(r.outbox, r.startedMessages(rooms)...)
+		r.outbox = append(r.outbox, startedMessages(r.membership(), rooms)...)
 	}
 }
 

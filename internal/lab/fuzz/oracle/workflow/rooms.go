@@ -6,6 +6,7 @@ import (
 	"keelson.dev/keelson/api"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 	"keelson.dev/keelson/internal/lab/fuzz/oracle/limit"
+	"keelson.dev/keelson/internal/lab/fuzz/oracle/state"
 )
 
 // A run may wait for a rival through other runs, and must then stand aside as it does for a child: see permits.go. So a run that
@@ -46,23 +47,48 @@ func (r *run) needsMessages(rooms *pb.Rooms, followers ...*pb.Follower) (message
 	return messages
 }
 
-// startedMessages tell the parent, if its compensations would wait for this run, of a run that has been started below. That goes up
-// as far as the first rival, since those above have heard of that one's own start.
-func (r *run) startedMessages(rooms *pb.Rooms) []*pb.Message {
-	if r.parent() == nil || r.membership() == nil {
+// startedMessages tell a member's scope of a run that has been started below, since compensations would wait for that. The news goes up
+// as far as the first rival, since those above have heard of that one's own start. Scopes form a tree, which followers need not.
+func startedMessages(member *pb.Membership, rooms *pb.Rooms) []*pb.Message {
+	if member == nil {
 		return nil
 	}
-	return r.needsMessages(&pb.Rooms{Rooms: rooms.Rooms, OnlyStarted: true}, addressOf(r.parent())) // One that is gone passes it on too.
+	started := &pb.Notice_Needs{Needs: &pb.Rooms{Rooms: rooms.Rooms, OnlyStarted: true}}
+	return []*pb.Message{noticeMessage(&pb.Notice{Membership: member, Kind: started}, nil)}
 }
 
-// holdsAnyOf tells whether runs that need these rooms are rivals of this one.
+// takeStarted is the scope's part, and returns the messages that it leads to.
+func takeStarted(tx *state.Tx, from *pb.Membership, rooms *pb.Rooms) (further []*pb.Message) {
+	s, member := loadScope(tx, from.Slot, from.Scope), new(pb.Member)
+	if !tx.Load(s.memberKey(from.Number), member) {
+		return nil
+	}
+	r := load(tx, s.RunId)
+	if r.Scope != s.number { // The scope has outlived its run.
+		return startedMessages(s.Membership, rooms)
+	}
+	if !r.holdsAnyOf(rooms) {
+		return startedMessages(r.membership(), rooms)
+	}
+	r.noteRivalBelow(!member.Compensating)
+	return nil
+}
+
+// holdsAnyOf tells whether runs that need these rooms are rivals of this one. It is told only once, so the permits that it has
+// yet to ask for count too.
 func (r *run) holdsAnyOf(rooms *pb.Rooms) bool {
-	return slices.ContainsFunc(rooms.Rooms, func(room *pb.Room) bool { return limit.TakesRoomOf(r.tx, r.Permits, room.Workflow, room.Key) })
+	willAsk := !r.ended() && (r.StandsAside || !r.Begun)
+	return slices.ContainsFunc(rooms.Rooms, func(room *pb.Room) bool {
+		if willAsk && room.Workflow == r.Workflow && (room.Key == r.FairnessKey || limit.BoundsRuns(r.tx, r.Workflow, "")) {
+			return true
+		}
+		return limit.TakesRoomOf(r.tx, r.Permits, room.Workflow, room.Key)
+	})
 }
 
-// noteRivalBelow saves the run.
-func (r *run) noteRivalBelow(child *pb.Child) {
-	if s := r.scope(); s != nil && child.GetAwaited() {
+// noteRivalBelow saves the run. awaited says that its compensations would wait for the rival.
+func (r *run) noteRivalBelow(awaited bool) {
+	if s := r.scope(); s != nil && awaited {
 		s.SharesLimit = true
 		s.save()
 	}
@@ -84,15 +110,7 @@ func (r *run) awaitedRooms() (rooms *pb.Rooms) {
 func (r *run) takeNeeds(notice *pb.Notice, rooms *pb.Rooms) (further []*pb.Message) {
 	id, uid := notice.RunId, notice.Follower.ChildUid
 	child := r.child(id, uid)
-	switch {
-	case child == nil || child.Ticket != notice.Follower.Ticket:
-		return nil
-	case rooms.OnlyStarted && !r.holdsAnyOf(rooms):
-		return r.startedMessages(rooms)
-	case rooms.OnlyStarted:
-		r.noteRivalBelow(child)
-		return nil
-	case child.End != nil || r.ended():
+	if child == nil || child.Ticket != notice.Follower.Ticket || child.End != nil || r.ended() {
 		return nil
 	}
 	if child.Needs, rooms = withRooms(child.Needs, rooms); rooms == nil {
@@ -105,7 +123,7 @@ func (r *run) takeNeeds(notice *pb.Notice, rooms *pb.Rooms) (further []*pb.Messa
 	child.NeedsNoRoom = child.NeedsNoRoom && !isRival
 	r.tx.Save(r.childKey(id, uid), child)
 	if isRival {
-		r.noteRivalBelow(child)
+		r.noteRivalBelow(child.Awaited)
 	}
 	return further
 }
