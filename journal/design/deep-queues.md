@@ -45,4 +45,7 @@ takes about three times as long for a deep job. Only the first 1.5 million were 
 
 - Jobs that format 5 has pushed keep their lines, and drain with those reads on the loop.
 - A route that very many jobs share has a deep line of its own. A pop of the whole queue reads that line's rows on the loop.
+  With fairness keys, **that has become slower**: among 400,000 jobs on 16 routes (`-routes 16`), a pop and its ack took 59 to 74 µs in four runs, against 41 to 53 in turn.
+  Sequences alone took 60 and 62, against 50. The profiles have the same shape, and we did not find the cause. A search for a key's next item that loads
+  no batch was in three of those runs, gained nothing, and was dropped. Without fairness keys, the same queue went from 23 µs to 14 in one run.
 - The first pop after a restart reads its jobs on the loop.

@@ -17,9 +17,10 @@ import (
 )
 
 var (
-	benchDepth = flag.Int("depth", 1_000_000, "how many jobs BenchmarkDrain's queue has before it is drained")
-	benchJobs  = flag.Int("jobs", 200_000, "how many jobs BenchmarkDrain takes")
-	benchKeys  = flag.Int("keys", 30_000, "how many fairness keys BenchmarkDrain's jobs have")
+	benchDepth  = flag.Int("depth", 1_000_000, "how many jobs BenchmarkDrain's queue has before it is drained")
+	benchJobs   = flag.Int("jobs", 200_000, "how many jobs BenchmarkDrain takes")
+	benchRoutes = flag.Uint64("routes", 1<<32, "how many routes BenchmarkDrain's jobs are spread over")
+	benchKeys   = flag.Int("keys", 30_000, "how many fairness keys BenchmarkDrain's jobs have")
 )
 
 const jobsInEntry = 100
@@ -71,12 +72,12 @@ func (q *diskQueue) finishFlush() {
 	q.flush = nil
 }
 
-// push gives each job a route of its own, as the SDKs do.
+// push gives each job a random route, as the SDKs do.
 func (q *diskQueue) push() {
 	push := &api.Push{Queue: "deep", Payload: make([]byte, 128)}
 	for range jobsInEntry {
 		q.tx.Enter(api.DefaultNamespace)
-		push.Route = strconv.FormatUint(uint64(q.random.Uint32()), 36)
+		push.Route = strconv.FormatUint(q.random.Uint64N(*benchRoutes), 36)
 		if *benchKeys > 0 {
 			push.FairnessKey = strconv.Itoa(q.random.IntN(*benchKeys))
 		}

@@ -6,6 +6,7 @@
 // asks for later attention with Reschedule (agenda.go). budget.go bounds the work of an entry, page.go the answers to queries,
 // census.go counts rows for operators, split.go hides and sweeps out what a split has given away, and
 // borrow.go lends memory for the length of one command. The rows of busy tables are kept decoded, as objects: see object.go.
+// Those that are found by their order, and are mostly short-lived, are kept in sequences: see sequence.go.
 package state
 
 import (
