@@ -66,7 +66,8 @@ These are the bytes of a finished booking, from 727,000 of them on a real node, 
 | **all** | **866** | **about 730** | over 7 |
 
 **So the goal of 750 bytes is missed too, by choice.** zstd would reach it for half as much CPU again, and Pebble's build without cgo makes a new decoder for each block that it reads.
-`tidewell bench` reported 963, since it also counts rows of sleeping runs that no compaction has dropped yet.
+`tidewell bench` reported 963 and 1,066 in two short runs. It also counts old rows of sleeping runs that no compaction has dropped yet.
+The store had 197 MiB more than the table gives after 816,000 bookings, and 120 to 180 more after 1,248,000.
 
 One node took 3,200 bookings a second for 390 s, with the waits of `day.json`. It used 0.9 cores both in the second minute and in the last.
 A backup of its 1.2 GB then took 16 s with `--rate 1000`. The next took 7 s and 48 MB more of the disk.
