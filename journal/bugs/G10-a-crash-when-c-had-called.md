@@ -29,3 +29,7 @@ Callbacks on Windows, and from libraries that call C without cgo, are covered to
 ## Review
 
 A second reader found that the test was skipped without gcc, and also if its program did not build. It now fails in both cases. It passed with gcc.
+
+## Later
+
+The searches took 8% of a worker, so [frame pointers came back](../design/cheap-workers.md), bounded by the stack. The same test passes.

@@ -159,3 +159,6 @@ In about the order of the work.
 | [sequences](sequences.md) | Sequences |
 | [segments](segments.md) | Segments |
 | [beat](beat.md) | A budget for entries, and one clock for a node |
+| [cheap-workers](cheap-workers.md) | Cheaper Go workers |
+| [long-histories](long-histories.md) | Signals to a run with a long history |
+| [step-machine](step-machine.md) | A step as a state machine |

@@ -22,11 +22,11 @@ import (
 )
 
 // These are about a tenth above what was measured on a third of a core, where entries are small. With cores to spare the
-// nodes had 170 objects and 59,000 bytes, and the worker 194 and 18,700. Lower them when a change saves some.
+// nodes had 170 objects and 59,000 bytes, and the worker 164 and 17,200. Lower them when a change saves some.
 // The nodes' objects go most by the number of entries, so their limit allows for a sixth of a core.
 var limitsOfABooking = map[string]allocations.Amount{
 	"three nodes": {Objects: 320, Bytes: 70_000},
-	"the worker":  {Objects: 220, Bytes: 24_500},
+	"the worker":  {Objects: 190, Bytes: 22_500},
 }
 
 func ownerOf(stack []string) string {
