@@ -3,6 +3,8 @@ package partition
 import (
 	"time"
 
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
@@ -40,7 +42,16 @@ func (p *Partition) browseFirst(now time.Duration, late func() bool) {
 	if !p.mayAnswer(r, r.answeredBefore) {
 		return
 	}
-	reply, topic, draft := p.views.Browse(r.query, r.draft, late)
+	var reply *api.Reply
+	var topic state.Topic
+	var draft view.Draft
+	slice := func() { reply, topic, draft = p.views.Browse(r.query, r.draft, late) }
+	if r.query.GetRead() == nil && r.query.GetHistory() == nil {
+		slice() // A list learns of its rows one by one, so it would begin again for each.
+	} else if !p.attempt(r, slice) {
+		rs.fetching = append(rs.fetching, r)
+		return
+	}
 	if draft == nil || rs.browsing.len() >= maxDrafts && !draft.Empty() {
 		r.draft = nil
 		p.answerOrPark(r, reply, topic, now)

@@ -37,16 +37,21 @@ type desk struct {
 func newDesk(t *testing.T) *desk { return newDeskOf(t, 1, &api.Partition{Id: 1, SlotEnd: api.Slots}) }
 
 func newDeskOf(t *testing.T, id uint32, partitions ...*api.Partition) *desk {
+	return openDesk(t, replica.Config{Group: id}, partitions...)
+}
+
+func openDesk(t *testing.T, cfg replica.Config, partitions ...*api.Partition) *desk {
 	d, fs := &desk{t: t, answers: map[uint64]*api.Answer{}}, vfs.NewMem()
 	layout := &api.Layout{Version: 1, Settings: api.DefaultSettings(), Partitions: partitions}
 	err := replica.Found(fs, "p", 1, []uint32{1}, format.Newest)
 	if err == nil {
 		settle := func(o *replica.Offspring) error {
-			born, err := o.Settle(replica.Config{Group: id + 1, Node: 1, FS: fs, Dir: "child"})
+			born, err := o.Settle(replica.Config{Group: cfg.Group + 1, Node: 1, FS: fs, Dir: "child"})
 			born.Close()
 			return err
 		}
-		d.p, err = partition.Open(replica.Config{Group: id, Node: 1, FS: fs, Dir: "p", Deliver: settle}, d, layout)
+		cfg.Node, cfg.FS, cfg.Dir, cfg.Deliver = 1, fs, "p", settle
+		d.p, err = partition.Open(cfg, d, layout)
 	}
 	if err != nil {
 		t.Fatal(err)

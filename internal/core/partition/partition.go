@@ -157,6 +157,8 @@ func (p *Partition) Advance() (wait time.Duration, err error) {
 	// Serving comes first, so that the next entry is being committed while the last is applied.
 	if !p.Stopped() {
 		p.admitReads()
+	}
+	if !p.Stopped() {
 		wait = p.serve()
 	}
 	applied, leader := p.Applied(), p.leader
@@ -191,6 +193,7 @@ func (p *Partition) serve() (wait time.Duration) {
 	p.answerReads()
 	if p.leader != nil {
 		p.leader.turns.grant()
+		p.leader.finishClaims()
 		p.leader.releaseOverdue()
 		p.leader.sendReceipts()
 	}

@@ -26,6 +26,8 @@ type reads struct {
 	early  []*Request
 	woken  []*Request
 	parked *parkingLot
+	// fetching ones wait for the disk (attempt.go).
+	fetching fetching
 
 	// browsing is that line: a parkingLot with one topic.
 	browsing *parkingLot
@@ -46,9 +48,10 @@ type reads struct {
 
 // admitReads sends each new query the way that its consistency calls for.
 func (p *Partition) admitReads() {
+	defer p.failOnBadRead()
 	rs, now := &p.reads, p.host.Mono()
 	var linearizable []*Request
-	waiting := rs.browsing.len()
+	waiting := rs.browsing.len() + len(rs.fetching)
 	if rs.midRound {
 		waiting += len(rs.woken)
 	}
@@ -130,6 +133,7 @@ func (p *Partition) admitEarly(now time.Duration) {
 func (p *Partition) answerReads() {
 	rs, now := &p.reads, p.host.Mono()
 	p.admitEarly(now)
+	rs.woken = rs.fetching.takeFetched(rs.woken)
 	for r := rs.parked.takeOverdue(now); r != nil; r = rs.parked.takeOverdue(now) {
 		rs.woken = append(rs.woken, r)
 	}
@@ -151,11 +155,20 @@ func (p *Partition) answerReads() {
 			r.topic, r.answeredBefore = browsingTopic, answeredBefore
 			rs.browsing.park(r)
 		case p.mayAnswer(r, answeredBefore):
-			reply, topic := p.views.Query(r.query)
-			p.answerOrPark(r, reply, topic, now)
+			p.answerQuery(r, now)
 		}
 	}
 	rs.woken, rs.midRound = emptied(rs.woken), false
+}
+
+func (p *Partition) answerQuery(r *Request, now time.Duration) {
+	var reply *api.Reply
+	var topic state.Topic
+	if p.attempt(r, func() { reply, topic = p.views.Query(r.query) }) {
+		p.answerOrPark(r, reply, topic, now)
+	} else {
+		p.reads.fetching = append(p.reads.fetching, r)
+	}
 }
 
 // patience is how long the reads can do without another look.

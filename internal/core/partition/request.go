@@ -6,6 +6,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
+	"keelson.dev/keelson/internal/storage/store"
 )
 
 // Request is a call that has been decoded and checked.
@@ -38,7 +39,10 @@ type Request struct {
 	// For a query that browses: its answer so far, and reads.answered when it joined the line.
 	draft          view.Draft
 	answeredBefore int
-	// arrivals are those of a relay batch, and reply is that of a step, while it is held back.
+	// fetch brings the rows that the last of its attempts at an answer lacked.
+	fetch    store.Wait
+	attempts int
+	// arrivals are those of a relay batch, and reply is that of a step or a claim, while it is held back.
 	arrivals []view.Arrival
 	reply    []byte
 

@@ -76,6 +76,9 @@ func (t *turns) join(r *Request) bool {
 	}
 	if len(k.line) == 0 {
 		t.wanted = append(t.wanted, k)
+		if t.store.Cold() { // The line then waits until the key is in memory.
+			t.attempt(r, func() { t.views.Query(r.query) })
+		}
 	}
 	k.line = append(k.line, r)
 	return true
@@ -167,7 +170,7 @@ func (t *turns) grant() {
 		for len(k.line) > 0 && now-k.line[0].since >= turnPatience {
 			t.answerFirst(k, 0)
 		}
-		if len(k.line) > 0 && !k.isHeld(now) && k.chooseNext(now) {
+		if len(k.line) > 0 && !k.isHeld(now) && k.line[0].fetch.Over() && k.chooseNext(now) {
 			t.answerFirst(k, t.give(k, k.line[0], now))
 		}
 		return len(k.line) == 0

@@ -4,6 +4,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/kv"
 	"keelson.dev/keelson/internal/core/view/queue"
+	"keelson.dev/keelson/internal/core/view/session"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/stream"
 	"keelson.dev/keelson/internal/core/view/viewpb"
@@ -30,6 +31,7 @@ func (m *Machine) Foresee(data []byte) {
 		if cmd, err := tx.Decoder.Command(data); err == nil {
 			tx.Namespace = cmd.Namespace
 			foresight{tx: tx}.command(cmd)
+			session.Want(tx, cmd)
 		}
 	}
 }

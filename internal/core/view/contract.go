@@ -58,6 +58,7 @@ type Draft interface {
 
 // KeyReader reads the keys of a claim's namespace, while its reply is being completed.
 type KeyReader interface {
-	// Get reads a key, which must lie in this partition. It gives nil for one that may have expired.
+	// Get reads a key, which must lie in this partition. It gives nil for one that may have expired, and for one that
+	// is on a slow disk. That is then fetched, for the step that will ask.
 	Get(key string) *api.KeyValue
 }

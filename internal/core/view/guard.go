@@ -18,6 +18,8 @@ func guarded(tx *state.Tx, fn func() *api.Error) *api.Error {
 	})
 }
 
+var errMissed = api.Errorf(api.Code_CODE_INTERNAL, "a row was not in memory")
+
 // OnBug hears of each panic in a view. It is set once, before any Machine runs.
 var OnBug = func(cause any, stack []byte) { panic(fmt.Sprintf("%v\n%s", cause, stack)) }
 
@@ -26,6 +28,8 @@ func recoverBug(err **api.Error) {
 	case nil:
 	case store.Failure:
 		panic(cause)
+	case store.Miss: // Whoever has begun the attempt drops its reply.
+		*err = errMissed
 	default:
 		OnBug(cause, debug.Stack())
 		// The reply is stored, so it must not hold anything that could differ between replicas.

@@ -113,7 +113,7 @@ func (m *Machine) CompleteReply(cmd *api.Command, reply []byte) []byte {
 type keyReader struct{ tx *state.Tx }
 
 func (r keyReader) Get(key string) *api.KeyValue {
-	if kv.Unsure(r.tx, key) != nil {
+	if r.tx.WantNamed(kv.Values, key) || kv.Unsure(r.tx, key) != nil {
 		return nil
 	}
 	return kv.Get(r.tx, key)

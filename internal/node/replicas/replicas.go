@@ -34,10 +34,11 @@ import (
 )
 
 // A node's replicas share two caches, which take memory as they fill. That of rows holds the runs
-// that have gone to sleep in the last minutes, so that waking one needs no read from disk.
+// that have gone to sleep in the last minutes, so that waking one needs no read from disk. That of blocks must keep the files'
+// filters and indexes while the blocks of older runs pass through it.
 // They are stated for resources.StandardMemory.
 const (
-	blockCacheBytes = 64 << 20
+	blockCacheBytes = 192 << 20
 	rowCacheBytes   = 384 << 20
 )
 

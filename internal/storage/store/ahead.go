@@ -2,23 +2,22 @@ package store
 
 import (
 	"bytes"
-	"sync"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
 
+// journal/design/reading-ahead.md has the measurements behind these.
 const (
-	// maxWanted bounds the keys that wait to be fetched, and maxAheadBytes the rows that wait to be read.
+	// maxWanted bounds the keys that wait to be fetched, and maxAheadBytes each generation of the rows that wait to be read.
 	maxWanted     = 4096
-	maxAheadBytes = 4 << 20
-	aheadOverhead = 96 // of a row in memory
+	maxAheadBytes = 2 << 20
+	aheadOverhead = 192 // of a row in memory
 
-	readersPerFetch = 16
-
-	// A read that takes this long has waited for the disk. The time of such reads pays for naming rows ahead, at wantCost
-	// each, so a store whose state is in memory spends nothing on that.
+	// A read that spends this long in the file system has waited for the disk. The time of such reads pays for fetches and for
+	// naming their rows, so a store whose files are in memory spends nothing on those.
 	diskWait  = 100 * time.Microsecond
 	fetchCost = 100 * time.Microsecond
 	wantCost  = time.Microsecond
@@ -27,74 +26,104 @@ const (
 	maxCredit     = 50 * time.Millisecond
 )
 
-// readers bounds the threads that all stores have waiting for the disk.
-var readers = make(chan struct{}, 128)
-
 // ahead has rows of the files that were read off the loop, before it needed them. No answer depends on it.
+//
+// A row is wanted only while no layer has its key, so the files have its present value until a flush writes that key.
+// The layers hide the row from the write until the end of that flush, which drops it.
 type ahead struct {
-	wanted []fetched
-	// rows has a nil for each that is on its way. A flush voids them all, since it changes the files.
-	rows   map[string]*fetched
-	bytes  int
-	epoch  int
-	credit time.Duration
+	// next takes the rows that are wanted now. It may be nil.
+	next *Fetch
+	// Once young is full it takes the place of old.
+	young, old map[string]*fetched
+	youngBytes int
+	credit     time.Duration
+
+	// awaited has the fetches of the rows that have been wanted within Awaiting or Attempt.
+	awaited              Wait
+	awaiting, attempting bool
 }
 
-type fetched struct {
-	key, value    []byte
-	shape         shape
-	known, exists bool
-	took          time.Duration
-	// For a range, end is where it ends, and rows how many are wanted.
-	end  []byte
-	rows int
+func (a *ahead) find(key []byte) *fetched {
+	if row := a.young[string(key)]; row != nil {
+		return row
+	}
+	return a.old[string(key)]
 }
 
+func (a *ahead) remember(key []byte, row *fetched) {
+	if a.young == nil || a.youngBytes > maxAheadBytes {
+		a.old, a.young, a.youngBytes = a.young, map[string]*fetched{}, 0
+	}
+	a.young[string(key)] = row
+	a.youngBytes += aheadOverhead + 2*len(key)
+}
+
+// forget drops the rows that a flush has changed. The frozen layers must still have them.
 func (a *ahead) forget() {
-	a.rows, a.bytes = nil, 0
-	a.epoch++
+	flushed := func(_ string, row *fetched) bool {
+		t := row.table
+		return t.frozen.lookUp(t.files.shape, hashOf(row.key), row.key) != nil
+	}
+	maps.DeleteFunc(a.young, flushed)
+	maps.DeleteFunc(a.old, flushed)
 }
 
-func (a *ahead) noteRead(took time.Duration) {
-	if took >= diskWait {
-		a.credit = min(a.credit+min(took-diskWait, maxReadCredit), maxCredit)
+func (a *ahead) noteRead(waited time.Duration) {
+	if waited >= diskWait {
+		a.credit = min(a.credit+min(waited-diskWait, maxReadCredit), maxCredit)
 	}
 }
 
-// Cold tells whether reads have lately waited for the disk. Until then Want does nothing.
+// Cold tells whether reads have lately waited for the disk. Until then nothing is read ahead.
 func (s *Store) Cold() bool { return s.ahead.credit > 0 || s.disk.repeatable || s.strict }
 
-// Want says that a row will soon be read. If that would take the disk, the next Fetch has it.
-func (s *Store) Want(key []byte) {
+// Want says that a row will soon be read. If that would take the disk, a Fetch brings the row, and Want returns true.
+func (s *Store) Want(key []byte) (coming bool) {
 	a := &s.ahead
-	if !s.Cold() || len(a.wanted) == maxWanted || s.disk.fileCache.crowded() {
-		return
+	if !s.Cold() {
+		return false
 	}
 	a.credit = max(a.credit-wantCost, 0)
-	if _, asked := a.rows[string(key)]; asked || s.inMemory(key) {
-		return
-	}
-	if a.bytes > maxAheadBytes {
-		a.forget()
-	}
-	if a.rows == nil {
-		a.rows = map[string]*fetched{}
-	}
-	a.rows[string(key)] = nil
-	a.bytes += aheadOverhead + len(key)
-	a.wanted = append(a.wanted, fetched{key: append([]byte(nil), key...), shape: s.table(key).files.shape})
+	return !s.inMemory(key) && s.want(key, fetched{key: key})
 }
 
 // WantRange says that the first rows of [from, to) will soon be scanned. The next Fetch brings them into the block cache.
-func (s *Store) WantRange(from, to []byte, rows int) {
-	if a := &s.ahead; s.Cold() && len(a.wanted) < maxWanted && !s.disk.fileCache.crowded() {
-		a.wanted = append(a.wanted, fetched{key: bytes.Clone(from), shape: s.table(from).files.shape, end: bytes.Clone(to), rows: rows})
+func (s *Store) WantRange(from, to []byte, rows int) (coming bool) {
+	return s.Cold() && s.want(append([]byte{ownTable}, from...), fetched{key: from, end: to, rows: rows})
+}
+
+// want adds a row to the next Fetch, unless it has been asked for under that name already.
+func (s *Store) want(name []byte, wanted fetched) (coming bool) {
+	a := &s.ahead
+	row := a.find(name)
+	if row == nil {
+		if s.disk.fileCache.crowded() || a.next != nil && len(a.next.rows) == maxWanted {
+			return false
+		}
+		if a.next == nil {
+			a.next = &Fetch{store: s}
+		}
+		row = &fetched{fetch: a.next, key: bytes.Clone(wanted.key), end: bytes.Clone(wanted.end), rows: wanted.rows}
+		row.table = s.table(row.key)
+		row.shape, a.next.rows = row.table.files.shape, append(a.next.rows, row)
+		a.remember(name, row)
 	}
+	if row.fetch != nil && a.awaiting && !slices.Contains(a.awaited, row.fetch) {
+		a.awaited = append(a.awaited, row.fetch)
+	}
+	return row.fetch != nil
 }
 
 func (s *Store) inMemory(key []byte) bool {
 	t, hash := s.table(key), xxhash.Sum64(key)
-	if t.filter.lacks(hash) || t.active.get(hashOf(key), key) != nil || t.frozen.get(hashOf(key), key) != nil || t.gaps.cover(key) {
+	of, inLayer := t.files.shape, hashOf(key)
+	if t.active.lookUp(of, inLayer, key) != nil || t.frozen.lookUp(of, inLayer, key) != nil {
+		return true
+	}
+	if of.hasSeries() {
+		return false
+	}
+	if t.filter.lacks(hash) || t.gaps.cover(key) {
 		return true
 	}
 	_, _, cached := s.cache.get(hash, key)
@@ -104,112 +133,50 @@ func (s *Store) inMemory(key []byte) bool {
 // readFiles is the last resort of a Get.
 func (s *Store) readFiles(t *table, key []byte) (value []byte, ok bool) {
 	a := &s.ahead
-	if row := a.rows[string(key)]; row != nil {
+	if row := a.find(key); row != nil && row.fetch == nil && row.known {
 		return row.value, row.exists
 	}
-	before := s.reads.total
+	if a.attempting && !s.scanning && s.want(key, fetched{key: key}) {
+		panic(Miss{})
+	}
 	value, ok = t.files.get(key)
-	a.noteRead(s.reads.total - before)
+	a.noteRead(t.files.takeDiskTime())
 	return value, ok
 }
 
-// Fetch reads wanted rows while the loop goes on. The order is StartFetch, Read, then Finish. Several may overlap.
-type Fetch struct {
-	store *Store
-	epoch int
-	rows  []fetched
+// Wait is the fetches that something waits for. An empty one is over.
+type Wait []*Fetch
+
+// Over tells whether they have all finished, or never will.
+func (w Wait) Over() bool {
+	return !slices.ContainsFunc(w, func(f *Fetch) bool { return !f.finished && !f.store.closed.Load() })
 }
 
-// Wants tells whether StartFetch has anything to do.
-func (s *Store) Wants() bool { return len(s.ahead.wanted) > 0 }
-
-// StartFetch takes the rows that were wanted since the last.
-func (s *Store) StartFetch() *Fetch {
-	f := &Fetch{store: s, epoch: s.ahead.epoch, rows: s.ahead.wanted}
-	s.ahead.wanted, s.ahead.credit = nil, max(s.ahead.credit-fetchCost, 0)
-	return f
+// Awaiting gives the fetches that bring the rows which name wants.
+func (s *Store) Awaiting(name func()) Wait {
+	a := &s.ahead
+	a.awaiting = true
+	defer func() { a.awaiting, a.attempting, a.awaited = false, false, nil }()
+	name()
+	return a.awaited
 }
 
-// Read reads the rows side by side. Any goroutine may call it, even once the store is closed.
-func (f *Fetch) Read() {
-	s := f.store
-	s.fetching.RLock()
-	defer s.fetching.RUnlock()
-	var next atomic.Int64
-	work := func() {
-		tables := fetchedTables{timer: readTimer{opened: time.Now()}}
-		defer tables.close()
-		for i := next.Add(1); i <= int64(len(f.rows)) && !s.closed.Load(); i = next.Add(1) {
-			f.rows[i-1].read(s.disk, &tables)
-		}
-	}
-	if s.disk.repeatable {
-		work()
-		return
-	}
-	bounded := func() {
-		readers <- struct{}{}
-		work()
-		<-readers
-	}
-	var others sync.WaitGroup
-	for range min(len(f.rows), readersPerFetch) - 1 {
-		others.Go(bounded)
-	}
-	bounded()
-	others.Wait()
+// Miss is what a read panics with in an Attempt, in place of waiting for the disk.
+type Miss struct{}
+
+// Attempt is Awaiting for something that only reads, and can be done again. While the store is Cold, a Get or a ScanSome
+// that needs the files wants its rows and panics with a Miss, from which read must recover. A Get within a scan does not.
+// Unless the Wait is empty, what read has found is void.
+func (s *Store) Attempt(read func()) Wait {
+	s.ahead.attempting = s.Cold()
+	return s.Awaiting(read)
 }
 
-// fetchedTables are those that one goroutine of a Fetch has open. Its next row often lies in the blocks that its last did.
-type fetchedTables struct {
-	open  []*files
-	timer readTimer
-}
+// Attempting tells whether a read may now panic with a Miss.
+func (s *Store) Attempting() bool { return s.ahead.attempting }
 
-func (t *fetchedTables) of(d *disk, r *fetched) *files {
-	for _, f := range t.open {
-		if f.table == r.key[0] {
-			return f
-		}
-	}
-	f := newFiles(d, &t.timer, int(r.key[0]), r.shape)
-	t.open = append(t.open, &f)
-	return &f
-}
-
-func (t *fetchedTables) close() {
-	for _, f := range t.open {
-		closeAll(f.takeIterators(nil))
-	}
-	t.open = nil
-}
-
-// read leaves a failure for the loop to meet, if it does need the row. It leaves a large row in the block cache.
-func (r *fetched) read(d *disk, tables *fetchedTables) {
-	defer func() {
-		if Recovered(recover()) != nil {
-			tables.close()
-		}
-	}()
-	files, before := tables.of(d, r), tables.timer.total
-	if r.end != nil {
-		files.budget.rows, files.budget.reached = r.rows, nil
-		files.scan(r.key, r.end, func(_, _ []byte) bool { return true })
-	} else if value, exists := files.get(r.key); len(value) <= maxKeptRow {
-		r.value, r.exists, r.known = value, exists, true
-	}
-	r.took = tables.timer.total - before
-}
-
-// Finish hands the rows to the store. It is called on the loop.
-func (f *Fetch) Finish() {
-	a := &f.store.ahead
-	for i := range f.rows {
-		row := &f.rows[i]
-		a.noteRead(row.took)
-		if _, asked := a.rows[string(row.key)]; asked && row.known && f.epoch == a.epoch {
-			a.rows[string(row.key)] = row
-			a.bytes += len(row.value)
-		}
-	}
+// Conclude ends an Attempt early, before something that cannot be done again. It tells whether that has succeeded.
+func (s *Store) Conclude() (succeeded bool) {
+	s.ahead.awaiting, s.ahead.attempting = false, false
+	return len(s.ahead.awaited) == 0
 }

@@ -18,6 +18,8 @@ func TestAFetchedRowCostsTheLoopNoRead(t *testing.T) {
 	f := s.StartFetch()
 	f.Read()
 	f.Finish()
+	s.Put(numbered(200), nil)
+	mustFlush(t, s) // which voids only the rows that it writes
 	before := s.ReadTime()
 	for i := range 200 {
 		if value, ok := s.Get(numbered(i)); ok != (i%2 == 0) || ok && len(value) != 500 {
@@ -37,10 +39,10 @@ func TestAFetchMayOutliveItsStore(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.Read()
-	f.Finish()
 	if f.rows[0].known {
 		t.Error("it has read a closed store")
 	}
+	f.Finish()
 }
 
 func TestFetchesAmidWritesAndFlushesChangeNoAnswer(t *testing.T) {

@@ -44,6 +44,7 @@ type disk struct {
 	lock      *pebble.Lock
 	db        *pebble.DB
 	fileCache *FileCache // may be nil
+	blocks    blockCache
 	flushes   uint64
 	bytes     atomic.Uint64 // of its files, as of the last flush
 
@@ -65,6 +66,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.flushEnded, d.fileCache = make(chan struct{}, 1), opts.FileCache
+	d.blocks.cache = opts.BlockCache
 	d.fs = newGuardedFS(d.fileCache.counting(fs), g, &d.paces, &d.late)
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
@@ -194,6 +196,7 @@ func (d *disk) write(f *Flush) error {
 	if err != nil {
 		return err
 	}
+	d.blocks.makeUpFor(cap(b.Repr()))
 	if err := d.commit(b, files, drafts); err != nil {
 		return err
 	}

@@ -20,6 +20,9 @@ func (s *Store) ScanNoFurther(from, to []byte) iter.Seq2[[]byte, []byte] {
 // ScanSome is ScanNoFurther within one table, but reads at most so many rows of the files, deleted ones
 // included. If that is what ends it, it returns the key to go on from.
 func (s *Store) ScanSome(from, to []byte, rows int, visit func(key, value []byte) bool) (next []byte) {
+	if s.Attempting() && s.WantRange(from, to, rows) {
+		panic(Miss{})
+	}
 	budget, more := &s.table(from).files.budget, true
 	budget.rows = rows
 	defer func() { budget.rows, budget.reached = 0, nil }()

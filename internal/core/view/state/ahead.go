@@ -5,11 +5,14 @@ package state
 func (tx *Tx) Cold() bool { return tx.store.Cold() }
 
 // Want has a row that will soon be read fetched off the loop. It counts no work, and changes no answer.
-func (tx *Tx) Want(key Key) { tx.store.Want(key) }
+// It tells whether the row has yet to come.
+func (tx *Tx) Want(key Key) (coming bool) { return tx.store.Want(key) }
+
+// Lacks is Want within a store.Attempt, which then fails, and otherwise does nothing. So one attempt can have many rows fetched.
+func (tx *Tx) Lacks(key Key) bool { return tx.store.Attempting() && tx.Want(key) }
 
 // WantNamed is Want for a table of objects that go by one name.
-func (tx *Tx) WantNamed(table Table, name string) {
-	if id := tx.ID(name); !tx.objects.byTable[table].(warmTable).has(id) {
-		tx.Want(ByName(tx.BareKey(table), id))
-	}
+func (tx *Tx) WantNamed(table Table, name string) (coming bool) {
+	id := tx.ID(name)
+	return !tx.objects.byTable[table].(warmTable).has(id) && tx.Want(ByName(tx.BareKey(table), id))
 }

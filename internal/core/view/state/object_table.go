@@ -155,12 +155,14 @@ func (t *objectTable[T]) get(id *ID) *Object[T] {
 	switch {
 	case o == nil:
 		o = t.newObject(id, hash)
+		value, ok := t.read(o)
 		t.add(o)
-		t.read(o)
+		t.fill(o, value, ok)
 	case o.generation != t.generation:
+		value, ok := t.read(o)
 		t.uncount(o)
 		o.Value = *new(T)
-		t.read(o)
+		t.fill(o, value, ok)
 	default:
 		t.verify(o)
 		o.used, t.lastHit = true, o
@@ -223,11 +225,15 @@ func (t *objectTable[T]) newObject(id *ID, hash uint32) (o *Object[T]) {
 	return o
 }
 
-// read fills an object that has a zero value and is not counted.
-func (t *objectTable[T]) read(o *Object[T]) {
+// read may panic with a store.Miss, so it comes before any change to the table.
+func (t *objectTable[T]) read(o *Object[T]) (value []byte, ok bool) {
 	s := t.cache.tx.store
 	invariant.Assert(s.HasOverlay(t.cache), "only the last Tx that was opened on a store is used")
-	value, ok := s.GetUnder(o.Key())
+	return s.GetUnder(o.Key())
+}
+
+// fill is for an object that has a zero value and is not counted.
+func (t *objectTable[T]) fill(o *Object[T], value []byte, ok bool) {
 	o.exists, o.stored, o.size, o.listed, o.generation = ok, ok, 0, 0, t.generation
 	if ok {
 		row := t.row(&o.Value)

@@ -164,6 +164,9 @@ func (s *stream) recordsFrom(tx *state.Tx, from uint64) iter.Seq[[]byte] {
 			}
 			return
 		}
+		for offset := from; offset < s.End && tx.Cold(); offset++ {
+			tx.Lacks(s.recordKey(tx, offset)) // One fetch brings them all.
+		}
 		for offset := from; offset < s.End; offset++ {
 			if value, _ := tx.Get(s.recordKey(tx, offset)); !yield(value) {
 				return

@@ -340,6 +340,9 @@ func CompleteClaim(tx *state.Tx, result *api.ClaimResult) *api.Error {
 			return true
 		}
 		size += r.activationBytes()
+		if r.lacksChunks() { // The attempt has failed, and goes on only to name those of the other runs.
+			return false
+		}
 		a.Workflow = r.Workflow
 		a.Incarnation = r.Incarnation
 		a.Input = r.readTape(r.Input)

@@ -56,6 +56,16 @@ func (r *run) readTape(t *pb.Tape) []byte {
 	return append(data, t.Tail...)
 }
 
+// lacksChunks is Tx.Lacks for all the chunks of the input and the history.
+func (r *run) lacksChunks() (lacks bool) {
+	for _, t := range [...]*pb.Tape{r.Input, r.History} {
+		for i := t.First; i < t.End; i++ {
+			lacks = r.tx.Lacks(r.chunkKey(t, i)) || lacks
+		}
+	}
+	return lacks
+}
+
 // piecesBackward yields the tail, and then the chunks from the newest to the oldest.
 func (r *run) piecesBackward(t *pb.Tape) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

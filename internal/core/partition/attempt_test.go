@@ -1,0 +1,114 @@
+package partition_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// newColdDesk flushes after each entry, and takes its disk for a slow one.
+func newColdDesk(t *testing.T) *desk {
+	return openDesk(t, replica.Config{Group: 1, FlushBytes: 1, Store: store.Options{Repeatable: true}}, &api.Partition{Id: 1, SlotEnd: api.Slots})
+}
+
+// uncached is too large for the row cache.
+func uncached(text string) string { return strings.Repeat(text, 3000/len(text)) }
+
+func (d *desk) readTime() time.Duration {
+	_, reading := d.p.Busy()
+	return reading
+}
+
+// stickWork keeps the disk from all that has been asked of it so far.
+func (d *desk) stickWork() (release func()) {
+	stuck := d.work
+	d.work = nil
+	return func() {
+		d.work = append(d.work, stuck...)
+		d.commit()
+	}
+}
+
+func coldGet(key string) *api.Query {
+	return &api.Query{Namespace: "test", Kind: &api.Query_Get{Get: &api.Get{Key: key}}}
+}
+
+func TestAQueryForRowsOnDiskCostsTheLoopNoRead(t *testing.T) {
+	t.Parallel()
+	value := uncached("value")
+	inTurn, stale := coldGet("k"), coldGet("k")
+	inTurn.Consistency, inTurn.Turn = api.Consistency_CONSISTENCY_HINT, api.Turn_TURN_AFTER_CONFLICT
+	stale.Consistency = api.Consistency_CONSISTENCY_STALE
+	read := &api.Query{Namespace: "test", Kind: &api.Query_Read{Read: &api.Read{Stream: "s", From: &api.Read_Offset{}}}}
+	for name, q := range map[string]*api.Query{"linearizable": coldGet("k"), "stale": stale, "in turn": inTurn, "stream": read} {
+		d := newColdDesk(t)
+		d.putKey("k", []byte(value))
+		d.do(&api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: [][]byte{[]byte(value)}}}})
+		before, tag := d.readTime(), d.ask(q)
+		want(t, name+": answered before the fetch", d.reply(tag) != nil, false)
+		d.commit()
+		want(t, name+": has the value", strings.Contains(string(api.Encode(d.reply(tag))), value), true)
+		want(t, name+": the loop's time in files", d.readTime(), before)
+	}
+}
+
+func TestAStuckFetchHoldsUpNobodyElseAndBringsNoOldValue(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	d.putKey("k", []byte(uncached("old")))
+	d.putKey("other", []byte(uncached("other")))
+	first := d.ask(coldGet("k"))
+	d.runNextWork() // It has read the old value.
+	release := d.stickWork()
+
+	other := d.ask(coldGet("other"))
+	d.commit()
+	want(t, "another key", string(d.reply(other).GetKey().GetValue()), uncached("other"))
+	d.putKey("other", nil)
+	write := d.send(only(&api.Effect{Kind: &api.Effect_Put{Put: &api.Put{Key: "k", Value: []byte(uncached("new"))}}}))
+	d.commit()
+	want(t, "the read or the write of the stuck row is answered", d.reply(first) != nil || d.reply(write) != nil, false)
+
+	release()
+	got := string(d.reply(first).GetKey().GetValue())
+	want(t, "both are answered", (got == uncached("old") || got == uncached("new")) && d.reply(write) != nil, true)
+	later := d.ask(coldGet("k"))
+	d.commit()
+	want(t, "a read after the write", string(d.reply(later).GetKey().GetValue()), uncached("new"))
+}
+
+func TestAClaimLeavesOutAKeyOnDiskAndHasItFetched(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	d.putKey("k", make([]byte, 300))
+	want(t, "keys with the claim", len(d.fetcher(false).take("k")), 0)
+	before := d.readTime()
+	want(t, "bytes that the step gets at once", len(d.reply(d.ask(coldGet("k"))).GetKey().GetValue()), 300)
+	want(t, "the loop's time in files", d.readTime(), before)
+}
+
+func TestAClaimWaitsForTheChunksOfItsRuns(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	worker := d.fetcher(false)
+	for _, id := range []string{"a", "b"} {
+		d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{Workflow: "w", RunId: id, Input: []byte(uncached(id))}}})
+	}
+	d.now += replica.TickInterval
+	applied, claim := d.p.Applied(), worker.claim()
+	for d.p.Applied() == applied {
+		d.runNextWork()
+		d.advance()
+	}
+	want(t, "answered before the fetch", d.reply(claim) != nil, false)
+	d.commit()
+	runs := d.reply(claim).Results[0].GetClaim().Runs
+	want(t, "runs", len(runs), 2)
+	for _, run := range runs {
+		want(t, "input", string(run.Input), uncached(run.Hold.RunId))
+	}
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	readersPerFetch = 32
+	// maxRangeBytes keeps the rows of a range from pushing each other out of the block cache.
+	maxRangeBytes = 1 << 20
+)
+
+// readers bounds the threads that all stores have waiting for the disk.
+var readers = make(chan struct{}, 128)
+
+// Fetch reads wanted rows while the loop goes on. The order is StartFetch, Read, then Finish. Several may overlap.
+type Fetch struct {
+	store    *Store
+	rows     []*fetched
+	finished bool
+}
+
+type fetched struct {
+	// fetch is nil once that has finished. Until then, the results belong to it.
+	fetch *Fetch
+	table *table // for the loop alone
+	key   []byte
+	shape shape
+	// For a range, end is where it ends, and rows how many are wanted.
+	end  []byte
+	rows int
+
+	value         []byte
+	known, exists bool
+	waited        time.Duration
+}
+
+// Wants tells whether StartFetch has anything to do.
+func (s *Store) Wants() bool { return s.ahead.next != nil }
+
+// StartFetch takes the rows that were wanted since the last.
+func (s *Store) StartFetch() *Fetch {
+	f := s.ahead.next
+	s.ahead.next, s.ahead.credit = nil, max(s.ahead.credit-fetchCost, 0)
+	return f
+}
+
+// Read reads the rows side by side. Any goroutine may call it, even once the store is closed.
+func (f *Fetch) Read() {
+	s := f.store
+	s.fetching.RLock()
+	defer s.fetching.RUnlock()
+	var next atomic.Int64
+	work := func() {
+		tables := fetchedTables{timer: readTimer{opened: time.Now()}}
+		defer tables.close()
+		for i := next.Add(1); i <= int64(len(f.rows)) && !s.closed.Load(); i = next.Add(1) {
+			f.rows[i-1].read(s.disk, &tables)
+		}
+	}
+	if s.disk.repeatable {
+		work()
+		return
+	}
+	bounded := func() {
+		readers <- struct{}{}
+		work()
+		<-readers
+	}
+	var others sync.WaitGroup
+	for range min(len(f.rows), readersPerFetch) - 1 {
+		others.Go(bounded)
+	}
+	bounded()
+	others.Wait()
+}
+
+// fetchedTables are those that one goroutine of a Fetch has open. Its next row often lies in the blocks that its last did.
+type fetchedTables struct {
+	open  []*files
+	timer readTimer
+}
+
+func (t *fetchedTables) of(d *disk, r *fetched) *files {
+	for _, f := range t.open {
+		if f.table == r.key[0] && f.shape == r.shape {
+			return f
+		}
+	}
+	f := newFiles(d, &t.timer, int(r.key[0]), r.shape)
+	t.open = append(t.open, &f)
+	return &f
+}
+
+func (t *fetchedTables) close() {
+	for _, f := range t.open {
+		closeAll(f.takeIterators(nil))
+	}
+	t.open = nil
+}
+
+// read leaves a failure for the loop to meet, if it does need the row. It leaves a large row in the block cache.
+func (r *fetched) read(d *disk, tables *fetchedTables) {
+	defer func() {
+		if Recovered(recover()) != nil {
+			tables.close()
+		}
+	}()
+	files := tables.of(d, r)
+	if r.end != nil {
+		size := 0
+		files.budget.rows, files.budget.reached = r.rows, nil
+		files.scan(r.key, r.end, func(_, value []byte) bool {
+			size += len(value)
+			return size < maxRangeBytes
+		})
+	} else if value, exists := files.get(r.key); len(value) <= maxKeptRow {
+		r.value, r.exists, r.known = value, exists, true
+	}
+	r.waited = files.takeDiskTime()
+}
+
+// takeDiskTime is how long gets have spent in the file system since the last call. The rest of their time tells nothing
+// of the disk: on a busy machine, a get from memory often takes longer than one from a good disk.
+func (r *reader) takeDiskTime() (total time.Duration) {
+	for _, it := range [...]*pebble.Iterator{r.rows, r.segments.rows} {
+		if it != nil {
+			total += it.Stats().InternalStats.BlockReadDuration
+			it.ResetStats()
+		}
+	}
+	return total
+}
+
+// Finish hands the rows to the store. It is called on the loop.
+func (f *Fetch) Finish() {
+	a := &f.store.ahead
+	for _, row := range f.rows {
+		a.noteRead(row.waited)
+		a.youngBytes += len(row.value)
+		row.fetch = nil
+	}
+	f.rows, f.finished = nil, true
+}
