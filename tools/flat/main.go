@@ -18,7 +18,6 @@ const folder = "internal/core/view/flat"
 var roots = []protoreflect.FullName{
 	"keelson.v1.Command",
 	"keelson.v1.Query",
-	"keelson.v1.Reply",
 	"keelson.view.Entry",
 	"keelson.view.RelayBatch",
 	"keelson.view.RelayMessage",

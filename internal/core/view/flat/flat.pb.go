@@ -26,15 +26,6 @@ func (d *Decoder) Query(data []byte) (*api.Query, error) {
 	return irregular[api.Query](d, data)
 }
 
-// Reply decodes a keelson.v1.Reply.
-func (d *Decoder) Reply(data []byte) (*api.Reply, error) {
-	d.begin()
-	if m := d.apiReply(text(data)); m != nil {
-		return m, nil
-	}
-	return irregular[api.Reply](d, data)
-}
-
 // Entry decodes a keelson.view.Entry.
 func (d *Decoder) Entry(data []byte) (*viewpb.Entry, error) {
 	d.begin()
@@ -384,212 +375,6 @@ func (d *Decoder) apiQuery(s string) *api.Query {
 	return m
 }
 
-func (d *Decoder) apiReply(s string) *api.Reply {
-	m, i := d.pools.api_Reply.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[42]
-			inner := d.apiError(body)
-			if inner == nil || m.Error != nil {
-				return nil
-			}
-			m.Error = inner
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[43]
-			inner := d.apiResult(body)
-			if inner == nil {
-				return nil
-			}
-			m.Results = d.pools.to_api_Result.Append(d.round, m.Results, inner)
-		case 20<<3 | 0:
-			d.formats |= fieldFormats[44]
-			m.Turn = v
-		case 21<<3 | 0:
-			d.formats |= fieldFormats[45]
-			m.Busy = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[46]
-			inner := d.apiStepOutcome(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Step.Take(d.round)
-			choice.Step, m.Kind = inner, choice
-		case 7<<3 | 2:
-			d.formats |= fieldFormats[47]
-			inner := d.apiKeyValue(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Key.Take(d.round)
-			choice.Key, m.Kind = inner, choice
-		case 8<<3 | 2:
-			d.formats |= fieldFormats[48]
-			inner := d.apiScanResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Scan.Take(d.round)
-			choice.Scan, m.Kind = inner, choice
-		case 9<<3 | 2:
-			d.formats |= fieldFormats[49]
-			inner := d.apiChangesResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Changes.Take(d.round)
-			choice.Changes, m.Kind = inner, choice
-		case 10<<3 | 2:
-			d.formats |= fieldFormats[50]
-			inner := d.apiReadResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Read.Take(d.round)
-			choice.Read, m.Kind = inner, choice
-		case 12<<3 | 2:
-			d.formats |= fieldFormats[51]
-			inner := d.apiRunInfo(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Run.Take(d.round)
-			choice.Run, m.Kind = inner, choice
-		case 13<<3 | 2:
-			d.formats |= fieldFormats[52]
-			inner := d.apiQueueInfo(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Queue.Take(d.round)
-			choice.Queue, m.Kind = inner, choice
-		case 14<<3 | 2:
-			d.formats |= fieldFormats[53]
-			inner := d.apiStreamInfo(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Stream.Take(d.round)
-			choice.Stream, m.Kind = inner, choice
-		case 15<<3 | 2:
-			d.formats |= fieldFormats[54]
-			inner := d.apiGroupInfo(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_Group.Take(d.round)
-			choice.Group, m.Kind = inner, choice
-		case 16<<3 | 2:
-			d.formats |= fieldFormats[55]
-			inner := d.apiListDeadResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListDead.Take(d.round)
-			choice.ListDead, m.Kind = inner, choice
-		case 33<<3 | 2:
-			d.formats |= fieldFormats[56]
-			inner := d.apiListLeasedResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListLeased.Take(d.round)
-			choice.ListLeased, m.Kind = inner, choice
-		case 17<<3 | 2:
-			d.formats |= fieldFormats[57]
-			inner := d.apiHistoryResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_History.Take(d.round)
-			choice.History, m.Kind = inner, choice
-		case 18<<3 | 2:
-			d.formats |= fieldFormats[58]
-			inner := d.apiListRunsResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListRuns.Take(d.round)
-			choice.ListRuns, m.Kind = inner, choice
-		case 19<<3 | 2:
-			d.formats |= fieldFormats[59]
-			inner := d.apiListSchedulesResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListSchedules.Take(d.round)
-			choice.ListSchedules, m.Kind = inner, choice
-		case 30<<3 | 2:
-			d.formats |= fieldFormats[60]
-			inner := d.apiListQueuesResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListQueues.Take(d.round)
-			choice.ListQueues, m.Kind = inner, choice
-		case 31<<3 | 2:
-			d.formats |= fieldFormats[61]
-			inner := d.apiListStreamsResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListStreams.Take(d.round)
-			choice.ListStreams, m.Kind = inner, choice
-		case 32<<3 | 2:
-			d.formats |= fieldFormats[62]
-			inner := d.apiListGroupsResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListGroups.Take(d.round)
-			choice.ListGroups, m.Kind = inner, choice
-		case 29<<3 | 2:
-			d.formats |= fieldFormats[63]
-			inner := d.apiCountRunsResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_CountRuns.Take(d.round)
-			choice.CountRuns, m.Kind = inner, choice
-		case 23<<3 | 2:
-			d.formats |= fieldFormats[64]
-			inner := d.apiListLimitsResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListLimits.Take(d.round)
-			choice.ListLimits, m.Kind = inner, choice
-		case 24<<3 | 2:
-			d.formats |= fieldFormats[65]
-			inner := d.apiListUsageResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Reply_ListUsage.Take(d.round)
-			choice.ListUsage, m.Kind = inner, choice
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
 func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 	m, i := d.pools.viewpb_Entry.Take(d.round), uint(0)
 	for ; i+1 < uint(len(s)); d.fields++ {
@@ -607,17 +392,17 @@ func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 		}
 		switch tag {
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[66]
+			d.formats |= fieldFormats[42]
 			inner := d.viewpbConfig(body)
 			if inner == nil || m.Config != nil {
 				return nil
 			}
 			m.Config = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[67]
+			d.formats |= fieldFormats[43]
 			m.Relayed = d.pools.bytes.Append(d.round, m.Relayed, raw(body))
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[68]
+			d.formats |= fieldFormats[44]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -625,23 +410,23 @@ func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 				m.Delivered = d.pools.uint64.Append(d.round, m.Delivered, v)
 			}
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[69]
+			d.formats |= fieldFormats[45]
 			m.Commands = d.pools.bytes.Append(d.round, m.Commands, raw(body))
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[70]
+			d.formats |= fieldFormats[46]
 			m.Polls = d.pools.bytes.Append(d.round, m.Polls, raw(body))
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[71]
+			d.formats |= fieldFormats[47]
 			m.DeadlineRows = uint32(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[72]
+			d.formats |= fieldFormats[48]
 			inner := d.viewpbSplit(body)
 			if inner == nil || m.Split != nil {
 				return nil
 			}
 			m.Split = inner
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[73]
+			d.formats |= fieldFormats[49]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -649,16 +434,16 @@ func (d *Decoder) viewpbEntry(s string) *viewpb.Entry {
 				m.Claiming = d.pools.uint64.Append(d.round, m.Claiming, v)
 			}
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[74]
+			d.formats |= fieldFormats[50]
 			m.Refused = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[75]
+			d.formats |= fieldFormats[51]
 			m.SettingsKnownUntilMs = int64(v)
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[76]
+			d.formats |= fieldFormats[52]
 			m.ConfirmedMs = int64(v)
 		case 14<<3 | 0:
-			d.formats |= fieldFormats[77]
+			d.formats |= fieldFormats[53]
 			m.CountedSinceTerm = v
 		default:
 			return nil
@@ -687,28 +472,28 @@ func (d *Decoder) viewpbRelayMessage(s string) *viewpb.RelayMessage {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[78]
+			d.formats |= fieldFormats[54]
 			m.Number = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[79]
+			d.formats |= fieldFormats[55]
 			m.Namespace = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[80]
+			d.formats |= fieldFormats[56]
 			m.Slot = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[81]
+			d.formats |= fieldFormats[57]
 			m.Body = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[82]
+			d.formats |= fieldFormats[58]
 			m.From = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[83]
+			d.formats |= fieldFormats[59]
 			if !d.knows(enumFormats[2], v) {
 				return nil
 			}
 			m.View = viewpb.RelayMessage_View(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[84]
+			d.formats |= fieldFormats[60]
 			m.Term = v
 		default:
 			return nil
@@ -737,32 +522,32 @@ func (d *Decoder) viewpbRelayBatch(s string) *viewpb.RelayBatch {
 		}
 		switch tag {
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[85]
+			d.formats |= fieldFormats[61]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[86]
+			d.formats |= fieldFormats[62]
 			m.SlotEnd = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[87]
+			d.formats |= fieldFormats[63]
 			m.After = v
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[88]
+			d.formats |= fieldFormats[64]
 			m.AfterFrom = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[89]
+			d.formats |= fieldFormats[65]
 			m.AfterTerm = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[90]
+			d.formats |= fieldFormats[66]
 			inner := d.viewpbRelayMessage(body)
 			if inner == nil {
 				return nil
 			}
 			m.Messages = d.pools.to_viewpb_RelayMessage.Append(d.round, m.Messages, inner)
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[91]
+			d.formats |= fieldFormats[67]
 			m.Format = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[92]
+			d.formats |= fieldFormats[68]
 			inner := d.viewpbSplitPoint(body)
 			if inner == nil {
 				return nil
@@ -795,7 +580,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[93]
+			d.formats |= fieldFormats[69]
 			inner := d.viewpbRule(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -803,7 +588,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Change.Take(d.round)
 			choice.Change, m.Kind = inner, choice
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[94]
+			d.formats |= fieldFormats[70]
 			inner := d.viewpbLimitMessage_Ask(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -811,7 +596,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Ask_.Take(d.round)
 			choice.Ask, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[95]
+			d.formats |= fieldFormats[71]
 			inner := d.viewpbLimitMessage_Grant(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -819,7 +604,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Grant_.Take(d.round)
 			choice.Grant, m.Kind = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[96]
+			d.formats |= fieldFormats[72]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -827,7 +612,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Used.Take(d.round)
 			choice.Used, m.Kind = inner, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[97]
+			d.formats |= fieldFormats[73]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -835,7 +620,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Returned.Take(d.round)
 			choice.Returned, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[98]
+			d.formats |= fieldFormats[74]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -843,7 +628,7 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Idle.Take(d.round)
 			choice.Idle, m.Kind = inner, choice
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[99]
+			d.formats |= fieldFormats[75]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -851,11 +636,11 @@ func (d *Decoder) viewpbLimitMessage(s string) *viewpb.LimitMessage {
 			choice := d.pools.viewpb_LimitMessage_Recall.Take(d.round)
 			choice.Recall, m.Kind = inner, choice
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[100]
+			d.formats |= fieldFormats[76]
 			choice := d.pools.viewpb_LimitMessage_Afresh.Take(d.round)
 			choice.Afresh, m.Kind = v, choice
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[101]
+			d.formats |= fieldFormats[77]
 			inner := d.viewpbLimitMessage_Count(body)
 			if inner == nil || m.Count != nil {
 				return nil
@@ -888,10 +673,10 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[102]
+			d.formats |= fieldFormats[78]
 			m.Origin = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[103]
+			d.formats |= fieldFormats[79]
 			inner := d.workflowpbRequest(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -899,7 +684,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Request.Take(d.round)
 			choice.Request, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[104]
+			d.formats |= fieldFormats[80]
 			inner := d.workflowpbOutcome(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -907,7 +692,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Outcome.Take(d.round)
 			choice.Outcome, m.Kind = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[105]
+			d.formats |= fieldFormats[81]
 			inner := d.apiEffect(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -915,7 +700,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Sent.Take(d.round)
 			choice.Sent, m.Kind = inner, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[106]
+			d.formats |= fieldFormats[82]
 			inner := d.workflowpbNotice(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -923,7 +708,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Notice.Take(d.round)
 			choice.Notice, m.Kind = inner, choice
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[107]
+			d.formats |= fieldFormats[83]
 			inner := d.workflowpbProbe(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -931,7 +716,7 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Probe.Take(d.round)
 			choice.Probe, m.Kind = inner, choice
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[108]
+			d.formats |= fieldFormats[84]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -939,25 +724,25 @@ func (d *Decoder) workflowpbMessage(s string) *workflowpb.Message {
 			choice := d.pools.workflowpb_Message_Vacated.Take(d.round)
 			choice.Vacated, m.Kind = inner, choice
 		case 31<<3 | 0:
-			d.formats |= fieldFormats[109]
+			d.formats |= fieldFormats[85]
 			choice := d.pools.workflowpb_Message_Recheck.Take(d.round)
 			choice.Recheck, m.Kind = v != 0, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[110]
+			d.formats |= fieldFormats[86]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[111]
+			d.formats |= fieldFormats[87]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 125<<3 | 0:
-			d.formats |= fieldFormats[112]
+			d.formats |= fieldFormats[88]
 			m.SentMs = int64(v)
 		default:
 			return nil
@@ -986,16 +771,16 @@ func (d *Decoder) apiRequestId(s string) *api.RequestId {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[113]
+			d.formats |= fieldFormats[89]
 			m.Session = raw(body)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[114]
+			d.formats |= fieldFormats[90]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[115]
+			d.formats |= fieldFormats[91]
 			m.DoneBelow = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[116]
+			d.formats |= fieldFormats[92]
 			m.FirstSentMs = int64(v)
 		default:
 			return nil
@@ -1024,7 +809,7 @@ func (d *Decoder) apiCondition(s string) *api.Condition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[117]
+			d.formats |= fieldFormats[93]
 			inner := d.apiKeyCondition(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1032,7 +817,7 @@ func (d *Decoder) apiCondition(s string) *api.Condition {
 			choice := d.pools.api_Condition_Key.Take(d.round)
 			choice.Key, m.Kind = inner, choice
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[118]
+			d.formats |= fieldFormats[94]
 			inner := d.apiStreamCondition(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1040,7 +825,7 @@ func (d *Decoder) apiCondition(s string) *api.Condition {
 			choice := d.pools.api_Condition_Stream.Take(d.round)
 			choice.Stream, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[119]
+			d.formats |= fieldFormats[95]
 			inner := d.apiLeaseCondition(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1074,7 +859,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[120]
+			d.formats |= fieldFormats[96]
 			inner := d.apiPut(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1082,7 +867,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Put.Take(d.round)
 			choice.Put, m.Kind = inner, choice
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[121]
+			d.formats |= fieldFormats[97]
 			inner := d.apiDelete(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1090,7 +875,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Delete.Take(d.round)
 			choice.Delete, m.Kind = inner, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[122]
+			d.formats |= fieldFormats[98]
 			inner := d.apiAdd(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1098,7 +883,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Add.Take(d.round)
 			choice.Add, m.Kind = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[123]
+			d.formats |= fieldFormats[99]
 			inner := d.apiAppend(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1106,7 +891,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Append.Take(d.round)
 			choice.Append, m.Kind = inner, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[124]
+			d.formats |= fieldFormats[100]
 			inner := d.apiPush(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1114,7 +899,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Push.Take(d.round)
 			choice.Push, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[125]
+			d.formats |= fieldFormats[101]
 			inner := d.apiPop(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1122,7 +907,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Pop.Take(d.round)
 			choice.Pop, m.Kind = inner, choice
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[126]
+			d.formats |= fieldFormats[102]
 			inner := d.apiAck(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1130,7 +915,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Ack.Take(d.round)
 			choice.Ack, m.Kind = inner, choice
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[127]
+			d.formats |= fieldFormats[103]
 			inner := d.apiExtend(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1138,7 +923,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Extend.Take(d.round)
 			choice.Extend, m.Kind = inner, choice
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[128]
+			d.formats |= fieldFormats[104]
 			inner := d.apiRelease(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1146,7 +931,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Release.Take(d.round)
 			choice.Release, m.Kind = inner, choice
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[129]
+			d.formats |= fieldFormats[105]
 			inner := d.apiStart(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1154,7 +939,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Start.Take(d.round)
 			choice.Start, m.Kind = inner, choice
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[130]
+			d.formats |= fieldFormats[106]
 			inner := d.apiSignal(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1162,7 +947,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Signal.Take(d.round)
 			choice.Signal, m.Kind = inner, choice
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[131]
+			d.formats |= fieldFormats[107]
 			inner := d.apiClaim(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1170,7 +955,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Claim.Take(d.round)
 			choice.Claim, m.Kind = inner, choice
 		case 13<<3 | 2:
-			d.formats |= fieldFormats[132]
+			d.formats |= fieldFormats[108]
 			inner := d.apiRenew(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1178,7 +963,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Renew.Take(d.round)
 			choice.Renew, m.Kind = inner, choice
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[133]
+			d.formats |= fieldFormats[109]
 			inner := d.apiYield(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1186,7 +971,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Yield.Take(d.round)
 			choice.Yield, m.Kind = inner, choice
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[134]
+			d.formats |= fieldFormats[110]
 			inner := d.apiFinish(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1194,7 +979,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Finish.Take(d.round)
 			choice.Finish, m.Kind = inner, choice
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[135]
+			d.formats |= fieldFormats[111]
 			inner := d.apiProbation(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1202,7 +987,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Probation.Take(d.round)
 			choice.Probation, m.Kind = inner, choice
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[136]
+			d.formats |= fieldFormats[112]
 			inner := d.apiRetain(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1210,7 +995,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Retain.Take(d.round)
 			choice.Retain, m.Kind = inner, choice
 		case 17<<3 | 2:
-			d.formats |= fieldFormats[137]
+			d.formats |= fieldFormats[113]
 			inner := d.apiSyncGroup(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1218,7 +1003,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_SyncGroup.Take(d.round)
 			choice.SyncGroup, m.Kind = inner, choice
 		case 18<<3 | 2:
-			d.formats |= fieldFormats[138]
+			d.formats |= fieldFormats[114]
 			inner := d.apiRedrive(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1226,7 +1011,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Redrive.Take(d.round)
 			choice.Redrive, m.Kind = inner, choice
 		case 40<<3 | 2:
-			d.formats |= fieldFormats[139]
+			d.formats |= fieldFormats[115]
 			inner := d.apiEndLease(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1234,7 +1019,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_EndLease.Take(d.round)
 			choice.EndLease, m.Kind = inner, choice
 		case 19<<3 | 2:
-			d.formats |= fieldFormats[140]
+			d.formats |= fieldFormats[116]
 			inner := d.apiControl(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1242,7 +1027,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Control.Take(d.round)
 			choice.Control, m.Kind = inner, choice
 		case 150<<3 | 2:
-			d.formats |= fieldFormats[141]
+			d.formats |= fieldFormats[117]
 			inner := d.apiReleaseRuns(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1250,7 +1035,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_ReleaseRuns.Take(d.round)
 			choice.ReleaseRuns, m.Kind = inner, choice
 		case 20<<3 | 2:
-			d.formats |= fieldFormats[142]
+			d.formats |= fieldFormats[118]
 			inner := d.apiFork(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1258,7 +1043,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Fork.Take(d.round)
 			choice.Fork, m.Kind = inner, choice
 		case 21<<3 | 2:
-			d.formats |= fieldFormats[143]
+			d.formats |= fieldFormats[119]
 			inner := d.apiSchedule(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1266,7 +1051,7 @@ func (d *Decoder) apiEffect(s string) *api.Effect {
 			choice := d.pools.api_Effect_Schedule.Take(d.round)
 			choice.Schedule, m.Kind = inner, choice
 		case 22<<3 | 2:
-			d.formats |= fieldFormats[144]
+			d.formats |= fieldFormats[120]
 			inner := d.apiLimit(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -1300,99 +1085,99 @@ func (d *Decoder) apiStep(s string) *api.Step {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[145]
+			d.formats |= fieldFormats[121]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[146]
+			d.formats |= fieldFormats[122]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[147]
+			d.formats |= fieldFormats[123]
 			m.Name = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[148]
+			d.formats |= fieldFormats[124]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[149]
+			d.formats |= fieldFormats[125]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[150]
+			d.formats |= fieldFormats[126]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[151]
+			d.formats |= fieldFormats[127]
 			inner := d.apiEffect(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sent = d.pools.to_api_Effect.Append(d.round, m.Sent, inner)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[152]
+			d.formats |= fieldFormats[128]
 			inner := d.apiWait(body)
 			if inner == nil || m.Wait != nil {
 				return nil
 			}
 			m.Wait = inner
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[153]
+			d.formats |= fieldFormats[129]
 			inner := d.apiRetry(body)
 			if inner == nil || m.Retry != nil {
 				return nil
 			}
 			m.Retry = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[154]
+			d.formats |= fieldFormats[130]
 			m.Yield = v != 0
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[155]
+			d.formats |= fieldFormats[131]
 			m.Compensating = v != 0
 		case 12<<3 | 0:
-			d.formats |= fieldFormats[156]
+			d.formats |= fieldFormats[132]
 			m.AtSite = v != 0
 		case 13<<3 | 2:
-			d.formats |= fieldFormats[157]
+			d.formats |= fieldFormats[133]
 			m.OpenAt = body
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[158]
+			d.formats |= fieldFormats[134]
 			inner := d.apiFinish(body)
 			if inner == nil || m.Finish != nil {
 				return nil
 			}
 			m.Finish = inner
 		case 15<<3 | 0:
-			d.formats |= fieldFormats[159]
+			d.formats |= fieldFormats[135]
 			m.ReserveBytes = uint32(v)
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[160]
+			d.formats |= fieldFormats[136]
 			m.CloseAt = body
 		case 17<<3 | 2:
-			d.formats |= fieldFormats[161]
+			d.formats |= fieldFormats[137]
 			inner := d.apiWait(body)
 			if inner == nil || m.ThenWait != nil {
 				return nil
 			}
 			m.ThenWait = inner
 		case 18<<3 | 2:
-			d.formats |= fieldFormats[162]
+			d.formats |= fieldFormats[138]
 			m.ThenName = body
 		case 19<<3 | 0:
-			d.formats |= fieldFormats[163]
+			d.formats |= fieldFormats[139]
 			m.Stay = v != 0
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[164]
+			d.formats |= fieldFormats[140]
 			m.NeedsVersion = uint32(v)
 		default:
 			return nil
@@ -1421,10 +1206,10 @@ func (d *Decoder) apiTrace(s string) *api.Trace {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[165]
+			d.formats |= fieldFormats[141]
 			m.Traceparent = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[166]
+			d.formats |= fieldFormats[142]
 			m.Tracestate = body
 		default:
 			return nil
@@ -1453,7 +1238,7 @@ func (d *Decoder) apiGet(s string) *api.Get {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[167]
+			d.formats |= fieldFormats[143]
 			m.Key = body
 		default:
 			return nil
@@ -1482,13 +1267,13 @@ func (d *Decoder) apiScan(s string) *api.Scan {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[168]
+			d.formats |= fieldFormats[144]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[169]
+			d.formats |= fieldFormats[145]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[170]
+			d.formats |= fieldFormats[146]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1517,17 +1302,17 @@ func (d *Decoder) apiChanges(s string) *api.Changes {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[171]
+			d.formats |= fieldFormats[147]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[172]
+			d.formats |= fieldFormats[148]
 			m.Prefix = v != 0
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[173]
+			d.formats |= fieldFormats[149]
 			m.After = d.pools.uint64.Take(d.round)
 			*m.After = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[174]
+			d.formats |= fieldFormats[150]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1556,25 +1341,25 @@ func (d *Decoder) apiRead(s string) *api.Read {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[175]
+			d.formats |= fieldFormats[151]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[176]
+			d.formats |= fieldFormats[152]
 			choice := d.pools.api_Read_Offset.Take(d.round)
 			choice.Offset, m.From = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[177]
+			d.formats |= fieldFormats[153]
 			choice := d.pools.api_Read_TimeMs.Take(d.round)
 			choice.TimeMs, m.From = int64(v), choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[178]
+			d.formats |= fieldFormats[154]
 			m.Limit = uint32(v)
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[179]
+			d.formats |= fieldFormats[155]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[180]
+			d.formats |= fieldFormats[156]
 			m.Provenance = body
 		default:
 			return nil
@@ -1603,27 +1388,27 @@ func (d *Decoder) apiAwaitStep(s string) *api.AwaitStep {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[181]
+			d.formats |= fieldFormats[157]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[182]
+			d.formats |= fieldFormats[158]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[183]
+			d.formats |= fieldFormats[159]
 			m.PastSite = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[184]
+			d.formats |= fieldFormats[160]
 			m.Early = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[185]
+			d.formats |= fieldFormats[161]
 			m.AtSite = v != 0
 		default:
 			return nil
@@ -1652,10 +1437,10 @@ func (d *Decoder) apiDescribeRun(s string) *api.DescribeRun {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[186]
+			d.formats |= fieldFormats[162]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[187]
+			d.formats |= fieldFormats[163]
 			m.Uid = body
 		default:
 			return nil
@@ -1684,7 +1469,7 @@ func (d *Decoder) apiDescribeQueue(s string) *api.DescribeQueue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[188]
+			d.formats |= fieldFormats[164]
 			m.Queue = body
 		default:
 			return nil
@@ -1713,7 +1498,7 @@ func (d *Decoder) apiDescribeStream(s string) *api.DescribeStream {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[189]
+			d.formats |= fieldFormats[165]
 			m.Stream = body
 		default:
 			return nil
@@ -1742,7 +1527,7 @@ func (d *Decoder) apiDescribeGroup(s string) *api.DescribeGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[190]
+			d.formats |= fieldFormats[166]
 			m.Group = body
 		default:
 			return nil
@@ -1771,13 +1556,13 @@ func (d *Decoder) apiListDead(s string) *api.ListDead {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[191]
+			d.formats |= fieldFormats[167]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[192]
+			d.formats |= fieldFormats[168]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[193]
+			d.formats |= fieldFormats[169]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1806,13 +1591,13 @@ func (d *Decoder) apiListLeased(s string) *api.ListLeased {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[194]
+			d.formats |= fieldFormats[170]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[195]
+			d.formats |= fieldFormats[171]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[196]
+			d.formats |= fieldFormats[172]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1841,10 +1626,10 @@ func (d *Decoder) apiHistory(s string) *api.History {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[197]
+			d.formats |= fieldFormats[173]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[198]
+			d.formats |= fieldFormats[174]
 			m.Uid = body
 		default:
 			return nil
@@ -1873,34 +1658,34 @@ func (d *Decoder) apiListRuns(s string) *api.ListRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[199]
+			d.formats |= fieldFormats[175]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[200]
+			d.formats |= fieldFormats[176]
 			if !d.knows(enumFormats[4], v) {
 				return nil
 			}
 			m.Status = api.RunStatus(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[201]
+			d.formats |= fieldFormats[177]
 			m.CreatedAfterMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[202]
+			d.formats |= fieldFormats[178]
 			m.CreatedBeforeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[203]
+			d.formats |= fieldFormats[179]
 			m.Page = raw(body)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[204]
+			d.formats |= fieldFormats[180]
 			m.Limit = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[205]
+			d.formats |= fieldFormats[181]
 			m.Failing = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[206]
+			d.formats |= fieldFormats[182]
 			m.Stuck = v != 0
 		case 20<<3 | 2:
-			d.formats |= fieldFormats[207]
+			d.formats |= fieldFormats[183]
 			m.IdContains = body
 		default:
 			return nil
@@ -1929,10 +1714,10 @@ func (d *Decoder) apiListSchedules(s string) *api.ListSchedules {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[208]
+			d.formats |= fieldFormats[184]
 			m.After = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[209]
+			d.formats |= fieldFormats[185]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1961,13 +1746,13 @@ func (d *Decoder) apiListQueues(s string) *api.ListQueues {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[210]
+			d.formats |= fieldFormats[186]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[211]
+			d.formats |= fieldFormats[187]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[212]
+			d.formats |= fieldFormats[188]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -1996,13 +1781,13 @@ func (d *Decoder) apiListStreams(s string) *api.ListStreams {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[213]
+			d.formats |= fieldFormats[189]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[214]
+			d.formats |= fieldFormats[190]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[215]
+			d.formats |= fieldFormats[191]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -2031,16 +1816,16 @@ func (d *Decoder) apiListGroups(s string) *api.ListGroups {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[216]
+			d.formats |= fieldFormats[192]
 			m.Prefix = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[217]
+			d.formats |= fieldFormats[193]
 			m.After = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[218]
+			d.formats |= fieldFormats[194]
 			m.Limit = uint32(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[219]
+			d.formats |= fieldFormats[195]
 			m.Stream = body
 		default:
 			return nil
@@ -2069,10 +1854,10 @@ func (d *Decoder) apiCountRuns(s string) *api.CountRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[220]
+			d.formats |= fieldFormats[196]
 			m.After = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[221]
+			d.formats |= fieldFormats[197]
 			m.Limit = uint32(v)
 		default:
 			return nil
@@ -2101,17 +1886,17 @@ func (d *Decoder) apiListLimits(s string) *api.ListLimits {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[222]
+			d.formats |= fieldFormats[198]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.After != nil {
 				return nil
 			}
 			m.After = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[223]
+			d.formats |= fieldFormats[199]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[224]
+			d.formats |= fieldFormats[200]
 			m.MinVersion = v
 		default:
 			return nil
@@ -2140,1169 +1925,24 @@ func (d *Decoder) apiListUsage(s string) *api.ListUsage {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[225]
+			d.formats |= fieldFormats[201]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[226]
+			d.formats |= fieldFormats[202]
 			m.Workflow = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[227]
+			d.formats |= fieldFormats[203]
 			m.Held = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[228]
+			d.formats |= fieldFormats[204]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.After != nil {
 				return nil
 			}
 			m.After = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[229]
+			d.formats |= fieldFormats[205]
 			m.Limit = uint32(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiError(s string) *api.Error {
-	m, i := d.pools.api_Error.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[230]
-			if !d.knows(enumFormats[5], v) {
-				return nil
-			}
-			m.Code = api.Code(v)
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[231]
-			m.Message = body
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[232]
-			m.OutcomeUnknown = v != 0
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[233]
-			inner := d.apiKeyValue(body)
-			if inner == nil || m.Current != nil {
-				return nil
-			}
-			m.Current = inner
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[234]
-			m.Offset = v
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[235]
-			m.TimeMs = int64(v)
-		case 40<<3 | 0:
-			d.formats |= fieldFormats[236]
-			m.Epoch = v
-		case 41<<3 | 0:
-			d.formats |= fieldFormats[237]
-			m.ValueOmitted = v != 0
-		case 50<<3 | 0:
-			d.formats |= fieldFormats[238]
-			m.ClocksDisagree = v != 0
-		case 60<<3 | 0:
-			d.formats |= fieldFormats[239]
-			m.NeedsFormat = uint32(v)
-		case 70<<3 | 0:
-			d.formats |= fieldFormats[240]
-			m.ConditionsHeld = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiResult(s string) *api.Result {
-	m, i := d.pools.api_Result.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[241]
-			inner := d.apiPutResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Put.Take(d.round)
-			choice.Put, m.Kind = inner, choice
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[242]
-			inner := d.apiDeleteResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Delete.Take(d.round)
-			choice.Delete, m.Kind = inner, choice
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[243]
-			inner := d.apiAddResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Add.Take(d.round)
-			choice.Add, m.Kind = inner, choice
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[244]
-			inner := d.apiAppendResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Append.Take(d.round)
-			choice.Append, m.Kind = inner, choice
-		case 5<<3 | 2:
-			d.formats |= fieldFormats[245]
-			inner := d.apiPushResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Push.Take(d.round)
-			choice.Push, m.Kind = inner, choice
-		case 6<<3 | 2:
-			d.formats |= fieldFormats[246]
-			inner := d.apiPopResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Pop.Take(d.round)
-			choice.Pop, m.Kind = inner, choice
-		case 10<<3 | 2:
-			d.formats |= fieldFormats[247]
-			inner := d.apiStartResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Start.Take(d.round)
-			choice.Start, m.Kind = inner, choice
-		case 11<<3 | 2:
-			d.formats |= fieldFormats[248]
-			inner := d.apiSignalResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Signal.Take(d.round)
-			choice.Signal, m.Kind = inner, choice
-		case 12<<3 | 2:
-			d.formats |= fieldFormats[249]
-			inner := d.apiClaimResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Claim.Take(d.round)
-			choice.Claim, m.Kind = inner, choice
-		case 13<<3 | 2:
-			d.formats |= fieldFormats[250]
-			inner := d.apiRenewResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Renew.Take(d.round)
-			choice.Renew, m.Kind = inner, choice
-		case 30<<3 | 2:
-			d.formats |= fieldFormats[251]
-			inner := d.apiProbationResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Probation.Take(d.round)
-			choice.Probation, m.Kind = inner, choice
-		case 17<<3 | 2:
-			d.formats |= fieldFormats[252]
-			inner := d.apiSyncGroupResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_SyncGroup.Take(d.round)
-			choice.SyncGroup, m.Kind = inner, choice
-		case 18<<3 | 2:
-			d.formats |= fieldFormats[253]
-			inner := d.apiRedriveResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_Redrive.Take(d.round)
-			choice.Redrive, m.Kind = inner, choice
-		case 22<<3 | 2:
-			d.formats |= fieldFormats[254]
-			inner := d.apiSetLimitResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_SetLimit.Take(d.round)
-			choice.SetLimit, m.Kind = inner, choice
-		case 150<<3 | 2:
-			d.formats |= fieldFormats[255]
-			inner := d.apiReleaseRunsResult(body)
-			if inner == nil || m.Kind != nil {
-				return nil
-			}
-			choice := d.pools.api_Result_ReleaseRuns.Take(d.round)
-			choice.ReleaseRuns, m.Kind = inner, choice
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiStepOutcome(s string) *api.StepOutcome {
-	m, i := d.pools.api_StepOutcome.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[256]
-			inner := d.apiEvent(body)
-			if inner == nil || m.Event != nil {
-				return nil
-			}
-			m.Event = inner
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[257]
-			inner := d.apiError(body)
-			if inner == nil || m.Refusal != nil {
-				return nil
-			}
-			m.Refusal = inner
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[258]
-			m.RetryNow = v != 0
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[259]
-			m.Yielded = v != 0
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[260]
-			m.CancelRequested = v != 0
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[261]
-			m.News = v
-		case 7<<3 | 0:
-			d.formats |= fieldFormats[262]
-			m.OpenAtSite = v != 0
-		case 8<<3 | 0:
-			d.formats |= fieldFormats[263]
-			m.TooEarly = v != 0
-		case 9<<3 | 0:
-			d.formats |= fieldFormats[264]
-			m.HistoryFull = v != 0
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[265]
-			m.WaitBegan = v != 0
-		case 11<<3 | 2:
-			d.formats |= fieldFormats[266]
-			inner := d.apiEvent(body)
-			if inner == nil || m.WaitEvent != nil {
-				return nil
-			}
-			m.WaitEvent = inner
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
-	m, i := d.pools.api_KeyValue.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[267]
-			m.Key = body
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[268]
-			m.Value = raw(body)
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[269]
-			m.Version = v
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[270]
-			m.ExpiresAtMs = int64(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiScanResult(s string) *api.ScanResult {
-	m, i := d.pools.api_ScanResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[271]
-			inner := d.apiKeyValue(body)
-			if inner == nil {
-				return nil
-			}
-			m.Keys = d.pools.to_api_KeyValue.Append(d.round, m.Keys, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[272]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[273]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiChangesResult(s string) *api.ChangesResult {
-	m, i := d.pools.api_ChangesResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[274]
-			inner := d.apiChange(body)
-			if inner == nil {
-				return nil
-			}
-			m.Changes = d.pools.to_api_Change.Append(d.round, m.Changes, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[275]
-			m.Position = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiReadResult(s string) *api.ReadResult {
-	m, i := d.pools.api_ReadResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[276]
-			inner := d.apiRecord(body)
-			if inner == nil {
-				return nil
-			}
-			m.Records = d.pools.to_api_Record.Append(d.round, m.Records, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[277]
-			m.NextOffset = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[278]
-			m.End = v
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[279]
-			m.Epoch = v
-		case 11<<3 | 2:
-			d.formats |= fieldFormats[280]
-			m.Provenance = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiRunInfo(s string) *api.RunInfo {
-	m, i := d.pools.api_RunInfo.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[281]
-			m.RunId = body
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[282]
-			m.Workflow = body
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[283]
-			if !d.knows(enumFormats[4], v) {
-				return nil
-			}
-			m.Status = api.RunStatus(v)
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[284]
-			m.CreatedAtMs = int64(v)
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[285]
-			m.EndedAtMs = int64(v)
-		case 6<<3 | 2:
-			d.formats |= fieldFormats[286]
-			m.Result = raw(body)
-		case 7<<3 | 2:
-			d.formats |= fieldFormats[287]
-			inner := d.apiFailure(body)
-			if inner == nil || m.Failure != nil {
-				return nil
-			}
-			m.Failure = inner
-		case 8<<3 | 2:
-			d.formats |= fieldFormats[288]
-			inner := d.apiOpenStep(body)
-			if inner == nil {
-				return nil
-			}
-			m.OpenSteps = d.pools.to_api_OpenStep.Append(d.round, m.OpenSteps, inner)
-		case 9<<3 | 0:
-			d.formats |= fieldFormats[289]
-			m.WakeAtMs = int64(v)
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[290]
-			m.Steps = uint32(v)
-		case 11<<3 | 0:
-			d.formats |= fieldFormats[291]
-			m.CancelRequested = v != 0
-		case 12<<3 | 2:
-			d.formats |= fieldFormats[292]
-			m.Worker = body
-		case 13<<3 | 0:
-			d.formats |= fieldFormats[293]
-			m.Served = v != 0
-		case 14<<3 | 2:
-			d.formats |= fieldFormats[294]
-			m.ParentRunId = body
-		case 15<<3 | 0:
-			d.formats |= fieldFormats[295]
-			m.Generation = uint32(v)
-		case 20<<3 | 2:
-			d.formats |= fieldFormats[296]
-			inner := d.apiTrace(body)
-			if inner == nil || m.Trace != nil {
-				return nil
-			}
-			m.Trace = inner
-		case 16<<3 | 2:
-			d.formats |= fieldFormats[297]
-			m.FairnessKey = body
-		case 17<<3 | 2:
-			d.formats |= fieldFormats[298]
-			inner := d.apiLimit(body)
-			if inner == nil || m.HeldBy != nil {
-				return nil
-			}
-			m.HeldBy = inner
-		case 18<<3 | 2:
-			d.formats |= fieldFormats[299]
-			m.UnreadSignals = d.pools.string.Append(d.round, m.UnreadSignals, body)
-		case 70<<3 | 0:
-			d.formats |= fieldFormats[300]
-			m.Version = uint32(v)
-		case 71<<3 | 0:
-			d.formats |= fieldFormats[301]
-			m.NeedsVersion = uint32(v)
-		case 72<<3 | 0:
-			d.formats |= fieldFormats[302]
-			m.Unsettled = v != 0
-		case 60<<3 | 0:
-			d.formats |= fieldFormats[303]
-			m.LostLeases = uint32(v)
-		case 50<<3 | 2:
-			d.formats |= fieldFormats[304]
-			m.Uid = body
-		case 51<<3 | 2:
-			d.formats |= fieldFormats[305]
-			m.PreviousUid = body
-		case 52<<3 | 0:
-			d.formats |= fieldFormats[306]
-			m.UndeliveredSignals = uint32(v)
-		case 53<<3 | 0:
-			d.formats |= fieldFormats[307]
-			m.RepeatedStarts = uint32(v)
-		case 200<<3 | 0:
-			d.formats |= fieldFormats[308]
-			m.UnfinishedChildren = uint32(v)
-		case 201<<3 | 2:
-			d.formats |= fieldFormats[309]
-			m.UnfinishedChildIds = d.pools.string.Append(d.round, m.UnfinishedChildIds, body)
-		case 202<<3 | 0:
-			d.formats |= fieldFormats[310]
-			m.AwaitsChildren = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiQueueInfo(s string) *api.QueueInfo {
-	m, i := d.pools.api_QueueInfo.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[311]
-			m.Ready = v
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[312]
-			m.Waiting = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[313]
-			m.Leased = v
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[314]
-			m.Dead = v
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[315]
-			m.Overcounted = v != 0
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[316]
-			m.Held = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiStreamInfo(s string) *api.StreamInfo {
-	m, i := d.pools.api_StreamInfo.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[317]
-			m.Stream = body
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[318]
-			m.FirstOffset = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[319]
-			m.End = v
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[320]
-			m.Bytes = v
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[321]
-			m.MaxAgeMs = int64(v)
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[322]
-			m.MaxBytes = v
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[323]
-			m.Epoch = v
-		case 11<<3 | 2:
-			d.formats |= fieldFormats[324]
-			m.Provenance = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiGroupInfo(s string) *api.GroupInfo {
-	m, i := d.pools.api_GroupInfo.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[325]
-			m.Members = d.pools.string.Append(d.round, m.Members, body)
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[326]
-			inner := d.apiGroupInfo_Stream(body)
-			if inner == nil {
-				return nil
-			}
-			m.Streams = d.pools.to_api_GroupInfo_Stream.Append(d.round, m.Streams, inner)
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[327]
-			m.Group = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListDeadResult(s string) *api.ListDeadResult {
-	m, i := d.pools.api_ListDeadResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[328]
-			inner := d.apiJob(body)
-			if inner == nil {
-				return nil
-			}
-			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[329]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[330]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListLeasedResult(s string) *api.ListLeasedResult {
-	m, i := d.pools.api_ListLeasedResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[331]
-			inner := d.apiJob(body)
-			if inner == nil {
-				return nil
-			}
-			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[332]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[333]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiHistoryResult(s string) *api.HistoryResult {
-	m, i := d.pools.api_HistoryResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[334]
-			inner := d.apiRunInfo(body)
-			if inner == nil || m.Run != nil {
-				return nil
-			}
-			m.Run = inner
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[335]
-			m.Incarnation = raw(body)
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[336]
-			m.Input = raw(body)
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[337]
-			inner := d.apiEvent(body)
-			if inner == nil {
-				return nil
-			}
-			m.Events = d.pools.to_api_Event.Append(d.round, m.Events, inner)
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[338]
-			m.InputVersion = d.pools.uint32.Take(d.round)
-			*m.InputVersion = uint32(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListRunsResult(s string) *api.ListRunsResult {
-	m, i := d.pools.api_ListRunsResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[339]
-			inner := d.apiRunInfo(body)
-			if inner == nil {
-				return nil
-			}
-			m.Runs = d.pools.to_api_RunInfo.Append(d.round, m.Runs, inner)
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[340]
-			m.NextPage = raw(body)
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[341]
-			m.ReachedMs = int64(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListSchedulesResult(s string) *api.ListSchedulesResult {
-	m, i := d.pools.api_ListSchedulesResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[342]
-			inner := d.apiListSchedulesResult_Entry(body)
-			if inner == nil {
-				return nil
-			}
-			m.Schedules = d.pools.to_api_ListSchedulesResult_Entry.Append(d.round, m.Schedules, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[343]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[344]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListQueuesResult(s string) *api.ListQueuesResult {
-	m, i := d.pools.api_ListQueuesResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[345]
-			inner := d.apiListQueuesResult_Entry(body)
-			if inner == nil {
-				return nil
-			}
-			m.Queues = d.pools.to_api_ListQueuesResult_Entry.Append(d.round, m.Queues, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[346]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[347]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListStreamsResult(s string) *api.ListStreamsResult {
-	m, i := d.pools.api_ListStreamsResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[348]
-			inner := d.apiStreamInfo(body)
-			if inner == nil {
-				return nil
-			}
-			m.Streams = d.pools.to_api_StreamInfo.Append(d.round, m.Streams, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[349]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[350]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListGroupsResult(s string) *api.ListGroupsResult {
-	m, i := d.pools.api_ListGroupsResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[351]
-			inner := d.apiGroupInfo(body)
-			if inner == nil {
-				return nil
-			}
-			m.Groups = d.pools.to_api_GroupInfo.Append(d.round, m.Groups, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[352]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[353]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiCountRunsResult(s string) *api.CountRunsResult {
-	m, i := d.pools.api_CountRunsResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[354]
-			inner := d.apiCountRunsResult_Entry(body)
-			if inner == nil {
-				return nil
-			}
-			m.Workflows = d.pools.to_api_CountRunsResult_Entry.Append(d.round, m.Workflows, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[355]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[356]
-			m.After = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListLimitsResult(s string) *api.ListLimitsResult {
-	m, i := d.pools.api_ListLimitsResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[357]
-			inner := d.apiLimit(body)
-			if inner == nil {
-				return nil
-			}
-			m.Limits = d.pools.to_api_Limit.Append(d.round, m.Limits, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[358]
-			m.More = v != 0
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[359]
-			m.Version = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListUsageResult(s string) *api.ListUsageResult {
-	m, i := d.pools.api_ListUsageResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[360]
-			inner := d.apiUsage(body)
-			if inner == nil {
-				return nil
-			}
-			m.Usages = d.pools.to_api_Usage.Append(d.round, m.Usages, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[361]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[362]
-			inner := d.apiLimitScope(body)
-			if inner == nil || m.After != nil {
-				return nil
-			}
-			m.After = inner
 		default:
 			return nil
 		}
@@ -3330,42 +1970,42 @@ func (d *Decoder) viewpbConfig(s string) *viewpb.Config {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[363]
+			d.formats |= fieldFormats[206]
 			m.LayoutVersion = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[364]
+			d.formats |= fieldFormats[207]
 			m.Partition = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[365]
+			d.formats |= fieldFormats[208]
 			m.Slot = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[366]
+			d.formats |= fieldFormats[209]
 			m.SlotEnd = uint32(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[367]
+			d.formats |= fieldFormats[210]
 			inner := d.apiSettings(body)
 			if inner == nil || m.Settings != nil {
 				return nil
 			}
 			m.Settings = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[368]
+			d.formats |= fieldFormats[211]
 			inner := d.viewpbSplit(body)
 			if inner == nil || m.Ceded != nil {
 				return nil
 			}
 			m.Ceded = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[369]
+			d.formats |= fieldFormats[212]
 			m.Recovered = v
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[370]
+			d.formats |= fieldFormats[213]
 			m.ClusterId = body
 		case 80<<3 | 0:
-			d.formats |= fieldFormats[371]
+			d.formats |= fieldFormats[214]
 			m.RestoredMs = int64(v)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[372]
+			d.formats |= fieldFormats[215]
 			inner := d.viewpbSplitPoint(body)
 			if inner == nil {
 				return nil
@@ -3390,13 +2030,13 @@ func (d *Decoder) viewpbSplit(s string) *viewpb.Split {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[373]
+			d.formats |= fieldFormats[216]
 			m.Partition = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[374]
+			d.formats |= fieldFormats[217]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[375]
+			d.formats |= fieldFormats[218]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -3417,13 +2057,13 @@ func (d *Decoder) viewpbSplitPoint(s string) *viewpb.SplitPoint {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[376]
+			d.formats |= fieldFormats[219]
 			m.Partition = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[377]
+			d.formats |= fieldFormats[220]
 			m.Term = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[378]
+			d.formats |= fieldFormats[221]
 			m.Number = v
 		default:
 			return nil
@@ -3452,14 +2092,14 @@ func (d *Decoder) viewpbRule(s string) *viewpb.Rule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[379]
+			d.formats |= fieldFormats[222]
 			inner := d.apiLimit(body)
 			if inner == nil || m.Limit != nil {
 				return nil
 			}
 			m.Limit = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[380]
+			d.formats |= fieldFormats[223]
 			m.Version = v
 		default:
 			return nil
@@ -3488,36 +2128,36 @@ func (d *Decoder) viewpbLimitMessage_Ask(s string) *viewpb.LimitMessage_Ask {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[381]
+			d.formats |= fieldFormats[224]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[382]
+			d.formats |= fieldFormats[225]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Asker != nil {
 				return nil
 			}
 			m.Asker = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[383]
+			d.formats |= fieldFormats[226]
 			m.FairnessKey = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[384]
+			d.formats |= fieldFormats[227]
 			m.Priority = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[385]
+			d.formats |= fieldFormats[228]
 			m.Version = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[386]
+			d.formats |= fieldFormats[229]
 			m.Recovered = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[387]
+			d.formats |= fieldFormats[230]
 			m.Recalled = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[388]
+			d.formats |= fieldFormats[231]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -3546,14 +2186,14 @@ func (d *Decoder) viewpbLimitMessage_Grant(s string) *viewpb.LimitMessage_Grant 
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[389]
+			d.formats |= fieldFormats[232]
 			inner := d.viewpbPermit(body)
 			if inner == nil || m.Permit != nil {
 				return nil
 			}
 			m.Permit = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[390]
+			d.formats |= fieldFormats[233]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Asker != nil {
 				return nil
@@ -3586,36 +2226,36 @@ func (d *Decoder) viewpbPermit(s string) *viewpb.Permit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[391]
+			d.formats |= fieldFormats[234]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[392]
+			d.formats |= fieldFormats[235]
 			m.Ask = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[393]
+			d.formats |= fieldFormats[236]
 			m.Unused = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[394]
+			d.formats |= fieldFormats[237]
 			m.Version = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[395]
+			d.formats |= fieldFormats[238]
 			m.Recovered = v
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[396]
+			d.formats |= fieldFormats[239]
 			inner := d.viewpbAsker(body)
 			if inner == nil || m.Idle != nil {
 				return nil
 			}
 			m.Idle = inner
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[397]
+			d.formats |= fieldFormats[240]
 			m.RecallingForMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[398]
+			d.formats |= fieldFormats[241]
 			m.Selective = v != 0
 		default:
 			return nil
@@ -3644,16 +2284,16 @@ func (d *Decoder) viewpbAsker(s string) *viewpb.Asker {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[399]
+			d.formats |= fieldFormats[242]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[400]
+			d.formats |= fieldFormats[243]
 			m.Job = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[401]
+			d.formats |= fieldFormats[244]
 			m.RunId = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[402]
+			d.formats |= fieldFormats[245]
 			m.Ask = v
 		default:
 			return nil
@@ -3674,16 +2314,16 @@ func (d *Decoder) viewpbLimitMessage_Count(s string) *viewpb.LimitMessage_Count 
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[403]
+			d.formats |= fieldFormats[246]
 			m.Partition = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[404]
+			d.formats |= fieldFormats[247]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[405]
+			d.formats |= fieldFormats[248]
 			m.Number = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[406]
+			d.formats |= fieldFormats[249]
 			m.Recovered = v
 		default:
 			return nil
@@ -3712,50 +2352,50 @@ func (d *Decoder) workflowpbRequest(s string) *workflowpb.Request {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[407]
+			d.formats |= fieldFormats[250]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[408]
+			d.formats |= fieldFormats[251]
 			inner := d.apiCondition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Conditions = d.pools.to_api_Condition.Append(d.round, m.Conditions, inner)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[409]
+			d.formats |= fieldFormats[252]
 			inner := d.apiEffect(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_Effect.Append(d.round, m.Effects, inner)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[410]
+			d.formats |= fieldFormats[253]
 			m.Room = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[411]
+			d.formats |= fieldFormats[254]
 			m.Recovered = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[255]
 			m.Number = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[256]
 			m.RefusedUnder = d.pools.uint64.Take(d.round)
 			*m.RefusedUnder = v
 		case 31<<3 | 0:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[257]
 			m.Skip = v != 0
 		case 32<<3 | 1:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[258]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Vouch = v
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[259]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -3789,50 +2429,50 @@ func (d *Decoder) workflowpbOutcome(s string) *workflowpb.Outcome {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[260]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[261]
 			inner := d.apiEvent(body)
 			if inner == nil || m.Event != nil {
 				return nil
 			}
 			m.Event = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[262]
 			inner := d.apiError(body)
 			if inner == nil || m.Refusal != nil {
 				return nil
 			}
 			m.Refusal = inner
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[263]
 			m.OpenAtSite = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[264]
 			m.ExcessBytes = uint32(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[265]
 			m.Skipped = v
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[266]
 			m.Origin = raw(body)
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[267]
 			m.Request = v
 		case 31<<3 | 2:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[268]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
 			}
 			m.Vouch = inner
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[269]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed64(body, at); at == 0 {
 					return nil
@@ -3866,17 +2506,17 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[270]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[271]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
 			}
 			m.Follower = inner
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[272]
 			inner := d.apiStart(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3884,11 +2524,11 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Start.Take(d.round)
 			choice.Start, m.Kind = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[273]
 			choice := d.pools.workflowpb_Notice_Follow.Take(d.round)
 			choice.Follow, m.Kind = v != 0, choice
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[274]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3896,7 +2536,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Cancel.Take(d.round)
 			choice.Cancel, m.Kind = inner, choice
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[275]
 			inner := d.workflowpbArrival(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3904,7 +2544,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Ended.Take(d.round)
 			choice.Ended, m.Kind = inner, choice
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[276]
 			inner := d.workflowpbCycleSearch(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3912,15 +2552,15 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Search.Take(d.round)
 			choice.Search, m.Kind = inner, choice
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[277]
 			choice := d.pools.workflowpb_Notice_Unfollow.Take(d.round)
 			choice.Unfollow, m.Kind = v != 0, choice
 		case 11<<3 | 0:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[278]
 			choice := d.pools.workflowpb_Notice_RollCall.Take(d.round)
 			choice.RollCall, m.Kind = v != 0, choice
 		case 12<<3 | 2:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[279]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3928,11 +2568,11 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Order.Take(d.round)
 			choice.Order, m.Kind = inner, choice
 		case 13<<3 | 0:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[280]
 			choice := d.pools.workflowpb_Notice_Left.Take(d.round)
 			choice.Left, m.Kind = v != 0, choice
 		case 15<<3 | 2:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[281]
 			inner := d.workflowpbMoreOrders(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3940,7 +2580,7 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_MoreOrders.Take(d.round)
 			choice.MoreOrders, m.Kind = inner, choice
 		case 16<<3 | 2:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[282]
 			inner := d.workflowpbRooms(body)
 			if inner == nil || m.Kind != nil {
 				return nil
@@ -3948,37 +2588,37 @@ func (d *Decoder) workflowpbNotice(s string) *workflowpb.Notice {
 			choice := d.pools.workflowpb_Notice_Needs.Take(d.round)
 			choice.Needs, m.Kind = inner, choice
 		case 14<<3 | 2:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[283]
 			inner := d.workflowpbMembership(body)
 			if inner == nil || m.Membership != nil {
 				return nil
 			}
 			m.Membership = inner
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[284]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[285]
 			inner := d.viewpbPermit(body)
 			if inner == nil {
 				return nil
 			}
 			m.Permits = d.pools.to_viewpb_Permit.Append(d.round, m.Permits, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[286]
 			m.Queue = body
 		case 130<<3 | 2:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[287]
 			inner := d.viewpbOrderPlace(body)
 			if inner == nil || m.OrderPlace != nil {
 				return nil
 			}
 			m.OrderPlace = inner
 		case 60<<3 | 2:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[288]
 			m.Predecessors = d.pools.bytes.Append(d.round, m.Predecessors, raw(body))
 		case 70<<3 | 2:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[289]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
@@ -4011,30 +2651,30 @@ func (d *Decoder) workflowpbProbe(s string) *workflowpb.Probe {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[290]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[291]
 			m.Number = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[292]
 			m.Site = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[293]
 			m.Returning = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[294]
 			inner := d.workflowpbVisit(body)
 			if inner == nil || m.Ended != nil {
 				return nil
 			}
 			m.Ended = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[295]
 			inner := d.viewpbVouch(body)
 			if inner == nil || m.Vouch != nil {
 				return nil
@@ -4059,13 +2699,13 @@ func (d *Decoder) viewpbOrderPlace(s string) *viewpb.OrderPlace {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[296]
 			m.Job = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[297]
 			m.Slot = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[298]
 			m.Failures = uint32(v)
 		default:
 			return nil
@@ -4094,14 +2734,14 @@ func (d *Decoder) viewpbRepetition(s string) *viewpb.Repetition {
 		}
 		switch tag {
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[299]
 			inner := d.viewpbLoss(body)
 			if inner == nil {
 				return nil
 			}
 			m.Losses = d.pools.to_viewpb_Loss.Append(d.round, m.Losses, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[300]
 			m.MayDiffer = v != 0
 		default:
 			return nil
@@ -4130,21 +2770,21 @@ func (d *Decoder) apiKeyCondition(s string) *api.KeyCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[301]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[302]
 			m.Version = d.pools.uint64.Take(d.round)
 			*m.Version = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[303]
 			m.Value = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[304]
 			m.AtLeast = d.pools.int64.Take(d.round)
 			*m.AtLeast = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[305]
 			m.AtMost = d.pools.int64.Take(d.round)
 			*m.AtMost = int64(v)
 		default:
@@ -4174,10 +2814,10 @@ func (d *Decoder) apiStreamCondition(s string) *api.StreamCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[306]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[307]
 			m.End = v
 		default:
 			return nil
@@ -4206,7 +2846,7 @@ func (d *Decoder) apiLeaseCondition(s string) *api.LeaseCondition {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[308]
 			m.Lease = body
 		default:
 			return nil
@@ -4235,20 +2875,20 @@ func (d *Decoder) apiPut(s string) *api.Put {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[309]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[310]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[311]
 			m.TtlMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[312]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[313]
 			m.IfValue = raw(body)
 		default:
 			return nil
@@ -4277,10 +2917,10 @@ func (d *Decoder) apiDelete(s string) *api.Delete {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[314]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[315]
 			m.IfVersion = d.pools.uint64.Take(d.round)
 			*m.IfVersion = v
 		default:
@@ -4310,21 +2950,21 @@ func (d *Decoder) apiAdd(s string) *api.Add {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[316]
 			m.Key = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[317]
 			m.Delta = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[318]
 			m.Min = d.pools.int64.Take(d.round)
 			*m.Min = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[319]
 			m.Max = d.pools.int64.Take(d.round)
 			*m.Max = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[320]
 			m.TtlMs = int64(v)
 		default:
 			return nil
@@ -4353,13 +2993,13 @@ func (d *Decoder) apiAppend(s string) *api.Append {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[321]
 			m.Stream = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[322]
 			m.Records = d.pools.bytes.Append(d.round, m.Records, raw(body))
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[323]
 			m.IfEnd = d.pools.uint64.Take(d.round)
 			*m.IfEnd = v
 		default:
@@ -4389,34 +3029,34 @@ func (d *Decoder) apiPush(s string) *api.Push {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[324]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[325]
 			m.Payload = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[326]
 			m.Route = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[327]
 			m.DelayMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[328]
 			m.Priority = uint32(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[329]
 			m.OrderKey = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[330]
 			m.FairnessKey = body
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[331]
 			m.MaxAttempts = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[332]
 			m.RunId = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[333]
 			m.InputDigest = raw(body)
 		default:
 			return nil
@@ -4445,16 +3085,16 @@ func (d *Decoder) apiPop(s string) *api.Pop {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[334]
 			m.Queue = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[335]
 			m.Limit = uint32(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[336]
 			m.LeaseMs = int64(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[337]
 			m.Route = body
 		default:
 			return nil
@@ -4483,7 +3123,7 @@ func (d *Decoder) apiAck(s string) *api.Ack {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[338]
 			m.Lease = body
 		default:
 			return nil
@@ -4512,10 +3152,10 @@ func (d *Decoder) apiExtend(s string) *api.Extend {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[339]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[340]
 			m.LeaseMs = int64(v)
 		default:
 			return nil
@@ -4544,17 +3184,17 @@ func (d *Decoder) apiRelease(s string) *api.Release {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[341]
 			m.Lease = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[342]
 			m.DelayMs = d.pools.int64.Take(d.round)
 			*m.DelayMs = int64(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[343]
 			m.Error = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[344]
 			m.Unseen = v != 0
 		default:
 			return nil
@@ -4583,37 +3223,37 @@ func (d *Decoder) apiStart(s string) *api.Start {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[345]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[346]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[347]
 			m.Input = raw(body)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[348]
 			m.DelayMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[349]
 			m.FairnessKey = body
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[507]
-			if !d.knows(enumFormats[6], v) {
+			d.formats |= fieldFormats[350]
+			if !d.knows(enumFormats[5], v) {
 				return nil
 			}
 			m.IfRunning = api.IdPolicy(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[508]
-			if !d.knows(enumFormats[6], v) {
+			d.formats |= fieldFormats[351]
+			if !d.knows(enumFormats[5], v) {
 				return nil
 			}
 			m.IfEnded = api.IdPolicy(v)
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[352]
 			m.InputDigest = raw(body)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[353]
 			m.Detached = v != 0
 		default:
 			return nil
@@ -4642,25 +3282,25 @@ func (d *Decoder) apiSignal(s string) *api.Signal {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[354]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[355]
 			m.Name = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[356]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[357]
 			m.Key = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[358]
 			m.BeforeStart = v != 0
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[359]
 			m.Uid = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[360]
 			inner := d.apiStart(body)
 			if inner == nil || m.Start != nil {
 				return nil
@@ -4693,23 +3333,23 @@ func (d *Decoder) apiClaim(s string) *api.Claim {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[361]
 			m.Lease = v
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[362]
 			inner := d.apiClaim_Source(body)
 			if inner == nil {
 				return nil
 			}
 			m.Sources = d.pools.to_api_Claim_Source.Append(d.round, m.Sources, inner)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[363]
 			m.Limit = uint32(v)
 		case 20<<3 | 0:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[364]
 			m.Busy = v != 0
 		case 30<<3 | 2:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[365]
 			inner := d.apiPrefetch(body)
 			if inner == nil {
 				return nil
@@ -4742,34 +3382,34 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[366]
 			m.Lease = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[367]
 			m.LeaseMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[368]
 			m.GiveUp = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[369]
 			m.Worker = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[370]
 			m.Workflows = d.pools.string.Append(d.round, m.Workflows, body)
 		case 6<<3 | 1:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[371]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Crew = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[372]
 			m.Spare = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[373]
 			m.DozeMs = int64(v)
 		case 70<<3 | 1:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[374]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -4801,22 +3441,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[375]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[376]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[377]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[378]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -4824,7 +3464,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[379]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -4853,18 +3493,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[380]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[381]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[382]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -4872,11 +3512,11 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[383]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[384]
 			m.HasCompensations = v != 0
 		default:
 			return nil
@@ -4905,18 +3545,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[385]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[386]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[387]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -4924,11 +3564,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[388]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[389]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -4957,19 +3597,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[390]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[391]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[392]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[393]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[394]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -4998,36 +3638,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[395]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[396]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[397]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[398]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[399]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[400]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[401]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[402]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -5056,26 +3696,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[403]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[404]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[405]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[406]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[407]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[408]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -5104,13 +3744,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[409]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[410]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[411]
 			m.FencingToken = v
 		default:
 			return nil
@@ -5139,19 +3779,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[412]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[570]
-			if !d.knows(enumFormats[7], v) {
+			d.formats |= fieldFormats[413]
+			if !d.knows(enumFormats[6], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[414]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[415]
 			m.Uid = body
 		default:
 			return nil
@@ -5180,10 +3820,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[416]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[417]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -5216,13 +3856,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[418]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[419]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[420]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -5251,16 +3891,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[421]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[422]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[423]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[424]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -5289,32 +3929,32 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[425]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[426]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[427]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[428]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[429]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[430]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[431]
 			m.KeepBurst = v != 0
 		default:
 			return nil
@@ -5343,10 +3983,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[432]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[433]
 			m.Epoch = v
 		default:
 			return nil
@@ -5375,10 +4015,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[434]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[435]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -5407,19 +4047,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[593]
-			if !d.knows(enumFormats[8], v) {
+			d.formats |= fieldFormats[436]
+			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[437]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[438]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[439]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -5452,21 +4092,21 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[440]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[441]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[442]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[443]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[444]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5495,13 +4135,13 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[445]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[446]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[447]
 			m.Postponed = v != 0
 		default:
 			return nil
@@ -5530,951 +4170,17 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[448]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[449]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[450]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[451]
 			m.EachKey = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiPutResult(s string) *api.PutResult {
-	m, i := d.pools.api_PutResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[609]
-			m.Version = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiDeleteResult(s string) *api.DeleteResult {
-	m, i := d.pools.api_DeleteResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[610]
-			m.Existed = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiAddResult(s string) *api.AddResult {
-	m, i := d.pools.api_AddResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[611]
-			m.Number = int64(v)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[612]
-			m.Version = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiAppendResult(s string) *api.AppendResult {
-	m, i := d.pools.api_AppendResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[613]
-			m.FirstOffset = v
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[614]
-			m.End = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiPushResult(s string) *api.PushResult {
-	m, i := d.pools.api_PushResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[615]
-			m.JobId = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiPopResult(s string) *api.PopResult {
-	m, i := d.pools.api_PopResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[616]
-			inner := d.apiJob(body)
-			if inner == nil {
-				return nil
-			}
-			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[617]
-			m.Lost = uint32(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiStartResult(s string) *api.StartResult {
-	m, i := d.pools.api_StartResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[618]
-			m.Created = v != 0
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[619]
-			m.Uid = body
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiSignalResult(s string) *api.SignalResult {
-	m, i := d.pools.api_SignalResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[620]
-			m.Accepted = v != 0
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[621]
-			m.Started = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiClaimResult(s string) *api.ClaimResult {
-	m, i := d.pools.api_ClaimResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[622]
-			inner := d.apiActivation(body)
-			if inner == nil {
-				return nil
-			}
-			m.Runs = d.pools.to_api_Activation.Append(d.round, m.Runs, inner)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[623]
-			m.Index = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[624]
-			m.Partition = uint32(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiRenewResult(s string) *api.RenewResult {
-	m, i := d.pools.api_RenewResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[625]
-			m.Lease = v
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[626]
-			m.Slot = uint32(v)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[627]
-			m.SlotEnd = uint32(v)
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[628]
-			m.ShortHanded = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiProbationResult(s string) *api.ProbationResult {
-	m, i := d.pools.api_ProbationResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[629]
-			m.CancelRequested = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiSyncGroupResult(s string) *api.SyncGroupResult {
-	m, i := d.pools.api_SyncGroupResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[630]
-			inner := d.apiPosition(body)
-			if inner == nil {
-				return nil
-			}
-			m.Assigned = d.pools.to_api_Position.Append(d.round, m.Assigned, inner)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiRedriveResult(s string) *api.RedriveResult {
-	m, i := d.pools.api_RedriveResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[631]
-			m.Jobs = uint32(v)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[632]
-			m.More = v != 0
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[633]
-			inner := d.apiRedriveCursor(body)
-			if inner == nil || m.Next != nil {
-				return nil
-			}
-			m.Next = inner
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[634]
-			m.SlotEnd = uint32(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiSetLimitResult(s string) *api.SetLimitResult {
-	m, i := d.pools.api_SetLimitResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[635]
-			m.Version = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
-	m, i := d.pools.api_ReleaseRunsResult.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[636]
-			m.SlotEnd = uint32(v)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[637]
-			m.UpTo = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiEvent(s string) *api.Event {
-	m, i := d.pools.api_Event.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[638]
-			inner := d.apiPlace(body)
-			if inner == nil || m.Place != nil {
-				return nil
-			}
-			m.Place = inner
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[639]
-			m.Name = body
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[640]
-			if !d.knows(enumFormats[3], v) {
-				return nil
-			}
-			m.Kind = api.StepKind(v)
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[641]
-			m.TimeMs = int64(v)
-		case 5<<3 | 2:
-			d.formats |= fieldFormats[642]
-			m.Result = raw(body)
-		case 6<<3 | 2:
-			d.formats |= fieldFormats[643]
-			inner := d.apiFailure(body)
-			if inner == nil || m.Failure != nil {
-				return nil
-			}
-			m.Failure = inner
-		case 7<<3 | 2:
-			d.formats |= fieldFormats[644]
-			inner := d.apiEffectRecord(body)
-			if inner == nil {
-				return nil
-			}
-			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
-		case 8<<3 | 0:
-			d.formats |= fieldFormats[645]
-			m.Compensating = v != 0
-		case 9<<3 | 2:
-			d.formats |= fieldFormats[646]
-			inner := d.apiTrace(body)
-			if inner == nil || m.Trace != nil {
-				return nil
-			}
-			m.Trace = inner
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[647]
-			m.BeganMs = int64(v)
-		case 70<<3 | 0:
-			d.formats |= fieldFormats[648]
-			m.Version = uint32(v)
-		case 50<<3 | 2:
-			d.formats |= fieldFormats[649]
-			m.SignalKey = body
-		case 51<<3 | 0:
-			d.formats |= fieldFormats[650]
-			m.DeadlineMs = int64(v)
-		case 52<<3 | 0:
-			d.formats |= fieldFormats[651]
-			m.FromChild = v != 0
-		case 53<<3 | 2:
-			d.formats |= fieldFormats[652]
-			m.Signal = body
-		case 54<<3 | 0:
-			d.formats |= fieldFormats[653]
-			m.ResultApart = uint32(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiChange(s string) *api.Change {
-	m, i := d.pools.api_Change.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[654]
-			inner := d.apiKeyValue(body)
-			if inner == nil || m.Key != nil {
-				return nil
-			}
-			m.Key = inner
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[655]
-			m.Deleted = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiRecord(s string) *api.Record {
-	m, i := d.pools.api_Record.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[656]
-			m.Offset = v
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[657]
-			m.TimeMs = int64(v)
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[658]
-			m.Data = raw(body)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiOpenStep(s string) *api.OpenStep {
-	m, i := d.pools.api_OpenStep.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[659]
-			inner := d.apiPlace(body)
-			if inner == nil || m.Place != nil {
-				return nil
-			}
-			m.Place = inner
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[660]
-			m.Name = body
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[661]
-			if !d.knows(enumFormats[3], v) {
-				return nil
-			}
-			m.Kind = api.StepKind(v)
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[662]
-			m.Signal = body
-		case 5<<3 | 2:
-			d.formats |= fieldFormats[663]
-			m.ChildRunId = body
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[664]
-			m.WakeAtMs = int64(v)
-		case 7<<3 | 0:
-			d.formats |= fieldFormats[665]
-			m.Attempts = uint32(v)
-		case 8<<3 | 2:
-			d.formats |= fieldFormats[666]
-			m.LastError = body
-		case 9<<3 | 0:
-			d.formats |= fieldFormats[667]
-			m.Remote = v != 0
-		case 70<<3 | 0:
-			d.formats |= fieldFormats[668]
-			m.Version = uint32(v)
-		case 50<<3 | 2:
-			d.formats |= fieldFormats[669]
-			m.ChildUid = body
-		case 110<<3 | 0:
-			d.formats |= fieldFormats[670]
-			m.Compensating = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiGroupInfo_Stream(s string) *api.GroupInfo_Stream {
-	m, i := d.pools.api_GroupInfo_Stream.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[671]
-			m.Stream = body
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[672]
-			m.Offset = v
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[673]
-			m.Owner = body
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[674]
-			m.Epoch = v
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiJob(s string) *api.Job {
-	m, i := d.pools.api_Job.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[675]
-			m.Id = body
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[676]
-			m.Queue = body
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[677]
-			m.Payload = raw(body)
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[678]
-			m.Lease = body
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[679]
-			m.FencingToken = v
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[680]
-			m.Attempt = uint32(v)
-		case 7<<3 | 0:
-			d.formats |= fieldFormats[681]
-			m.PushedAtMs = int64(v)
-		case 8<<3 | 0:
-			d.formats |= fieldFormats[682]
-			m.Priority = uint32(v)
-		case 9<<3 | 2:
-			d.formats |= fieldFormats[683]
-			m.OrderKey = body
-		case 10<<3 | 2:
-			d.formats |= fieldFormats[684]
-			m.FairnessKey = body
-		case 11<<3 | 2:
-			d.formats |= fieldFormats[685]
-			m.LastError = body
-		case 40<<3 | 0:
-			d.formats |= fieldFormats[686]
-			m.LeaseEndsAtMs = int64(v)
-		case 50<<3 | 2:
-			d.formats |= fieldFormats[687]
-			inner := d.apiUndelivered(body)
-			if inner == nil || m.Undelivered != nil {
-				return nil
-			}
-			m.Undelivered = inner
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListSchedulesResult_Entry(s string) *api.ListSchedulesResult_Entry {
-	m, i := d.pools.api_ListSchedulesResult_Entry.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[688]
-			inner := d.apiSchedule(body)
-			if inner == nil || m.Schedule != nil {
-				return nil
-			}
-			m.Schedule = inner
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[689]
-			m.NextAtMs = int64(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiListQueuesResult_Entry(s string) *api.ListQueuesResult_Entry {
-	m, i := d.pools.api_ListQueuesResult_Entry.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[690]
-			m.Queue = body
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[691]
-			inner := d.apiQueueInfo(body)
-			if inner == nil || m.Jobs != nil {
-				return nil
-			}
-			m.Jobs = inner
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[692]
-			m.OldestPushedAtMs = int64(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiCountRunsResult_Entry(s string) *api.CountRunsResult_Entry {
-	m, i := d.pools.api_CountRunsResult_Entry.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[693]
-			m.Workflow = body
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[694]
-			m.Ready = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[695]
-			m.Running = v
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[696]
-			m.Waiting = v
-		case 5<<3 | 0:
-			d.formats |= fieldFormats[697]
-			m.Paused = v
-		case 6<<3 | 0:
-			d.formats |= fieldFormats[698]
-			m.Failing = v
-		case 7<<3 | 0:
-			d.formats |= fieldFormats[699]
-			m.Served = v != 0
-		case 8<<3 | 0:
-			d.formats |= fieldFormats[700]
-			m.Stuck = v
-		case 9<<3 | 0:
-			d.formats |= fieldFormats[701]
-			m.Overcounted = v != 0
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiUsage(s string) *api.Usage {
-	m, i := d.pools.api_Usage.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[702]
-			inner := d.apiLimit(body)
-			if inner == nil || m.Limit != nil {
-				return nil
-			}
-			m.Limit = inner
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[703]
-			m.Active = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[704]
-			m.Held = v
-		case 4<<3 | 0:
-			d.formats |= fieldFormats[705]
-			if !d.knows(enumFormats[9], v) {
-				return nil
-			}
-			m.Cause = api.Usage_Cause(v)
 		default:
 			return nil
 		}
@@ -6502,35 +4208,194 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[706]
+			d.formats |= fieldFormats[452]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[707]
+			d.formats |= fieldFormats[453]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[708]
+			d.formats |= fieldFormats[454]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[709]
+			d.formats |= fieldFormats[455]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[710]
+			d.formats |= fieldFormats[456]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[711]
+			d.formats |= fieldFormats[457]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[712]
+			d.formats |= fieldFormats[458]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[713]
+			d.formats |= fieldFormats[459]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[714]
+			d.formats |= fieldFormats[460]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[715]
+			d.formats |= fieldFormats[461]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) apiEvent(s string) *api.Event {
+	m, i := d.pools.api_Event.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 2:
+			d.formats |= fieldFormats[462]
+			inner := d.apiPlace(body)
+			if inner == nil || m.Place != nil {
+				return nil
+			}
+			m.Place = inner
+		case 2<<3 | 2:
+			d.formats |= fieldFormats[463]
+			m.Name = body
+		case 3<<3 | 0:
+			d.formats |= fieldFormats[464]
+			if !d.knows(enumFormats[3], v) {
+				return nil
+			}
+			m.Kind = api.StepKind(v)
+		case 4<<3 | 0:
+			d.formats |= fieldFormats[465]
+			m.TimeMs = int64(v)
+		case 5<<3 | 2:
+			d.formats |= fieldFormats[466]
+			m.Result = raw(body)
+		case 6<<3 | 2:
+			d.formats |= fieldFormats[467]
+			inner := d.apiFailure(body)
+			if inner == nil || m.Failure != nil {
+				return nil
+			}
+			m.Failure = inner
+		case 7<<3 | 2:
+			d.formats |= fieldFormats[468]
+			inner := d.apiEffectRecord(body)
+			if inner == nil {
+				return nil
+			}
+			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
+		case 8<<3 | 0:
+			d.formats |= fieldFormats[469]
+			m.Compensating = v != 0
+		case 9<<3 | 2:
+			d.formats |= fieldFormats[470]
+			inner := d.apiTrace(body)
+			if inner == nil || m.Trace != nil {
+				return nil
+			}
+			m.Trace = inner
+		case 10<<3 | 0:
+			d.formats |= fieldFormats[471]
+			m.BeganMs = int64(v)
+		case 70<<3 | 0:
+			d.formats |= fieldFormats[472]
+			m.Version = uint32(v)
+		case 50<<3 | 2:
+			d.formats |= fieldFormats[473]
+			m.SignalKey = body
+		case 51<<3 | 0:
+			d.formats |= fieldFormats[474]
+			m.DeadlineMs = int64(v)
+		case 52<<3 | 0:
+			d.formats |= fieldFormats[475]
+			m.FromChild = v != 0
+		case 53<<3 | 2:
+			d.formats |= fieldFormats[476]
+			m.Signal = body
+		case 54<<3 | 0:
+			d.formats |= fieldFormats[477]
+			m.ResultApart = uint32(v)
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) apiError(s string) *api.Error {
+	m, i := d.pools.api_Error.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 0:
+			d.formats |= fieldFormats[478]
+			if !d.knows(enumFormats[8], v) {
+				return nil
+			}
+			m.Code = api.Code(v)
+		case 2<<3 | 2:
+			d.formats |= fieldFormats[479]
+			m.Message = body
+		case 3<<3 | 0:
+			d.formats |= fieldFormats[480]
+			m.OutcomeUnknown = v != 0
+		case 4<<3 | 2:
+			d.formats |= fieldFormats[481]
+			inner := d.apiKeyValue(body)
+			if inner == nil || m.Current != nil {
+				return nil
+			}
+			m.Current = inner
+		case 5<<3 | 0:
+			d.formats |= fieldFormats[482]
+			m.Offset = v
+		case 6<<3 | 0:
+			d.formats |= fieldFormats[483]
+			m.TimeMs = int64(v)
+		case 40<<3 | 0:
+			d.formats |= fieldFormats[484]
+			m.Epoch = v
+		case 41<<3 | 0:
+			d.formats |= fieldFormats[485]
+			m.ValueOmitted = v != 0
+		case 50<<3 | 0:
+			d.formats |= fieldFormats[486]
+			m.ClocksDisagree = v != 0
+		case 60<<3 | 0:
+			d.formats |= fieldFormats[487]
+			m.NeedsFormat = uint32(v)
+		case 70<<3 | 0:
+			d.formats |= fieldFormats[488]
+			m.ConditionsHeld = v != 0
 		default:
 			return nil
 		}
@@ -6550,13 +4415,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[716]
+			d.formats |= fieldFormats[489]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[717]
+			d.formats |= fieldFormats[490]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[718]
+			d.formats |= fieldFormats[491]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -6588,31 +4453,31 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[719]
+			d.formats |= fieldFormats[492]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[720]
+			d.formats |= fieldFormats[493]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[721]
+			d.formats |= fieldFormats[494]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[722]
+			d.formats |= fieldFormats[495]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[723]
+			d.formats |= fieldFormats[496]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[724]
+			d.formats |= fieldFormats[497]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[725]
+			d.formats |= fieldFormats[498]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[726]
+			d.formats |= fieldFormats[499]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[727]
+			d.formats |= fieldFormats[500]
 			m.KnownUid = body
 		default:
 			return nil
@@ -6641,36 +4506,36 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[728]
+			d.formats |= fieldFormats[501]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[729]
+			d.formats |= fieldFormats[502]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[730]
+			d.formats |= fieldFormats[503]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[731]
+			d.formats |= fieldFormats[504]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[732]
+			d.formats |= fieldFormats[505]
 			m.Key = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[733]
+			d.formats |= fieldFormats[506]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[734]
+			d.formats |= fieldFormats[507]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[735]
+			d.formats |= fieldFormats[508]
 			m.NearLogTime = v != 0
 		default:
 			return nil
@@ -6699,20 +4564,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[736]
+			d.formats |= fieldFormats[509]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[737]
+			d.formats |= fieldFormats[510]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[738]
+			d.formats |= fieldFormats[511]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[739]
+			d.formats |= fieldFormats[512]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -6745,16 +4610,16 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[740]
-			if !d.knows(enumFormats[8], v) {
+			d.formats |= fieldFormats[513]
+			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[741]
+			d.formats |= fieldFormats[514]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[742]
+			d.formats |= fieldFormats[515]
 			m.End = v
 		default:
 			return nil
@@ -6783,14 +4648,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[743]
+			d.formats |= fieldFormats[516]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[744]
+			d.formats |= fieldFormats[517]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -6811,13 +4676,13 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[745]
+			d.formats |= fieldFormats[518]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[746]
+			d.formats |= fieldFormats[519]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[747]
+			d.formats |= fieldFormats[520]
 			m.Number = v
 		default:
 			return nil
@@ -6846,36 +4711,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[748]
+			d.formats |= fieldFormats[521]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[749]
+			d.formats |= fieldFormats[522]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[750]
+			d.formats |= fieldFormats[523]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[751]
+			d.formats |= fieldFormats[524]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[752]
+			d.formats |= fieldFormats[525]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[753]
+			d.formats |= fieldFormats[526]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[754]
+			d.formats |= fieldFormats[527]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[755]
+			d.formats |= fieldFormats[528]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -6901,10 +4766,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[756]
+			d.formats |= fieldFormats[529]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[757]
+			d.formats |= fieldFormats[530]
 			m.Number = v
 		default:
 			return nil
@@ -6933,13 +4798,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[758]
+			d.formats |= fieldFormats[531]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[759]
+			d.formats |= fieldFormats[532]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[760]
+			d.formats |= fieldFormats[533]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -6968,22 +4833,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[761]
+			d.formats |= fieldFormats[534]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[762]
+			d.formats |= fieldFormats[535]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[763]
+			d.formats |= fieldFormats[536]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[764]
+			d.formats |= fieldFormats[537]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[765]
+			d.formats |= fieldFormats[538]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[766]
+			d.formats |= fieldFormats[539]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -7012,10 +4877,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[767]
+			d.formats |= fieldFormats[540]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[768]
+			d.formats |= fieldFormats[541]
 			m.Last = v != 0
 		default:
 			return nil
@@ -7044,20 +4909,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[769]
+			d.formats |= fieldFormats[542]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[770]
+			d.formats |= fieldFormats[543]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[771]
+			d.formats |= fieldFormats[544]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[772]
+			d.formats |= fieldFormats[545]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[773]
+			d.formats |= fieldFormats[546]
 			m.Provenance = body
 		default:
 			return nil
@@ -7078,11 +4943,35 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[774]
+			d.formats |= fieldFormats[547]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[775]
+			d.formats |= fieldFormats[548]
 			m.DiedBefore = v
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
+	m, i := d.pools.api_ReleaseRunsResult.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		switch tag {
+		case 1<<3 | 0:
+			d.formats |= fieldFormats[549]
+			m.SlotEnd = uint32(v)
+		case 2<<3 | 0:
+			d.formats |= fieldFormats[550]
+			m.UpTo = v
 		default:
 			return nil
 		}
@@ -7110,135 +4999,11 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[776]
+			d.formats |= fieldFormats[551]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[777]
+			d.formats |= fieldFormats[552]
 			m.Details = raw(body)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiActivation(s string) *api.Activation {
-	m, i := d.pools.api_Activation.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		var body string
-		if tag&2 != 0 {
-			end := i + uint(v)
-			if end > uint(len(s)) || i > end {
-				return nil
-			}
-			body, i = s[i:end], end
-		}
-		switch tag {
-		case 1<<3 | 2:
-			d.formats |= fieldFormats[778]
-			inner := d.apiHold(body)
-			if inner == nil || m.Hold != nil {
-				return nil
-			}
-			m.Hold = inner
-		case 2<<3 | 2:
-			d.formats |= fieldFormats[779]
-			m.Workflow = body
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[780]
-			m.Incarnation = raw(body)
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[781]
-			m.Input = raw(body)
-		case 5<<3 | 2:
-			d.formats |= fieldFormats[782]
-			inner := d.apiEvent(body)
-			if inner == nil {
-				return nil
-			}
-			m.History = d.pools.to_api_Event.Append(d.round, m.History, inner)
-		case 6<<3 | 2:
-			d.formats |= fieldFormats[783]
-			inner := d.apiOpenStep(body)
-			if inner == nil {
-				return nil
-			}
-			m.OpenSteps = d.pools.to_api_OpenStep.Append(d.round, m.OpenSteps, inner)
-		case 7<<3 | 0:
-			d.formats |= fieldFormats[784]
-			m.CancelRequested = v != 0
-		case 60<<3 | 2:
-			d.formats |= fieldFormats[785]
-			inner := d.apiProbationTerms(body)
-			if inner == nil || m.Probation != nil {
-				return nil
-			}
-			m.Probation = inner
-		case 8<<3 | 0:
-			d.formats |= fieldFormats[786]
-			m.News = v
-		case 10<<3 | 0:
-			d.formats |= fieldFormats[787]
-			m.CreatedAtMs = int64(v)
-		case 11<<3 | 0:
-			d.formats |= fieldFormats[788]
-			m.First = v != 0
-		case 12<<3 | 2:
-			d.formats |= fieldFormats[789]
-			inner := d.apiTrace(body)
-			if inner == nil || m.Trace != nil {
-				return nil
-			}
-			m.Trace = inner
-		case 13<<3 | 0:
-			d.formats |= fieldFormats[790]
-			m.Seen = uint32(v)
-		case 14<<3 | 0:
-			d.formats |= fieldFormats[791]
-			m.DueSinceMs = int64(v)
-		case 70<<3 | 0:
-			d.formats |= fieldFormats[792]
-			m.Version = uint32(v)
-		case 71<<3 | 0:
-			d.formats |= fieldFormats[793]
-			m.NeedsVersion = uint32(v)
-		case 72<<3 | 0:
-			d.formats |= fieldFormats[794]
-			m.OpenCallsFirst = v != 0
-		case 73<<3 | 0:
-			d.formats |= fieldFormats[795]
-			m.NewestVersion = uint32(v)
-		case 77<<3 | 0:
-			d.formats |= fieldFormats[796]
-			m.SeenByNewer = d.pools.uint32.Take(d.round)
-			*m.SeenByNewer = uint32(v)
-		case 74<<3 | 0:
-			d.formats |= fieldFormats[797]
-			m.InputVersion = d.pools.uint32.Take(d.round)
-			*m.InputVersion = uint32(v)
-		case 75<<3 | 0:
-			d.formats |= fieldFormats[798]
-			m.OpenCommitsFirst = v != 0
-		case 76<<3 | 0:
-			d.formats |= fieldFormats[799]
-			m.RefuseNewCalls = v != 0
-		case 80<<3 | 2:
-			d.formats |= fieldFormats[800]
-			inner := d.apiPrefetched(body)
-			if inner == nil {
-				return nil
-			}
-			m.Prefetched = d.pools.to_api_Prefetched.Append(d.round, m.Prefetched, inner)
-		case 110<<3 | 0:
-			d.formats |= fieldFormats[801]
-			m.Settled = v != 0
 		default:
 			return nil
 		}
@@ -7266,29 +5031,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[802]
+			d.formats |= fieldFormats[553]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[803]
+			d.formats |= fieldFormats[554]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[804]
+			d.formats |= fieldFormats[555]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[805]
+			d.formats |= fieldFormats[556]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[806]
+			d.formats |= fieldFormats[557]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[807]
+			d.formats |= fieldFormats[558]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[808]
+			d.formats |= fieldFormats[559]
 			m.Uid = body
 		default:
 			return nil
@@ -7300,8 +5065,8 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 	return m
 }
 
-func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
-	m, i := d.pools.api_Undelivered.Take(d.round), uint(0)
+func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
+	m, i := d.pools.api_KeyValue.Take(d.round), uint(0)
 	for ; i+1 < uint(len(s)); d.fields++ {
 		tag, v := byteAt(s, i), byteAt(s, i+1)
 		if i += 2; tag|v >= 0x80 {
@@ -7316,30 +5081,18 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 			body, i = s[i:end], end
 		}
 		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[809]
-			if !d.knows(enumFormats[10], v) {
-				return nil
-			}
-			m.Reason = api.Undelivered_Reason(v)
+		case 1<<3 | 2:
+			d.formats |= fieldFormats[560]
+			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[810]
-			m.Kind = body
-		case 3<<3 | 2:
-			d.formats |= fieldFormats[811]
-			m.Target = body
-		case 4<<3 | 2:
-			d.formats |= fieldFormats[812]
-			m.Signal = body
-		case 5<<3 | 2:
-			d.formats |= fieldFormats[813]
-			m.SignalKey = body
-		case 6<<3 | 2:
-			d.formats |= fieldFormats[814]
-			m.Workflow = body
-		case 7<<3 | 2:
-			d.formats |= fieldFormats[815]
-			m.Queue = body
+			d.formats |= fieldFormats[561]
+			m.Value = raw(body)
+		case 3<<3 | 0:
+			d.formats |= fieldFormats[562]
+			m.Version = v
+		case 4<<3 | 0:
+			d.formats |= fieldFormats[563]
+			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
 		}
@@ -7367,10 +5120,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[816]
+			d.formats |= fieldFormats[564]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[817]
+			d.formats |= fieldFormats[565]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -7403,10 +5156,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[818]
+			d.formats |= fieldFormats[566]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[819]
+			d.formats |= fieldFormats[567]
 			m.Key = body
 		default:
 			return nil
@@ -7418,35 +5171,8 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 	return m
 }
 
-func (d *Decoder) apiProbationTerms(s string) *api.ProbationTerms {
-	m, i := d.pools.api_ProbationTerms.Take(d.round), uint(0)
-	for ; i+1 < uint(len(s)); d.fields++ {
-		tag, v := byteAt(s, i), byteAt(s, i+1)
-		if i += 2; tag|v >= 0x80 {
-			tag, v, i = longHeader(s, i, tag, v)
-		}
-		switch tag {
-		case 1<<3 | 0:
-			d.formats |= fieldFormats[820]
-			if !d.knows(enumFormats[11], v) {
-				return nil
-			}
-			m.Isolation = api.ProbationTerms_Isolation(v)
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[821]
-			m.LengthMs = int64(v)
-		default:
-			return nil
-		}
-	}
-	if i != uint(len(s)) {
-		return nil
-	}
-	return m
-}
-
-func (d *Decoder) apiPrefetched(s string) *api.Prefetched {
-	m, i := d.pools.api_Prefetched.Take(d.round), uint(0)
+func (d *Decoder) apiJob(s string) *api.Job {
+	m, i := d.pools.api_Job.Take(d.round), uint(0)
 	for ; i+1 < uint(len(s)); d.fields++ {
 		tag, v := byteAt(s, i), byteAt(s, i+1)
 		if i += 2; tag|v >= 0x80 {
@@ -7462,18 +5188,98 @@ func (d *Decoder) apiPrefetched(s string) *api.Prefetched {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[822]
-			inner := d.apiKeyValue(body)
-			if inner == nil || m.Key != nil {
+			d.formats |= fieldFormats[568]
+			m.Id = body
+		case 2<<3 | 2:
+			d.formats |= fieldFormats[569]
+			m.Queue = body
+		case 3<<3 | 2:
+			d.formats |= fieldFormats[570]
+			m.Payload = raw(body)
+		case 4<<3 | 2:
+			d.formats |= fieldFormats[571]
+			m.Lease = body
+		case 5<<3 | 0:
+			d.formats |= fieldFormats[572]
+			m.FencingToken = v
+		case 6<<3 | 0:
+			d.formats |= fieldFormats[573]
+			m.Attempt = uint32(v)
+		case 7<<3 | 0:
+			d.formats |= fieldFormats[574]
+			m.PushedAtMs = int64(v)
+		case 8<<3 | 0:
+			d.formats |= fieldFormats[575]
+			m.Priority = uint32(v)
+		case 9<<3 | 2:
+			d.formats |= fieldFormats[576]
+			m.OrderKey = body
+		case 10<<3 | 2:
+			d.formats |= fieldFormats[577]
+			m.FairnessKey = body
+		case 11<<3 | 2:
+			d.formats |= fieldFormats[578]
+			m.LastError = body
+		case 40<<3 | 0:
+			d.formats |= fieldFormats[579]
+			m.LeaseEndsAtMs = int64(v)
+		case 50<<3 | 2:
+			d.formats |= fieldFormats[580]
+			inner := d.apiUndelivered(body)
+			if inner == nil || m.Undelivered != nil {
 				return nil
 			}
-			m.Key = inner
-		case 2<<3 | 0:
-			d.formats |= fieldFormats[823]
-			m.Turn = v
-		case 3<<3 | 0:
-			d.formats |= fieldFormats[824]
-			m.Follows = v
+			m.Undelivered = inner
+		default:
+			return nil
+		}
+	}
+	if i != uint(len(s)) {
+		return nil
+	}
+	return m
+}
+
+func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
+	m, i := d.pools.api_Undelivered.Take(d.round), uint(0)
+	for ; i+1 < uint(len(s)); d.fields++ {
+		tag, v := byteAt(s, i), byteAt(s, i+1)
+		if i += 2; tag|v >= 0x80 {
+			tag, v, i = longHeader(s, i, tag, v)
+		}
+		var body string
+		if tag&2 != 0 {
+			end := i + uint(v)
+			if end > uint(len(s)) || i > end {
+				return nil
+			}
+			body, i = s[i:end], end
+		}
+		switch tag {
+		case 1<<3 | 0:
+			d.formats |= fieldFormats[581]
+			if !d.knows(enumFormats[9], v) {
+				return nil
+			}
+			m.Reason = api.Undelivered_Reason(v)
+		case 2<<3 | 2:
+			d.formats |= fieldFormats[582]
+			m.Kind = body
+		case 3<<3 | 2:
+			d.formats |= fieldFormats[583]
+			m.Target = body
+		case 4<<3 | 2:
+			d.formats |= fieldFormats[584]
+			m.Signal = body
+		case 5<<3 | 2:
+			d.formats |= fieldFormats[585]
+			m.SignalKey = body
+		case 6<<3 | 2:
+			d.formats |= fieldFormats[586]
+			m.Workflow = body
+		case 7<<3 | 2:
+			d.formats |= fieldFormats[587]
+			m.Queue = body
 		default:
 			return nil
 		}
@@ -7485,314 +5291,216 @@ func (d *Decoder) apiPrefetched(s string) *api.Prefetched {
 }
 
 type pools struct {
-	api_Command                      Pool[api.Command]
-	to_api_Condition                 Pool[*api.Condition]
-	to_api_Effect                    Pool[*api.Effect]
-	api_Query                        Pool[api.Query]
-	api_Query_Get                    Pool[api.Query_Get]
-	api_Query_Scan                   Pool[api.Query_Scan]
-	api_Query_Changes                Pool[api.Query_Changes]
-	api_Query_Read                   Pool[api.Query_Read]
-	api_Query_AwaitStep              Pool[api.Query_AwaitStep]
-	api_Query_DescribeRun            Pool[api.Query_DescribeRun]
-	api_Query_DescribeQueue          Pool[api.Query_DescribeQueue]
-	api_Query_DescribeStream         Pool[api.Query_DescribeStream]
-	api_Query_DescribeGroup          Pool[api.Query_DescribeGroup]
-	api_Query_ListDead               Pool[api.Query_ListDead]
-	api_Query_ListLeased             Pool[api.Query_ListLeased]
-	api_Query_History                Pool[api.Query_History]
-	api_Query_ListRuns               Pool[api.Query_ListRuns]
-	api_Query_ListSchedules          Pool[api.Query_ListSchedules]
-	api_Query_ListQueues             Pool[api.Query_ListQueues]
-	api_Query_ListStreams            Pool[api.Query_ListStreams]
-	api_Query_ListGroups             Pool[api.Query_ListGroups]
-	api_Query_CountRuns              Pool[api.Query_CountRuns]
-	api_Query_ListLimits             Pool[api.Query_ListLimits]
-	api_Query_ListUsage              Pool[api.Query_ListUsage]
-	api_Reply                        Pool[api.Reply]
-	to_api_Result                    Pool[*api.Result]
-	api_Reply_Step                   Pool[api.Reply_Step]
-	api_Reply_Key                    Pool[api.Reply_Key]
-	api_Reply_Scan                   Pool[api.Reply_Scan]
-	api_Reply_Changes                Pool[api.Reply_Changes]
-	api_Reply_Read                   Pool[api.Reply_Read]
-	api_Reply_Run                    Pool[api.Reply_Run]
-	api_Reply_Queue                  Pool[api.Reply_Queue]
-	api_Reply_Stream                 Pool[api.Reply_Stream]
-	api_Reply_Group                  Pool[api.Reply_Group]
-	api_Reply_ListDead               Pool[api.Reply_ListDead]
-	api_Reply_ListLeased             Pool[api.Reply_ListLeased]
-	api_Reply_History                Pool[api.Reply_History]
-	api_Reply_ListRuns               Pool[api.Reply_ListRuns]
-	api_Reply_ListSchedules          Pool[api.Reply_ListSchedules]
-	api_Reply_ListQueues             Pool[api.Reply_ListQueues]
-	api_Reply_ListStreams            Pool[api.Reply_ListStreams]
-	api_Reply_ListGroups             Pool[api.Reply_ListGroups]
-	api_Reply_CountRuns              Pool[api.Reply_CountRuns]
-	api_Reply_ListLimits             Pool[api.Reply_ListLimits]
-	api_Reply_ListUsage              Pool[api.Reply_ListUsage]
-	viewpb_Entry                     Pool[viewpb.Entry]
-	bytes                            Pool[[]byte]
-	uint64                           Pool[uint64]
-	viewpb_RelayMessage              Pool[viewpb.RelayMessage]
-	viewpb_RelayBatch                Pool[viewpb.RelayBatch]
-	to_viewpb_RelayMessage           Pool[*viewpb.RelayMessage]
-	to_viewpb_SplitPoint             Pool[*viewpb.SplitPoint]
-	viewpb_LimitMessage              Pool[viewpb.LimitMessage]
-	viewpb_LimitMessage_Change       Pool[viewpb.LimitMessage_Change]
-	viewpb_LimitMessage_Ask_         Pool[viewpb.LimitMessage_Ask_]
-	viewpb_LimitMessage_Grant_       Pool[viewpb.LimitMessage_Grant_]
-	viewpb_LimitMessage_Used         Pool[viewpb.LimitMessage_Used]
-	viewpb_LimitMessage_Returned     Pool[viewpb.LimitMessage_Returned]
-	viewpb_LimitMessage_Idle         Pool[viewpb.LimitMessage_Idle]
-	viewpb_LimitMessage_Recall       Pool[viewpb.LimitMessage_Recall]
-	viewpb_LimitMessage_Afresh       Pool[viewpb.LimitMessage_Afresh]
-	workflowpb_Message               Pool[workflowpb.Message]
-	workflowpb_Message_Request       Pool[workflowpb.Message_Request]
-	workflowpb_Message_Outcome       Pool[workflowpb.Message_Outcome]
-	workflowpb_Message_Sent          Pool[workflowpb.Message_Sent]
-	workflowpb_Message_Notice        Pool[workflowpb.Message_Notice]
-	workflowpb_Message_Probe         Pool[workflowpb.Message_Probe]
-	workflowpb_Message_Vacated       Pool[workflowpb.Message_Vacated]
-	workflowpb_Message_Recheck       Pool[workflowpb.Message_Recheck]
-	api_RequestId                    Pool[api.RequestId]
-	api_Condition                    Pool[api.Condition]
-	api_Condition_Key                Pool[api.Condition_Key]
-	api_Condition_Stream             Pool[api.Condition_Stream]
-	api_Condition_Lease              Pool[api.Condition_Lease]
-	api_Effect                       Pool[api.Effect]
-	api_Effect_Put                   Pool[api.Effect_Put]
-	api_Effect_Delete                Pool[api.Effect_Delete]
-	api_Effect_Add                   Pool[api.Effect_Add]
-	api_Effect_Append                Pool[api.Effect_Append]
-	api_Effect_Push                  Pool[api.Effect_Push]
-	api_Effect_Pop                   Pool[api.Effect_Pop]
-	api_Effect_Ack                   Pool[api.Effect_Ack]
-	api_Effect_Extend                Pool[api.Effect_Extend]
-	api_Effect_Release               Pool[api.Effect_Release]
-	api_Effect_Start                 Pool[api.Effect_Start]
-	api_Effect_Signal                Pool[api.Effect_Signal]
-	api_Effect_Claim                 Pool[api.Effect_Claim]
-	api_Effect_Renew                 Pool[api.Effect_Renew]
-	api_Effect_Yield                 Pool[api.Effect_Yield]
-	api_Effect_Finish                Pool[api.Effect_Finish]
-	api_Effect_Probation             Pool[api.Effect_Probation]
-	api_Effect_Retain                Pool[api.Effect_Retain]
-	api_Effect_SyncGroup             Pool[api.Effect_SyncGroup]
-	api_Effect_Redrive               Pool[api.Effect_Redrive]
-	api_Effect_EndLease              Pool[api.Effect_EndLease]
-	api_Effect_Control               Pool[api.Effect_Control]
-	api_Effect_ReleaseRuns           Pool[api.Effect_ReleaseRuns]
-	api_Effect_Fork                  Pool[api.Effect_Fork]
-	api_Effect_Schedule              Pool[api.Effect_Schedule]
-	api_Effect_SetLimit              Pool[api.Effect_SetLimit]
-	api_Step                         Pool[api.Step]
-	api_Trace                        Pool[api.Trace]
-	api_Get                          Pool[api.Get]
-	api_Scan                         Pool[api.Scan]
-	api_Changes                      Pool[api.Changes]
-	api_Read                         Pool[api.Read]
-	api_Read_Offset                  Pool[api.Read_Offset]
-	api_Read_TimeMs                  Pool[api.Read_TimeMs]
-	api_AwaitStep                    Pool[api.AwaitStep]
-	api_DescribeRun                  Pool[api.DescribeRun]
-	api_DescribeQueue                Pool[api.DescribeQueue]
-	api_DescribeStream               Pool[api.DescribeStream]
-	api_DescribeGroup                Pool[api.DescribeGroup]
-	api_ListDead                     Pool[api.ListDead]
-	api_ListLeased                   Pool[api.ListLeased]
-	api_History                      Pool[api.History]
-	api_ListRuns                     Pool[api.ListRuns]
-	api_ListSchedules                Pool[api.ListSchedules]
-	api_ListQueues                   Pool[api.ListQueues]
-	api_ListStreams                  Pool[api.ListStreams]
-	api_ListGroups                   Pool[api.ListGroups]
-	api_CountRuns                    Pool[api.CountRuns]
-	api_ListLimits                   Pool[api.ListLimits]
-	api_ListUsage                    Pool[api.ListUsage]
-	api_Error                        Pool[api.Error]
-	api_Result                       Pool[api.Result]
-	api_Result_Put                   Pool[api.Result_Put]
-	api_Result_Delete                Pool[api.Result_Delete]
-	api_Result_Add                   Pool[api.Result_Add]
-	api_Result_Append                Pool[api.Result_Append]
-	api_Result_Push                  Pool[api.Result_Push]
-	api_Result_Pop                   Pool[api.Result_Pop]
-	api_Result_Start                 Pool[api.Result_Start]
-	api_Result_Signal                Pool[api.Result_Signal]
-	api_Result_Claim                 Pool[api.Result_Claim]
-	api_Result_Renew                 Pool[api.Result_Renew]
-	api_Result_Probation             Pool[api.Result_Probation]
-	api_Result_SyncGroup             Pool[api.Result_SyncGroup]
-	api_Result_Redrive               Pool[api.Result_Redrive]
-	api_Result_SetLimit              Pool[api.Result_SetLimit]
-	api_Result_ReleaseRuns           Pool[api.Result_ReleaseRuns]
-	api_StepOutcome                  Pool[api.StepOutcome]
-	api_KeyValue                     Pool[api.KeyValue]
-	api_ScanResult                   Pool[api.ScanResult]
-	to_api_KeyValue                  Pool[*api.KeyValue]
-	api_ChangesResult                Pool[api.ChangesResult]
-	to_api_Change                    Pool[*api.Change]
-	api_ReadResult                   Pool[api.ReadResult]
-	to_api_Record                    Pool[*api.Record]
-	api_RunInfo                      Pool[api.RunInfo]
-	to_api_OpenStep                  Pool[*api.OpenStep]
-	string                           Pool[string]
-	api_QueueInfo                    Pool[api.QueueInfo]
-	api_StreamInfo                   Pool[api.StreamInfo]
-	api_GroupInfo                    Pool[api.GroupInfo]
-	to_api_GroupInfo_Stream          Pool[*api.GroupInfo_Stream]
-	api_ListDeadResult               Pool[api.ListDeadResult]
-	to_api_Job                       Pool[*api.Job]
-	api_ListLeasedResult             Pool[api.ListLeasedResult]
-	api_HistoryResult                Pool[api.HistoryResult]
-	to_api_Event                     Pool[*api.Event]
-	uint32                           Pool[uint32]
-	api_ListRunsResult               Pool[api.ListRunsResult]
-	to_api_RunInfo                   Pool[*api.RunInfo]
-	api_ListSchedulesResult          Pool[api.ListSchedulesResult]
-	to_api_ListSchedulesResult_Entry Pool[*api.ListSchedulesResult_Entry]
-	api_ListQueuesResult             Pool[api.ListQueuesResult]
-	to_api_ListQueuesResult_Entry    Pool[*api.ListQueuesResult_Entry]
-	api_ListStreamsResult            Pool[api.ListStreamsResult]
-	to_api_StreamInfo                Pool[*api.StreamInfo]
-	api_ListGroupsResult             Pool[api.ListGroupsResult]
-	to_api_GroupInfo                 Pool[*api.GroupInfo]
-	api_CountRunsResult              Pool[api.CountRunsResult]
-	to_api_CountRunsResult_Entry     Pool[*api.CountRunsResult_Entry]
-	api_ListLimitsResult             Pool[api.ListLimitsResult]
-	to_api_Limit                     Pool[*api.Limit]
-	api_ListUsageResult              Pool[api.ListUsageResult]
-	to_api_Usage                     Pool[*api.Usage]
-	viewpb_Config                    Pool[viewpb.Config]
-	viewpb_Split                     Pool[viewpb.Split]
-	viewpb_SplitPoint                Pool[viewpb.SplitPoint]
-	viewpb_Rule                      Pool[viewpb.Rule]
-	viewpb_LimitMessage_Ask          Pool[viewpb.LimitMessage_Ask]
-	viewpb_LimitMessage_Grant        Pool[viewpb.LimitMessage_Grant]
-	viewpb_Permit                    Pool[viewpb.Permit]
-	viewpb_Asker                     Pool[viewpb.Asker]
-	viewpb_LimitMessage_Count        Pool[viewpb.LimitMessage_Count]
-	workflowpb_Request               Pool[workflowpb.Request]
-	workflowpb_Outcome               Pool[workflowpb.Outcome]
-	workflowpb_Notice                Pool[workflowpb.Notice]
-	workflowpb_Notice_Start          Pool[workflowpb.Notice_Start]
-	workflowpb_Notice_Follow         Pool[workflowpb.Notice_Follow]
-	workflowpb_Notice_Cancel         Pool[workflowpb.Notice_Cancel]
-	workflowpb_Notice_Ended          Pool[workflowpb.Notice_Ended]
-	workflowpb_Notice_Search         Pool[workflowpb.Notice_Search]
-	workflowpb_Notice_Unfollow       Pool[workflowpb.Notice_Unfollow]
-	workflowpb_Notice_RollCall       Pool[workflowpb.Notice_RollCall]
-	workflowpb_Notice_Order          Pool[workflowpb.Notice_Order]
-	workflowpb_Notice_Left           Pool[workflowpb.Notice_Left]
-	workflowpb_Notice_MoreOrders     Pool[workflowpb.Notice_MoreOrders]
-	workflowpb_Notice_Needs          Pool[workflowpb.Notice_Needs]
-	to_viewpb_Permit                 Pool[*viewpb.Permit]
-	workflowpb_Probe                 Pool[workflowpb.Probe]
-	viewpb_OrderPlace                Pool[viewpb.OrderPlace]
-	viewpb_Repetition                Pool[viewpb.Repetition]
-	to_viewpb_Loss                   Pool[*viewpb.Loss]
-	api_KeyCondition                 Pool[api.KeyCondition]
-	int64                            Pool[int64]
-	api_StreamCondition              Pool[api.StreamCondition]
-	api_LeaseCondition               Pool[api.LeaseCondition]
-	api_Put                          Pool[api.Put]
-	api_Delete                       Pool[api.Delete]
-	api_Add                          Pool[api.Add]
-	api_Append                       Pool[api.Append]
-	api_Push                         Pool[api.Push]
-	api_Pop                          Pool[api.Pop]
-	api_Ack                          Pool[api.Ack]
-	api_Extend                       Pool[api.Extend]
-	api_Release                      Pool[api.Release]
-	api_Start                        Pool[api.Start]
-	api_Signal                       Pool[api.Signal]
-	api_Claim                        Pool[api.Claim]
-	to_api_Claim_Source              Pool[*api.Claim_Source]
-	to_api_Prefetch                  Pool[*api.Prefetch]
-	api_Renew                        Pool[api.Renew]
-	api_Yield                        Pool[api.Yield]
-	api_Yield_Waiting                Pool[api.Yield_Waiting]
-	api_Yield_HandBack               Pool[api.Yield_HandBack]
-	api_Yield_Blocked                Pool[api.Yield_Blocked]
-	api_Finish                       Pool[api.Finish]
-	api_Finish_Result                Pool[api.Finish_Result]
-	api_Finish_Failure               Pool[api.Finish_Failure]
-	api_Finish_ContinueAsNew         Pool[api.Finish_ContinueAsNew]
-	api_Probation                    Pool[api.Probation]
-	api_Probation_Begin              Pool[api.Probation_Begin]
-	api_Probation_Attempt_           Pool[api.Probation_Attempt_]
-	api_Probation_Survived           Pool[api.Probation_Survived]
-	api_Retain                       Pool[api.Retain]
-	api_SyncGroup                    Pool[api.SyncGroup]
-	to_api_Position                  Pool[*api.Position]
-	api_Redrive                      Pool[api.Redrive]
-	api_EndLease                     Pool[api.EndLease]
-	api_Control                      Pool[api.Control]
-	api_ReleaseRuns                  Pool[api.ReleaseRuns]
-	to_api_ReleaseRunsResult         Pool[*api.ReleaseRunsResult]
-	api_Fork                         Pool[api.Fork]
-	api_Schedule                     Pool[api.Schedule]
-	api_Limit                        Pool[api.Limit]
-	api_Hold                         Pool[api.Hold]
-	api_Place                        Pool[api.Place]
-	api_Failure                      Pool[api.Failure]
-	to_api_Cause                     Pool[*api.Cause]
-	api_Wait                         Pool[api.Wait]
-	api_Retry                        Pool[api.Retry]
-	api_LimitScope                   Pool[api.LimitScope]
-	api_PutResult                    Pool[api.PutResult]
-	api_DeleteResult                 Pool[api.DeleteResult]
-	api_AddResult                    Pool[api.AddResult]
-	api_AppendResult                 Pool[api.AppendResult]
-	api_PushResult                   Pool[api.PushResult]
-	api_PopResult                    Pool[api.PopResult]
-	api_StartResult                  Pool[api.StartResult]
-	api_SignalResult                 Pool[api.SignalResult]
-	api_ClaimResult                  Pool[api.ClaimResult]
-	to_api_Activation                Pool[*api.Activation]
-	api_RenewResult                  Pool[api.RenewResult]
-	api_ProbationResult              Pool[api.ProbationResult]
-	api_SyncGroupResult              Pool[api.SyncGroupResult]
-	api_RedriveResult                Pool[api.RedriveResult]
-	api_SetLimitResult               Pool[api.SetLimitResult]
-	api_ReleaseRunsResult            Pool[api.ReleaseRunsResult]
-	api_Event                        Pool[api.Event]
-	to_api_EffectRecord              Pool[*api.EffectRecord]
-	api_Change                       Pool[api.Change]
-	api_Record                       Pool[api.Record]
-	api_OpenStep                     Pool[api.OpenStep]
-	api_GroupInfo_Stream             Pool[api.GroupInfo_Stream]
-	api_Job                          Pool[api.Job]
-	api_ListSchedulesResult_Entry    Pool[api.ListSchedulesResult_Entry]
-	api_ListQueuesResult_Entry       Pool[api.ListQueuesResult_Entry]
-	api_CountRunsResult_Entry        Pool[api.CountRunsResult_Entry]
-	api_Usage                        Pool[api.Usage]
-	api_Settings                     Pool[api.Settings]
-	viewpb_Vouch                     Pool[viewpb.Vouch]
-	workflowpb_Follower              Pool[workflowpb.Follower]
-	workflowpb_Arrival               Pool[workflowpb.Arrival]
-	workflowpb_CycleSearch           Pool[workflowpb.CycleSearch]
-	workflowpb_MoreOrders            Pool[workflowpb.MoreOrders]
-	workflowpb_Rooms                 Pool[workflowpb.Rooms]
-	to_workflowpb_Room               Pool[*workflowpb.Room]
-	workflowpb_Membership            Pool[workflowpb.Membership]
-	workflowpb_Visit                 Pool[workflowpb.Visit]
-	viewpb_Loss                      Pool[viewpb.Loss]
-	api_Claim_Source                 Pool[api.Claim_Source]
-	api_Prefetch                     Pool[api.Prefetch]
-	api_Probation_Attempt            Pool[api.Probation_Attempt]
-	api_Position                     Pool[api.Position]
-	api_RedriveCursor                Pool[api.RedriveCursor]
-	api_Cause                        Pool[api.Cause]
-	api_Activation                   Pool[api.Activation]
-	to_api_Prefetched                Pool[*api.Prefetched]
-	api_EffectRecord                 Pool[api.EffectRecord]
-	api_Undelivered                  Pool[api.Undelivered]
-	workflowpb_Link                  Pool[workflowpb.Link]
-	workflowpb_Room                  Pool[workflowpb.Room]
-	api_ProbationTerms               Pool[api.ProbationTerms]
-	api_Prefetched                   Pool[api.Prefetched]
+	api_Command                  Pool[api.Command]
+	to_api_Condition             Pool[*api.Condition]
+	to_api_Effect                Pool[*api.Effect]
+	api_Query                    Pool[api.Query]
+	api_Query_Get                Pool[api.Query_Get]
+	api_Query_Scan               Pool[api.Query_Scan]
+	api_Query_Changes            Pool[api.Query_Changes]
+	api_Query_Read               Pool[api.Query_Read]
+	api_Query_AwaitStep          Pool[api.Query_AwaitStep]
+	api_Query_DescribeRun        Pool[api.Query_DescribeRun]
+	api_Query_DescribeQueue      Pool[api.Query_DescribeQueue]
+	api_Query_DescribeStream     Pool[api.Query_DescribeStream]
+	api_Query_DescribeGroup      Pool[api.Query_DescribeGroup]
+	api_Query_ListDead           Pool[api.Query_ListDead]
+	api_Query_ListLeased         Pool[api.Query_ListLeased]
+	api_Query_History            Pool[api.Query_History]
+	api_Query_ListRuns           Pool[api.Query_ListRuns]
+	api_Query_ListSchedules      Pool[api.Query_ListSchedules]
+	api_Query_ListQueues         Pool[api.Query_ListQueues]
+	api_Query_ListStreams        Pool[api.Query_ListStreams]
+	api_Query_ListGroups         Pool[api.Query_ListGroups]
+	api_Query_CountRuns          Pool[api.Query_CountRuns]
+	api_Query_ListLimits         Pool[api.Query_ListLimits]
+	api_Query_ListUsage          Pool[api.Query_ListUsage]
+	viewpb_Entry                 Pool[viewpb.Entry]
+	bytes                        Pool[[]byte]
+	uint64                       Pool[uint64]
+	viewpb_RelayMessage          Pool[viewpb.RelayMessage]
+	viewpb_RelayBatch            Pool[viewpb.RelayBatch]
+	to_viewpb_RelayMessage       Pool[*viewpb.RelayMessage]
+	to_viewpb_SplitPoint         Pool[*viewpb.SplitPoint]
+	viewpb_LimitMessage          Pool[viewpb.LimitMessage]
+	viewpb_LimitMessage_Change   Pool[viewpb.LimitMessage_Change]
+	viewpb_LimitMessage_Ask_     Pool[viewpb.LimitMessage_Ask_]
+	viewpb_LimitMessage_Grant_   Pool[viewpb.LimitMessage_Grant_]
+	viewpb_LimitMessage_Used     Pool[viewpb.LimitMessage_Used]
+	viewpb_LimitMessage_Returned Pool[viewpb.LimitMessage_Returned]
+	viewpb_LimitMessage_Idle     Pool[viewpb.LimitMessage_Idle]
+	viewpb_LimitMessage_Recall   Pool[viewpb.LimitMessage_Recall]
+	viewpb_LimitMessage_Afresh   Pool[viewpb.LimitMessage_Afresh]
+	workflowpb_Message           Pool[workflowpb.Message]
+	workflowpb_Message_Request   Pool[workflowpb.Message_Request]
+	workflowpb_Message_Outcome   Pool[workflowpb.Message_Outcome]
+	workflowpb_Message_Sent      Pool[workflowpb.Message_Sent]
+	workflowpb_Message_Notice    Pool[workflowpb.Message_Notice]
+	workflowpb_Message_Probe     Pool[workflowpb.Message_Probe]
+	workflowpb_Message_Vacated   Pool[workflowpb.Message_Vacated]
+	workflowpb_Message_Recheck   Pool[workflowpb.Message_Recheck]
+	api_RequestId                Pool[api.RequestId]
+	api_Condition                Pool[api.Condition]
+	api_Condition_Key            Pool[api.Condition_Key]
+	api_Condition_Stream         Pool[api.Condition_Stream]
+	api_Condition_Lease          Pool[api.Condition_Lease]
+	api_Effect                   Pool[api.Effect]
+	api_Effect_Put               Pool[api.Effect_Put]
+	api_Effect_Delete            Pool[api.Effect_Delete]
+	api_Effect_Add               Pool[api.Effect_Add]
+	api_Effect_Append            Pool[api.Effect_Append]
+	api_Effect_Push              Pool[api.Effect_Push]
+	api_Effect_Pop               Pool[api.Effect_Pop]
+	api_Effect_Ack               Pool[api.Effect_Ack]
+	api_Effect_Extend            Pool[api.Effect_Extend]
+	api_Effect_Release           Pool[api.Effect_Release]
+	api_Effect_Start             Pool[api.Effect_Start]
+	api_Effect_Signal            Pool[api.Effect_Signal]
+	api_Effect_Claim             Pool[api.Effect_Claim]
+	api_Effect_Renew             Pool[api.Effect_Renew]
+	api_Effect_Yield             Pool[api.Effect_Yield]
+	api_Effect_Finish            Pool[api.Effect_Finish]
+	api_Effect_Probation         Pool[api.Effect_Probation]
+	api_Effect_Retain            Pool[api.Effect_Retain]
+	api_Effect_SyncGroup         Pool[api.Effect_SyncGroup]
+	api_Effect_Redrive           Pool[api.Effect_Redrive]
+	api_Effect_EndLease          Pool[api.Effect_EndLease]
+	api_Effect_Control           Pool[api.Effect_Control]
+	api_Effect_ReleaseRuns       Pool[api.Effect_ReleaseRuns]
+	api_Effect_Fork              Pool[api.Effect_Fork]
+	api_Effect_Schedule          Pool[api.Effect_Schedule]
+	api_Effect_SetLimit          Pool[api.Effect_SetLimit]
+	api_Step                     Pool[api.Step]
+	api_Trace                    Pool[api.Trace]
+	api_Get                      Pool[api.Get]
+	api_Scan                     Pool[api.Scan]
+	api_Changes                  Pool[api.Changes]
+	api_Read                     Pool[api.Read]
+	api_Read_Offset              Pool[api.Read_Offset]
+	api_Read_TimeMs              Pool[api.Read_TimeMs]
+	api_AwaitStep                Pool[api.AwaitStep]
+	api_DescribeRun              Pool[api.DescribeRun]
+	api_DescribeQueue            Pool[api.DescribeQueue]
+	api_DescribeStream           Pool[api.DescribeStream]
+	api_DescribeGroup            Pool[api.DescribeGroup]
+	api_ListDead                 Pool[api.ListDead]
+	api_ListLeased               Pool[api.ListLeased]
+	api_History                  Pool[api.History]
+	api_ListRuns                 Pool[api.ListRuns]
+	api_ListSchedules            Pool[api.ListSchedules]
+	api_ListQueues               Pool[api.ListQueues]
+	api_ListStreams              Pool[api.ListStreams]
+	api_ListGroups               Pool[api.ListGroups]
+	api_CountRuns                Pool[api.CountRuns]
+	api_ListLimits               Pool[api.ListLimits]
+	api_ListUsage                Pool[api.ListUsage]
+	viewpb_Config                Pool[viewpb.Config]
+	viewpb_Split                 Pool[viewpb.Split]
+	viewpb_SplitPoint            Pool[viewpb.SplitPoint]
+	viewpb_Rule                  Pool[viewpb.Rule]
+	viewpb_LimitMessage_Ask      Pool[viewpb.LimitMessage_Ask]
+	viewpb_LimitMessage_Grant    Pool[viewpb.LimitMessage_Grant]
+	viewpb_Permit                Pool[viewpb.Permit]
+	viewpb_Asker                 Pool[viewpb.Asker]
+	viewpb_LimitMessage_Count    Pool[viewpb.LimitMessage_Count]
+	workflowpb_Request           Pool[workflowpb.Request]
+	uint32                       Pool[uint32]
+	workflowpb_Outcome           Pool[workflowpb.Outcome]
+	workflowpb_Notice            Pool[workflowpb.Notice]
+	workflowpb_Notice_Start      Pool[workflowpb.Notice_Start]
+	workflowpb_Notice_Follow     Pool[workflowpb.Notice_Follow]
+	workflowpb_Notice_Cancel     Pool[workflowpb.Notice_Cancel]
+	workflowpb_Notice_Ended      Pool[workflowpb.Notice_Ended]
+	workflowpb_Notice_Search     Pool[workflowpb.Notice_Search]
+	workflowpb_Notice_Unfollow   Pool[workflowpb.Notice_Unfollow]
+	workflowpb_Notice_RollCall   Pool[workflowpb.Notice_RollCall]
+	workflowpb_Notice_Order      Pool[workflowpb.Notice_Order]
+	workflowpb_Notice_Left       Pool[workflowpb.Notice_Left]
+	workflowpb_Notice_MoreOrders Pool[workflowpb.Notice_MoreOrders]
+	workflowpb_Notice_Needs      Pool[workflowpb.Notice_Needs]
+	to_viewpb_Permit             Pool[*viewpb.Permit]
+	workflowpb_Probe             Pool[workflowpb.Probe]
+	viewpb_OrderPlace            Pool[viewpb.OrderPlace]
+	viewpb_Repetition            Pool[viewpb.Repetition]
+	to_viewpb_Loss               Pool[*viewpb.Loss]
+	api_KeyCondition             Pool[api.KeyCondition]
+	int64                        Pool[int64]
+	api_StreamCondition          Pool[api.StreamCondition]
+	api_LeaseCondition           Pool[api.LeaseCondition]
+	api_Put                      Pool[api.Put]
+	api_Delete                   Pool[api.Delete]
+	api_Add                      Pool[api.Add]
+	api_Append                   Pool[api.Append]
+	api_Push                     Pool[api.Push]
+	api_Pop                      Pool[api.Pop]
+	api_Ack                      Pool[api.Ack]
+	api_Extend                   Pool[api.Extend]
+	api_Release                  Pool[api.Release]
+	api_Start                    Pool[api.Start]
+	api_Signal                   Pool[api.Signal]
+	api_Claim                    Pool[api.Claim]
+	to_api_Claim_Source          Pool[*api.Claim_Source]
+	to_api_Prefetch              Pool[*api.Prefetch]
+	api_Renew                    Pool[api.Renew]
+	string                       Pool[string]
+	api_Yield                    Pool[api.Yield]
+	api_Yield_Waiting            Pool[api.Yield_Waiting]
+	api_Yield_HandBack           Pool[api.Yield_HandBack]
+	api_Yield_Blocked            Pool[api.Yield_Blocked]
+	api_Finish                   Pool[api.Finish]
+	api_Finish_Result            Pool[api.Finish_Result]
+	api_Finish_Failure           Pool[api.Finish_Failure]
+	api_Finish_ContinueAsNew     Pool[api.Finish_ContinueAsNew]
+	api_Probation                Pool[api.Probation]
+	api_Probation_Begin          Pool[api.Probation_Begin]
+	api_Probation_Attempt_       Pool[api.Probation_Attempt_]
+	api_Probation_Survived       Pool[api.Probation_Survived]
+	api_Retain                   Pool[api.Retain]
+	api_SyncGroup                Pool[api.SyncGroup]
+	to_api_Position              Pool[*api.Position]
+	api_Redrive                  Pool[api.Redrive]
+	api_EndLease                 Pool[api.EndLease]
+	api_Control                  Pool[api.Control]
+	api_ReleaseRuns              Pool[api.ReleaseRuns]
+	to_api_ReleaseRunsResult     Pool[*api.ReleaseRunsResult]
+	api_Fork                     Pool[api.Fork]
+	api_Schedule                 Pool[api.Schedule]
+	api_Limit                    Pool[api.Limit]
+	api_Hold                     Pool[api.Hold]
+	api_Place                    Pool[api.Place]
+	api_Failure                  Pool[api.Failure]
+	to_api_Cause                 Pool[*api.Cause]
+	api_Wait                     Pool[api.Wait]
+	api_Retry                    Pool[api.Retry]
+	api_LimitScope               Pool[api.LimitScope]
+	api_Settings                 Pool[api.Settings]
+	api_Event                    Pool[api.Event]
+	to_api_EffectRecord          Pool[*api.EffectRecord]
+	api_Error                    Pool[api.Error]
+	viewpb_Vouch                 Pool[viewpb.Vouch]
+	workflowpb_Follower          Pool[workflowpb.Follower]
+	workflowpb_Arrival           Pool[workflowpb.Arrival]
+	workflowpb_CycleSearch       Pool[workflowpb.CycleSearch]
+	workflowpb_MoreOrders        Pool[workflowpb.MoreOrders]
+	workflowpb_Rooms             Pool[workflowpb.Rooms]
+	to_workflowpb_Room           Pool[*workflowpb.Room]
+	workflowpb_Membership        Pool[workflowpb.Membership]
+	workflowpb_Visit             Pool[workflowpb.Visit]
+	viewpb_Loss                  Pool[viewpb.Loss]
+	api_Claim_Source             Pool[api.Claim_Source]
+	api_Prefetch                 Pool[api.Prefetch]
+	api_Probation_Attempt        Pool[api.Probation_Attempt]
+	api_Position                 Pool[api.Position]
+	api_RedriveCursor            Pool[api.RedriveCursor]
+	api_ReleaseRunsResult        Pool[api.ReleaseRunsResult]
+	api_Cause                    Pool[api.Cause]
+	api_EffectRecord             Pool[api.EffectRecord]
+	to_api_Job                   Pool[*api.Job]
+	api_KeyValue                 Pool[api.KeyValue]
+	workflowpb_Link              Pool[workflowpb.Link]
+	workflowpb_Room              Pool[workflowpb.Room]
+	api_Job                      Pool[api.Job]
+	api_Undelivered              Pool[api.Undelivered]
 }
 
 var fieldNames = [...]string{
@@ -7838,30 +5546,6 @@ var fieldNames = [...]string{
 	"keelson.v1.Query.count_runs",
 	"keelson.v1.Query.list_limits",
 	"keelson.v1.Query.list_usage",
-	"keelson.v1.Reply.error",
-	"keelson.v1.Reply.results",
-	"keelson.v1.Reply.turn",
-	"keelson.v1.Reply.busy",
-	"keelson.v1.Reply.step",
-	"keelson.v1.Reply.key",
-	"keelson.v1.Reply.scan",
-	"keelson.v1.Reply.changes",
-	"keelson.v1.Reply.read",
-	"keelson.v1.Reply.run",
-	"keelson.v1.Reply.queue",
-	"keelson.v1.Reply.stream",
-	"keelson.v1.Reply.group",
-	"keelson.v1.Reply.list_dead",
-	"keelson.v1.Reply.list_leased",
-	"keelson.v1.Reply.history",
-	"keelson.v1.Reply.list_runs",
-	"keelson.v1.Reply.list_schedules",
-	"keelson.v1.Reply.list_queues",
-	"keelson.v1.Reply.list_streams",
-	"keelson.v1.Reply.list_groups",
-	"keelson.v1.Reply.count_runs",
-	"keelson.v1.Reply.list_limits",
-	"keelson.v1.Reply.list_usage",
 	"keelson.view.Entry.config",
 	"keelson.view.Entry.relayed",
 	"keelson.view.Entry.delivered",
@@ -8026,139 +5710,6 @@ var fieldNames = [...]string{
 	"keelson.v1.ListUsage.held",
 	"keelson.v1.ListUsage.after",
 	"keelson.v1.ListUsage.limit",
-	"keelson.v1.Error.code",
-	"keelson.v1.Error.message",
-	"keelson.v1.Error.outcome_unknown",
-	"keelson.v1.Error.current",
-	"keelson.v1.Error.offset",
-	"keelson.v1.Error.time_ms",
-	"keelson.v1.Error.epoch",
-	"keelson.v1.Error.value_omitted",
-	"keelson.v1.Error.clocks_disagree",
-	"keelson.v1.Error.needs_format",
-	"keelson.v1.Error.conditions_held",
-	"keelson.v1.Result.put",
-	"keelson.v1.Result.delete",
-	"keelson.v1.Result.add",
-	"keelson.v1.Result.append",
-	"keelson.v1.Result.push",
-	"keelson.v1.Result.pop",
-	"keelson.v1.Result.start",
-	"keelson.v1.Result.signal",
-	"keelson.v1.Result.claim",
-	"keelson.v1.Result.renew",
-	"keelson.v1.Result.probation",
-	"keelson.v1.Result.sync_group",
-	"keelson.v1.Result.redrive",
-	"keelson.v1.Result.set_limit",
-	"keelson.v1.Result.release_runs",
-	"keelson.v1.StepOutcome.event",
-	"keelson.v1.StepOutcome.refusal",
-	"keelson.v1.StepOutcome.retry_now",
-	"keelson.v1.StepOutcome.yielded",
-	"keelson.v1.StepOutcome.cancel_requested",
-	"keelson.v1.StepOutcome.news",
-	"keelson.v1.StepOutcome.open_at_site",
-	"keelson.v1.StepOutcome.too_early",
-	"keelson.v1.StepOutcome.history_full",
-	"keelson.v1.StepOutcome.wait_began",
-	"keelson.v1.StepOutcome.wait_event",
-	"keelson.v1.KeyValue.key",
-	"keelson.v1.KeyValue.value",
-	"keelson.v1.KeyValue.version",
-	"keelson.v1.KeyValue.expires_at_ms",
-	"keelson.v1.ScanResult.keys",
-	"keelson.v1.ScanResult.more",
-	"keelson.v1.ScanResult.after",
-	"keelson.v1.ChangesResult.changes",
-	"keelson.v1.ChangesResult.position",
-	"keelson.v1.ReadResult.records",
-	"keelson.v1.ReadResult.next_offset",
-	"keelson.v1.ReadResult.end",
-	"keelson.v1.ReadResult.epoch",
-	"keelson.v1.ReadResult.provenance",
-	"keelson.v1.RunInfo.run_id",
-	"keelson.v1.RunInfo.workflow",
-	"keelson.v1.RunInfo.status",
-	"keelson.v1.RunInfo.created_at_ms",
-	"keelson.v1.RunInfo.ended_at_ms",
-	"keelson.v1.RunInfo.result",
-	"keelson.v1.RunInfo.failure",
-	"keelson.v1.RunInfo.open_steps",
-	"keelson.v1.RunInfo.wake_at_ms",
-	"keelson.v1.RunInfo.steps",
-	"keelson.v1.RunInfo.cancel_requested",
-	"keelson.v1.RunInfo.worker",
-	"keelson.v1.RunInfo.served",
-	"keelson.v1.RunInfo.parent_run_id",
-	"keelson.v1.RunInfo.generation",
-	"keelson.v1.RunInfo.trace",
-	"keelson.v1.RunInfo.fairness_key",
-	"keelson.v1.RunInfo.held_by",
-	"keelson.v1.RunInfo.unread_signals",
-	"keelson.v1.RunInfo.version",
-	"keelson.v1.RunInfo.needs_version",
-	"keelson.v1.RunInfo.unsettled",
-	"keelson.v1.RunInfo.lost_leases",
-	"keelson.v1.RunInfo.uid",
-	"keelson.v1.RunInfo.previous_uid",
-	"keelson.v1.RunInfo.undelivered_signals",
-	"keelson.v1.RunInfo.repeated_starts",
-	"keelson.v1.RunInfo.unfinished_children",
-	"keelson.v1.RunInfo.unfinished_child_ids",
-	"keelson.v1.RunInfo.awaits_children",
-	"keelson.v1.QueueInfo.ready",
-	"keelson.v1.QueueInfo.waiting",
-	"keelson.v1.QueueInfo.leased",
-	"keelson.v1.QueueInfo.dead",
-	"keelson.v1.QueueInfo.overcounted",
-	"keelson.v1.QueueInfo.held",
-	"keelson.v1.StreamInfo.stream",
-	"keelson.v1.StreamInfo.first_offset",
-	"keelson.v1.StreamInfo.end",
-	"keelson.v1.StreamInfo.bytes",
-	"keelson.v1.StreamInfo.max_age_ms",
-	"keelson.v1.StreamInfo.max_bytes",
-	"keelson.v1.StreamInfo.epoch",
-	"keelson.v1.StreamInfo.provenance",
-	"keelson.v1.GroupInfo.members",
-	"keelson.v1.GroupInfo.streams",
-	"keelson.v1.GroupInfo.group",
-	"keelson.v1.ListDeadResult.jobs",
-	"keelson.v1.ListDeadResult.more",
-	"keelson.v1.ListDeadResult.after",
-	"keelson.v1.ListLeasedResult.jobs",
-	"keelson.v1.ListLeasedResult.more",
-	"keelson.v1.ListLeasedResult.after",
-	"keelson.v1.HistoryResult.run",
-	"keelson.v1.HistoryResult.incarnation",
-	"keelson.v1.HistoryResult.input",
-	"keelson.v1.HistoryResult.events",
-	"keelson.v1.HistoryResult.input_version",
-	"keelson.v1.ListRunsResult.runs",
-	"keelson.v1.ListRunsResult.next_page",
-	"keelson.v1.ListRunsResult.reached_ms",
-	"keelson.v1.ListSchedulesResult.schedules",
-	"keelson.v1.ListSchedulesResult.more",
-	"keelson.v1.ListSchedulesResult.after",
-	"keelson.v1.ListQueuesResult.queues",
-	"keelson.v1.ListQueuesResult.more",
-	"keelson.v1.ListQueuesResult.after",
-	"keelson.v1.ListStreamsResult.streams",
-	"keelson.v1.ListStreamsResult.more",
-	"keelson.v1.ListStreamsResult.after",
-	"keelson.v1.ListGroupsResult.groups",
-	"keelson.v1.ListGroupsResult.more",
-	"keelson.v1.ListGroupsResult.after",
-	"keelson.v1.CountRunsResult.workflows",
-	"keelson.v1.CountRunsResult.more",
-	"keelson.v1.CountRunsResult.after",
-	"keelson.v1.ListLimitsResult.limits",
-	"keelson.v1.ListLimitsResult.more",
-	"keelson.v1.ListLimitsResult.version",
-	"keelson.v1.ListUsageResult.usages",
-	"keelson.v1.ListUsageResult.more",
-	"keelson.v1.ListUsageResult.after",
 	"keelson.view.Config.layout_version",
 	"keelson.view.Config.partition",
 	"keelson.view.Config.slot",
@@ -8405,35 +5956,16 @@ var fieldNames = [...]string{
 	"keelson.v1.LimitScope.workflow",
 	"keelson.v1.LimitScope.key",
 	"keelson.v1.LimitScope.each_key",
-	"keelson.v1.PutResult.version",
-	"keelson.v1.DeleteResult.existed",
-	"keelson.v1.AddResult.number",
-	"keelson.v1.AddResult.version",
-	"keelson.v1.AppendResult.first_offset",
-	"keelson.v1.AppendResult.end",
-	"keelson.v1.PushResult.job_id",
-	"keelson.v1.PopResult.jobs",
-	"keelson.v1.PopResult.lost",
-	"keelson.v1.StartResult.created",
-	"keelson.v1.StartResult.uid",
-	"keelson.v1.SignalResult.accepted",
-	"keelson.v1.SignalResult.started",
-	"keelson.v1.ClaimResult.runs",
-	"keelson.v1.ClaimResult.index",
-	"keelson.v1.ClaimResult.partition",
-	"keelson.v1.RenewResult.lease",
-	"keelson.v1.RenewResult.slot",
-	"keelson.v1.RenewResult.slot_end",
-	"keelson.v1.RenewResult.short_handed",
-	"keelson.v1.ProbationResult.cancel_requested",
-	"keelson.v1.SyncGroupResult.assigned",
-	"keelson.v1.RedriveResult.jobs",
-	"keelson.v1.RedriveResult.more",
-	"keelson.v1.RedriveResult.next",
-	"keelson.v1.RedriveResult.slot_end",
-	"keelson.v1.SetLimitResult.version",
-	"keelson.v1.ReleaseRunsResult.slot_end",
-	"keelson.v1.ReleaseRunsResult.up_to",
+	"keelson.v1.Settings.watch_window_ms",
+	"keelson.v1.Settings.idempotency_retention_ms",
+	"keelson.v1.Settings.run_retention_ms",
+	"keelson.v1.Settings.stream_retention_ms",
+	"keelson.v1.Settings.replace_after_ms",
+	"keelson.v1.Settings.balance_after_ms",
+	"keelson.v1.Settings.split_after_ms",
+	"keelson.v1.Settings.split_commands_per_s",
+	"keelson.v1.Settings.split_bytes",
+	"keelson.v1.Settings.leader_zones",
 	"keelson.v1.Event.place",
 	"keelson.v1.Event.name",
 	"keelson.v1.Event.kind",
@@ -8450,68 +5982,17 @@ var fieldNames = [...]string{
 	"keelson.v1.Event.from_child",
 	"keelson.v1.Event.signal",
 	"keelson.v1.Event.result_apart",
-	"keelson.v1.Change.key",
-	"keelson.v1.Change.deleted",
-	"keelson.v1.Record.offset",
-	"keelson.v1.Record.time_ms",
-	"keelson.v1.Record.data",
-	"keelson.v1.OpenStep.place",
-	"keelson.v1.OpenStep.name",
-	"keelson.v1.OpenStep.kind",
-	"keelson.v1.OpenStep.signal",
-	"keelson.v1.OpenStep.child_run_id",
-	"keelson.v1.OpenStep.wake_at_ms",
-	"keelson.v1.OpenStep.attempts",
-	"keelson.v1.OpenStep.last_error",
-	"keelson.v1.OpenStep.remote",
-	"keelson.v1.OpenStep.version",
-	"keelson.v1.OpenStep.child_uid",
-	"keelson.v1.OpenStep.compensating",
-	"keelson.v1.GroupInfo.Stream.stream",
-	"keelson.v1.GroupInfo.Stream.offset",
-	"keelson.v1.GroupInfo.Stream.owner",
-	"keelson.v1.GroupInfo.Stream.epoch",
-	"keelson.v1.Job.id",
-	"keelson.v1.Job.queue",
-	"keelson.v1.Job.payload",
-	"keelson.v1.Job.lease",
-	"keelson.v1.Job.fencing_token",
-	"keelson.v1.Job.attempt",
-	"keelson.v1.Job.pushed_at_ms",
-	"keelson.v1.Job.priority",
-	"keelson.v1.Job.order_key",
-	"keelson.v1.Job.fairness_key",
-	"keelson.v1.Job.last_error",
-	"keelson.v1.Job.lease_ends_at_ms",
-	"keelson.v1.Job.undelivered",
-	"keelson.v1.ListSchedulesResult.Entry.schedule",
-	"keelson.v1.ListSchedulesResult.Entry.next_at_ms",
-	"keelson.v1.ListQueuesResult.Entry.queue",
-	"keelson.v1.ListQueuesResult.Entry.jobs",
-	"keelson.v1.ListQueuesResult.Entry.oldest_pushed_at_ms",
-	"keelson.v1.CountRunsResult.Entry.workflow",
-	"keelson.v1.CountRunsResult.Entry.ready",
-	"keelson.v1.CountRunsResult.Entry.running",
-	"keelson.v1.CountRunsResult.Entry.waiting",
-	"keelson.v1.CountRunsResult.Entry.paused",
-	"keelson.v1.CountRunsResult.Entry.failing",
-	"keelson.v1.CountRunsResult.Entry.served",
-	"keelson.v1.CountRunsResult.Entry.stuck",
-	"keelson.v1.CountRunsResult.Entry.overcounted",
-	"keelson.v1.Usage.limit",
-	"keelson.v1.Usage.active",
-	"keelson.v1.Usage.held",
-	"keelson.v1.Usage.cause",
-	"keelson.v1.Settings.watch_window_ms",
-	"keelson.v1.Settings.idempotency_retention_ms",
-	"keelson.v1.Settings.run_retention_ms",
-	"keelson.v1.Settings.stream_retention_ms",
-	"keelson.v1.Settings.replace_after_ms",
-	"keelson.v1.Settings.balance_after_ms",
-	"keelson.v1.Settings.split_after_ms",
-	"keelson.v1.Settings.split_commands_per_s",
-	"keelson.v1.Settings.split_bytes",
-	"keelson.v1.Settings.leader_zones",
+	"keelson.v1.Error.code",
+	"keelson.v1.Error.message",
+	"keelson.v1.Error.outcome_unknown",
+	"keelson.v1.Error.current",
+	"keelson.v1.Error.offset",
+	"keelson.v1.Error.time_ms",
+	"keelson.v1.Error.epoch",
+	"keelson.v1.Error.value_omitted",
+	"keelson.v1.Error.clocks_disagree",
+	"keelson.v1.Error.needs_format",
+	"keelson.v1.Error.conditions_held",
 	"keelson.view.Vouch.slot",
 	"keelson.view.Vouch.slot_end",
 	"keelson.view.Vouch.id",
@@ -8572,32 +6053,10 @@ var fieldNames = [...]string{
 	"keelson.v1.Position.provenance",
 	"keelson.v1.RedriveCursor.after",
 	"keelson.v1.RedriveCursor.died_before",
+	"keelson.v1.ReleaseRunsResult.slot_end",
+	"keelson.v1.ReleaseRunsResult.up_to",
 	"keelson.v1.Cause.code",
 	"keelson.v1.Cause.details",
-	"keelson.v1.Activation.hold",
-	"keelson.v1.Activation.workflow",
-	"keelson.v1.Activation.incarnation",
-	"keelson.v1.Activation.input",
-	"keelson.v1.Activation.history",
-	"keelson.v1.Activation.open_steps",
-	"keelson.v1.Activation.cancel_requested",
-	"keelson.v1.Activation.probation",
-	"keelson.v1.Activation.news",
-	"keelson.v1.Activation.created_at_ms",
-	"keelson.v1.Activation.first",
-	"keelson.v1.Activation.trace",
-	"keelson.v1.Activation.seen",
-	"keelson.v1.Activation.due_since_ms",
-	"keelson.v1.Activation.version",
-	"keelson.v1.Activation.needs_version",
-	"keelson.v1.Activation.open_calls_first",
-	"keelson.v1.Activation.newest_version",
-	"keelson.v1.Activation.seen_by_newer",
-	"keelson.v1.Activation.input_version",
-	"keelson.v1.Activation.open_commits_first",
-	"keelson.v1.Activation.refuse_new_calls",
-	"keelson.v1.Activation.prefetched",
-	"keelson.v1.Activation.settled",
 	"keelson.v1.EffectRecord.kind",
 	"keelson.v1.EffectRecord.name",
 	"keelson.v1.EffectRecord.sent",
@@ -8605,6 +6064,27 @@ var fieldNames = [...]string{
 	"keelson.v1.EffectRecord.number",
 	"keelson.v1.EffectRecord.jobs",
 	"keelson.v1.EffectRecord.uid",
+	"keelson.v1.KeyValue.key",
+	"keelson.v1.KeyValue.value",
+	"keelson.v1.KeyValue.version",
+	"keelson.v1.KeyValue.expires_at_ms",
+	"keelson.view.workflow.Link.run_id",
+	"keelson.view.workflow.Link.follower",
+	"keelson.view.workflow.Room.workflow",
+	"keelson.view.workflow.Room.key",
+	"keelson.v1.Job.id",
+	"keelson.v1.Job.queue",
+	"keelson.v1.Job.payload",
+	"keelson.v1.Job.lease",
+	"keelson.v1.Job.fencing_token",
+	"keelson.v1.Job.attempt",
+	"keelson.v1.Job.pushed_at_ms",
+	"keelson.v1.Job.priority",
+	"keelson.v1.Job.order_key",
+	"keelson.v1.Job.fairness_key",
+	"keelson.v1.Job.last_error",
+	"keelson.v1.Job.lease_ends_at_ms",
+	"keelson.v1.Job.undelivered",
 	"keelson.v1.Undelivered.reason",
 	"keelson.v1.Undelivered.kind",
 	"keelson.v1.Undelivered.target",
@@ -8612,15 +6092,6 @@ var fieldNames = [...]string{
 	"keelson.v1.Undelivered.signal_key",
 	"keelson.v1.Undelivered.workflow",
 	"keelson.v1.Undelivered.queue",
-	"keelson.view.workflow.Link.run_id",
-	"keelson.view.workflow.Link.follower",
-	"keelson.view.workflow.Room.workflow",
-	"keelson.view.workflow.Room.key",
-	"keelson.v1.ProbationTerms.isolation",
-	"keelson.v1.ProbationTerms.length_ms",
-	"keelson.v1.Prefetched.key",
-	"keelson.v1.Prefetched.turn",
-	"keelson.v1.Prefetched.follows",
 }
 
 var enumFormats = [...][]formatSet{
@@ -8629,11 +6100,9 @@ var enumFormats = [...][]formatSet{
 	formatsOfValues(viewpb.RelayMessage_View(0)),
 	formatsOfValues(api.StepKind(0)),
 	formatsOfValues(api.RunStatus(0)),
-	formatsOfValues(api.Code(0)),
 	formatsOfValues(api.IdPolicy(0)),
 	formatsOfValues(api.Control_Action(0)),
 	formatsOfValues(api.Failure_Kind(0)),
-	formatsOfValues(api.Usage_Cause(0)),
+	formatsOfValues(api.Code(0)),
 	formatsOfValues(api.Undelivered_Reason(0)),
-	formatsOfValues(api.ProbationTerms_Isolation(0)),
 }
