@@ -162,3 +162,4 @@ In about the order of the work.
 | [cheap-workers](cheap-workers.md) | Cheaper Go workers |
 | [long-histories](long-histories.md) | Signals to a run with a long history |
 | [step-machine](step-machine.md) | A step as a state machine |
+| [review-of-tests-for-the-views-engine](review-of-tests-for-the-views-engine.md) | Review of the tests that the views' engine changed |

@@ -14,7 +14,7 @@ The heads of lines and the counts of queues are objects. The rows are those of f
 - **Work and the digest** are counted at each call, from its arguments. Loads and write-backs count nothing.
 - **Write-back** is spread: a row goes once 2,048 have come after it in its table, or fresh rows take half of the table's memory. The store asks for the rest, as for any overlay.
 - **Lasting rows** are written back when their item ends. A sequence learns whether its rows last, and keeps one in 31 fresh to notice a change. No result depends on that.
-- **Memory.** A table may take an eighth as much as its replica's objects, up to 1 MiB, on top of those. Up to 2,048 spare rows of each table are not counted.
+- **Memory.** A table may take an eighth as much as its replica's objects, up to 1 MiB, on top of those. Its room for later rows is [bounded by four times that](../bugs/spare-rows-of-many-partitions.md).
 
 ## What each change gains
 

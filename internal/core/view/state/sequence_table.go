@@ -30,6 +30,8 @@ const (
 	maxSpareRows      = maxFreshRows
 	maxSpareSequences = 16
 	maxSpareOrder     = 64
+	// One item can need far more than a table's limit. A table starts afresh once its room for rows is this many times that.
+	maxRoomFactor = 4
 )
 
 // A rowHandle is a row's place in its table, and 0 is none.
@@ -119,9 +121,7 @@ func (c *sequenceCache) WriteBack(table byte) {
 func (c *sequenceCache) Invalidate(table byte) {
 	t := c.byTable[table]
 	invariant.Assert(!t.tx.meter.atomic, "whatever can be undone writes a table of sequences only through them")
-	for len(t.sequences) > 0 {
-		t.evict(len(t.sequences) - 1)
-	}
+	t.evictAll()
 }
 
 // sequenceTable has the sequences of one table, and their rows.
@@ -134,6 +134,7 @@ type sequenceTable struct {
 	// spare rows still have their memory, and vacant ones do not. retired ones become either when the item ends.
 	spare, vacant, retired   []rowHandle
 	fresh, freshBytes, bytes int
+	spareBytes               int
 	// serial is that of the newest fresh row, and settledSerial was so when the last item ended.
 	serial, settledSerial uint32
 	unsettled             bool
@@ -196,10 +197,10 @@ func (t *sequenceTable) keyOf(s *Sequence, at *Place) Key {
 
 func (t *sequenceTable) newRow(s *Sequence, at *Place, value []byte) rowHandle {
 	h, ok := takeLast(&t.spare)
-	if !ok {
-		if h, ok = takeLast(&t.vacant); !ok {
-			h, t.rows = rowHandle(len(t.rows)), append(t.rows, sequenceRow{})
-		}
+	if ok {
+		t.spareBytes -= cap(t.rows[h].data)
+	} else if h, ok = takeLast(&t.vacant); !ok {
+		h, t.rows = rowHandle(len(t.rows)), append(t.rows, sequenceRow{})
 	}
 	if n := len(t.spare); n >= 2 { // The next rows were last used an entry ago or more.
 		prefetch.Bytes(t.rows[t.spare[n-1]].data)
@@ -222,7 +223,7 @@ func (t *sequenceTable) free(h rowHandle) {
 	t.bytes -= r.weight()
 	r.sequence, r.removed = nil, store.Removed{}
 	if cap(r.data) <= maxSpareRowBytes && len(t.spare) < maxSpareRows {
-		t.spare = append(t.spare, h)
+		t.spare, t.spareBytes = append(t.spare, h), t.spareBytes+cap(r.data)
 		if invariant.Costly {
 			clear(r.data)
 		}
@@ -330,7 +331,27 @@ func (t *sequenceTable) settle() {
 			t.evict(t.hand)
 		}
 	}
+	if t.room() > maxRoomFactor*t.limit {
+		t.release()
+	}
 	t.unsettled = false
+}
+
+// room is the memory that the table would keep if it had no rows.
+func (t *sequenceTable) room() int {
+	return len(t.rows)*int(unsafe.Sizeof(sequenceRow{})) + t.spareBytes
+}
+
+func (t *sequenceTable) release() {
+	t.evictAll()
+	t.rows, t.spare, t.vacant, t.retired = make([]sequenceRow, 1), nil, nil, nil
+	t.bytes, t.spareBytes = 0, 0
+}
+
+func (t *sequenceTable) evictAll() {
+	for len(t.sequences) > 0 {
+		t.evict(len(t.sequences) - 1)
+	}
 }
 
 // writeBackLasting writes back the rows that have grown old, and those of this item that are expected to.

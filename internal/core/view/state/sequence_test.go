@@ -268,6 +268,29 @@ func TestASequenceKeepsItsRowsFreshOnlyWhileTheyAreShortLived(t *testing.T) {
 	}
 }
 
+func TestALargeItemLeavesATableNoMoreMemoryThanItsShare(t *testing.T) {
+	t.Parallel()
+	const rows, limit = 500, 8 << 10
+	tx := openForSequences(t)
+	prefix, table := Key{byte(sequenced[1])}, tx.sequences.byTable[sequenced[1]]
+	table.limit, table.limitAt = limit, tx.Now
+	for n := range uint64(rows) {
+		tx.Sequence(prefix).Insert(Place{Major: n, Rest: NoSlot}, make([]byte, 200))
+	}
+	tx.Enter("")
+	kept, found := 0, 0
+	for i := range table.rows {
+		kept += table.rows[i].weight()
+	}
+	tx.Sequence(prefix).Scan(Place{}, LastPlace, func(Place, []byte) bool {
+		found++
+		return true
+	})
+	if kept > (maxRoomFactor+1)*limit || found != rows {
+		t.Errorf("the table has kept %d bytes, and has %d of %d rows", kept, found, rows)
+	}
+}
+
 func TestTheDigestCoversEveryPartOfASequencesRow(t *testing.T) {
 	t.Parallel()
 	seen := map[uint64]int{}

@@ -443,7 +443,6 @@ func (tx *Tx) Insert(key Key, value []byte) {
 	tx.store.Insert(key, value)
 }
 
-
 // Keep says that the row just written will be read again, perhaps minutes from now.
 func (tx *Tx) Keep(key Key) { tx.store.Keep(key) }
 
