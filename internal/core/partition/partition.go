@@ -67,6 +67,7 @@ func Open(cfg replica.Config, host Host, layout *api.Layout) (*Partition, error)
 	}
 	p.supervisor = supervisor{progress: new(witness.Progress), refused: layout.Partition(p.id).GetRefused()}
 	cfg.Placement, cfg.Refusals = placement(layout.Partition(p.id)), refusals(layout, p.id)
+	cfg.Store.ReadAtRandom = view.ReadAtRandom()
 	var err error
 	if p.Replica, err = replica.Open(cfg, host, (*machine)(p)); err != nil {
 		return nil, err

@@ -8,14 +8,11 @@ import (
 	"keelson.dev/keelson/internal/storage/store"
 )
 
-const maxReadsAhead = 16
-
 // foresight has the rows that entries name read side by side and off the loop, and holds each entry back until its rows are there.
 type foresight struct {
 	// foreseen is the last entry that the machine has looked at.
 	foreseen position
 	held     []heldEntry
-	running  int
 }
 
 type heldEntry struct {
@@ -46,24 +43,22 @@ func (r *Replica) foresee(entries []*raftpb.Entry) {
 }
 
 func (r *Replica) startReadingAhead() {
-	a := &r.foresight
-	if !r.store.Wants() || a.running == maxReadsAhead || r.err != nil {
-		return
+	for r.err == nil && r.store.Wants() {
+		fetch := r.store.StartFetch()
+		r.background(func() error {
+			fetch.Read()
+			return nil
+		}, func() { r.finishReadingAhead(fetch) })
 	}
-	fetch := r.store.StartFetch()
-	a.running++
-	r.background(func() error {
-		fetch.Read()
-		return nil
-	}, func() {
-		fetch.Finish()
-		a.running--
-		a.held = slices.DeleteFunc(a.held, func(e heldEntry) bool {
-			over := e.until.Over()
-			if over && e.index <= r.commit {
-				r.timing.readStall = r.host.Mono()
-			}
-			return over
-		})
+}
+
+func (r *Replica) finishReadingAhead(fetch *store.Fetch) {
+	fetch.Finish()
+	r.foresight.held = slices.DeleteFunc(r.foresight.held, func(e heldEntry) bool {
+		over := e.until.Over()
+		if over && e.index <= r.commit {
+			r.timing.readStall = r.host.Mono()
+		}
+		return over
 	})
 }

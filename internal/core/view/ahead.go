@@ -12,6 +12,9 @@ import (
 	"keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
 
+// ReadAtRandom is for store.Options. Millions of runs sleep, and each wakes by itself.
+func ReadAtRandom() []byte { return []byte{byte(workflow.Runs)} }
+
 // Foresee wants the rows that an entry names. The entry may never be applied.
 func (m *Machine) Foresee(data []byte) {
 	tx := m.tx

@@ -31,8 +31,8 @@ const (
 // A row is wanted only while no layer has its key, so the files have its present value until a flush writes that key.
 // The layers hide the row from the write until the end of that flush, which drops it.
 type ahead struct {
-	// next takes the rows that are wanted now. It may be nil.
-	next *Fetch
+	// A range takes many reads in a row, so no single row shares a Fetch with one.
+	rows, ranges lane
 	// Once young is full it takes the place of old.
 	young, old map[string]*fetched
 	youngBytes int
@@ -97,15 +97,19 @@ func (s *Store) want(name []byte, wanted fetched) (coming bool) {
 	a := &s.ahead
 	row := a.find(name)
 	if row == nil {
-		if s.disk.fileCache.crowded() || a.next != nil && len(a.next.rows) == maxWanted {
+		l := &a.rows
+		if wanted.end != nil {
+			l = &a.ranges
+		}
+		if s.disk.fileCache.crowded() || l.next != nil && len(l.next.rows) == maxWanted {
 			return false
 		}
-		if a.next == nil {
-			a.next = &Fetch{store: s}
+		if l.next == nil {
+			l.next = &Fetch{store: s, lane: l}
 		}
-		row = &fetched{fetch: a.next, key: bytes.Clone(wanted.key), end: bytes.Clone(wanted.end), rows: wanted.rows}
+		row = &fetched{fetch: l.next, key: bytes.Clone(wanted.key), end: bytes.Clone(wanted.end), rows: wanted.rows}
 		row.table = s.table(row.key)
-		row.shape, a.next.rows = row.table.files.shape, append(a.next.rows, row)
+		row.shape, l.next.rows = row.table.files.shape, append(l.next.rows, row)
 		a.remember(name, row)
 	}
 	if row.fetch != nil && a.awaiting && !slices.Contains(a.awaited, row.fetch) {

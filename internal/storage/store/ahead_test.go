@@ -31,6 +31,27 @@ func TestAFetchedRowCostsTheLoopNoRead(t *testing.T) {
 	}
 }
 
+func TestARowDoesNotWaitForStuckRanges(t *testing.T) {
+	s := memory(t)
+	for i := range fetchesPerLane + 1 {
+		if s.WantRange(numbered(i), numbered(100), 1); s.Wants() {
+			s.StartFetch()
+		}
+	}
+	wait := s.Awaiting(func() { s.Want(numbered(1)) })
+	if wait.Over() {
+		t.Fatal("the wait is over before its fetch")
+	}
+	f := s.StartFetch()
+	if len(f.rows) != 1 {
+		t.Fatalf("the fetch has %d rows and ranges", len(f.rows))
+	}
+	f.Read()
+	if f.Finish(); !wait.Over() {
+		t.Error("the row has not come")
+	}
+}
+
 func TestAFetchMayOutliveItsStore(t *testing.T) {
 	s := NewMemory()
 	s.Want(numbered(1))

@@ -9,17 +9,28 @@ import (
 )
 
 const (
+	fetchesPerLane  = 16
 	readersPerFetch = 32
 	// maxRangeBytes keeps the rows of a range from pushing each other out of the block cache.
 	maxRangeBytes = 1 << 20
 )
 
-// readers bounds the threads that all stores have waiting for the disk.
-var readers = make(chan struct{}, 128)
+// These bound the threads that all stores have waiting for the disk.
+var rowReaders, rangeReaders = make(chan struct{}, 128), make(chan struct{}, 32)
+
+// lane has a store's fetches of one kind.
+type lane struct {
+	// next takes what is wanted now. It may be nil.
+	next    *Fetch
+	running int
+}
+
+func (l *lane) ready() bool { return l.next != nil && l.running < fetchesPerLane }
 
 // Fetch reads wanted rows while the loop goes on. The order is StartFetch, Read, then Finish. Several may overlap.
 type Fetch struct {
 	store    *Store
+	lane     *lane
 	rows     []*fetched
 	finished bool
 }
@@ -40,12 +51,17 @@ type fetched struct {
 }
 
 // Wants tells whether StartFetch has anything to do.
-func (s *Store) Wants() bool { return s.ahead.next != nil }
+func (s *Store) Wants() bool { return s.ahead.rows.ready() || s.ahead.ranges.ready() }
 
-// StartFetch takes the rows that were wanted since the last.
+// StartFetch takes the rows that were wanted since the last, or else the ranges.
 func (s *Store) StartFetch() *Fetch {
-	f := s.ahead.next
-	s.ahead.next, s.ahead.credit = nil, max(s.ahead.credit-fetchCost, 0)
+	l := &s.ahead.rows
+	if !l.ready() {
+		l = &s.ahead.ranges
+	}
+	f := l.next
+	l.next, s.ahead.credit = nil, max(s.ahead.credit-fetchCost, 0)
+	l.running++
 	return f
 }
 
@@ -65,6 +81,10 @@ func (f *Fetch) Read() {
 	if s.disk.repeatable {
 		work()
 		return
+	}
+	readers := rowReaders
+	if f.lane == &s.ahead.ranges {
+		readers = rangeReaders
 	}
 	bounded := func() {
 		readers <- struct{}{}
@@ -112,11 +132,11 @@ func (r *fetched) read(d *disk, tables *fetchedTables) {
 	}()
 	files := tables.of(d, r)
 	if r.end != nil {
-		size := 0
+		size, left := 0, r.rows
 		files.budget.rows, files.budget.reached = r.rows, nil
 		files.scan(r.key, r.end, func(_, value []byte) bool {
-			size += len(value)
-			return size < maxRangeBytes
+			size, left = size+len(value), left-1
+			return size < maxRangeBytes && left > 0
 		})
 	} else if value, exists := files.get(r.key); len(value) <= maxKeptRow {
 		r.value, r.exists, r.known = value, exists, true
@@ -145,4 +165,5 @@ func (f *Fetch) Finish() {
 		row.fetch = nil
 	}
 	f.rows, f.finished = nil, true
+	f.lane.running--
 }

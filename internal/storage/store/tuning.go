@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -20,7 +22,7 @@ const (
 	flushFileBytes = 8 * fileBytes
 
 	// separateValues is the size from which a value goes to a blob file, which most compactions leave
-	// alone. The row of a small run is larger.
+	// alone.
 	separateValues = 256
 	// blobFilesPerTable is how many one table may point into. Past it, a compaction gathers their values.
 	blobFilesPerTable = 256
@@ -76,7 +78,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	x.FileCacheShards = 1 // each has a goroutine
 	x.ReadSamplingMultiplier = -1
 	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job
-	x.SpanPolicyFunc = splitAtTables
+	x.SpanPolicyFunc = opts.splitAtTables
 	x.ValueSeparationPolicy = d.blobPolicy
 	return o
 }
@@ -113,9 +115,12 @@ func (d *disk) blobPolicy() pebble.ValueSeparationPolicy {
 
 // splitAtTables keeps tables out of each other's files, so a busy one does not drag a quiet one
 // through its compactions.
-func splitAtTables(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+func (o Options) splitAtTables(key []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
 	if len(key) > 0 && key[0] != ownTable {
 		end = tableStart(int(key[0]) + 1)
+		if slices.Contains(o.ReadAtRandom, key[0]) {
+			policy.ValueStoragePolicy = pebble.ValueStorageLowReadLatency
+		}
 	}
-	return pebble.SpanPolicy{}, end, nil
+	return policy, end, nil
 }

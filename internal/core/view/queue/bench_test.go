@@ -44,7 +44,7 @@ func (q *diskQueue) entry(apply func()) {
 	for len(q.fetched) > 0 {
 		(<-q.fetched).Finish()
 	}
-	if q.store.Wants() {
+	for q.store.Wants() {
 		fetch := q.store.StartFetch()
 		go func() {
 			fetch.Read()

@@ -7,7 +7,7 @@ import (
 )
 
 func fetch(s *store.Store) {
-	if s.Wants() {
+	for s.Wants() {
 		f := s.StartFetch()
 		f.Read()
 		f.Finish()
