@@ -15,6 +15,7 @@ build: ## Write the programs to bin/
 	go build -o bin/ ./cmd/... ./internal/lab/cmd/faultynode
 
 release: ## Write the packages of the checked-out commit to release/: programs for Linux and macOS, the SDKs, and checksums
+	tools/python >/dev/null
 	rm -rf release
 	go run ./tools/release release
 

@@ -284,3 +284,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-list-shows-another-runs-step](a-list-shows-another-runs-step.md) | A list of runs showed another run's open step |
 | [the-fuzzer-and-stand-in-forks](the-fuzzer-and-stand-in-forks.md) | The fuzzer took a wait for a forked child to be stuck |
 | [spare-rows-of-many-partitions](spare-rows-of-many-partitions.md) | One large pop cost each partition megabytes for good |
+| [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |

@@ -163,3 +163,4 @@ In about the order of the work.
 | [long-histories](long-histories.md) | Signals to a run with a long history |
 | [step-machine](step-machine.md) | A step as a state machine |
 | [review-of-tests-for-the-views-engine](review-of-tests-for-the-views-engine.md) | Review of the tests that the views' engine changed |
+| [review-of-the-thin-link-and-five-fixes](review-of-the-thin-link-and-five-fixes.md) | A second reading of the thin link, and of five fixes |

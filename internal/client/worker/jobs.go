@@ -47,7 +47,9 @@ func (s *step) jobsForArms() poppedJobs {
 		return p
 	}
 	p.shared = new(sharedJobs)
-	hasActed := func(e *api.Event) bool { return mayEndLeases(e.Kind) && e.Failure.GetKind() != api.Failure_KIND_REFUSED }
+	hasActed := func(e *api.Event) bool {
+		return mayEndLeases(e.Kind) && e.Failure.GetKind() != api.Failure_KIND_REFUSED
+	}
 	for path, t := range s.run.history.branches {
 		if strings.HasPrefix(path, PlaceName(&s.place)+".") && (slices.ContainsFunc(t.events, hasActed) || t.open != nil && mayEndLeases(t.open.Kind)) {
 			p.shared.inUse = true
