@@ -285,3 +285,6 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [the-fuzzer-and-stand-in-forks](the-fuzzer-and-stand-in-forks.md) | The fuzzer took a wait for a forked child to be stuck |
 | [spare-rows-of-many-partitions](spare-rows-of-many-partitions.md) | One large pop cost each partition megabytes for good |
 | [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |
+| [a-read-that-is-attempted-again-skips-records](a-read-that-is-attempted-again-skips-records.md) | A stream's read skipped records when it was attempted again |
+| [python-tests-on-a-crowded-core](python-tests-on-a-crowded-core.md) | Python's tests failed on a crowded core |
+| [the-fuzzer-and-undecided-waits](the-fuzzer-and-undecided-waits.md) | The fuzzer took an undecided wait for a missed timer |

@@ -40,6 +40,9 @@ func (m *Machine) Browse(q *api.Query, earlier Draft, late func() bool) (*api.Re
 	}
 	tx.Room.BeginSlice(late, inOneSlice(q))
 	reply, wait := m.query(q)
+	if !tx.Conclude() { // The next attempt must begin where this one did.
+		return &api.Reply{Error: errMissed}, 0, nil
+	}
 	if draft != nil && !draft.Empty() {
 		if reply.Error != nil {
 			return draft.reply, 0, nil // The client meets the error when it goes on.

@@ -118,6 +118,30 @@ func TestAPageThatRetentionOvertakesKeepsWhatItHasRead(t *testing.T) {
 	}
 }
 
+func TestAReadThatIsAttemptedAgainSkipsNoRecords(t *testing.T) {
+	t.Parallel()
+	const batch = 12
+	p := newPartition(t)
+	// The second read finds the first batch fetched, and runs out of time before it comes to a record that is not.
+	for end := batch; end <= 2*batch; end += batch {
+		p.do(effect(&api.Append{Stream: "s", Records: make([][]byte, batch)}))
+		p.flush()
+		q := query(&api.Read{Stream: "s", From: &api.Read_Offset{}})
+		q.Namespace = api.DefaultNamespace
+		q.Address()
+		var reply *api.Reply
+		attempts := 1
+		for ; len(p.store.Attempt(func() { reply, _, _ = p.Browse(q, nil, func() bool { return true }) })) > 0; attempts++ {
+			fetch := p.store.StartFetch()
+			fetch.Read()
+			fetch.Finish()
+		}
+		if records := reply.GetRead().GetRecords(); attempts < 2 || len(records) == 0 || records[0].Offset != 0 {
+			t.Errorf("%d attempts at %d records gave %v; want several, and the first records", attempts, end, reply)
+		}
+	}
+}
+
 // The two clocks are rounded apart, so their distance wavers by a millisecond from one entry to the next.
 func TestTheListedEndOfALeaseMovesOnlyWhenItIsExtended(t *testing.T) {
 	p := newPartition(t)

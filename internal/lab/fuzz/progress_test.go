@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"cmp"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -44,13 +45,15 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		s := o.Step
 		waits := s.WakeAtMs != 0 || s.Kind == api.StepKind_STEP_KIND_WAIT
 		pending, remote = pending || waits || s.Remote, remote || s.Remote
-		if s.WakeAtMs != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > s.WakeAtMs) {
+		if due := cmp.Or(o.UndecidedUntilMs, s.WakeAtMs); due != 0 && (r.ScheduledMs == 0 || r.ScheduledMs > due) {
 			w.fail("timer", "%s", r.ID)
 		}
 		if waits && r.Cancel != nil && !o.Compensating {
 			w.fail("cancel", "%s is canceled and still waits: %v", r.ID, s)
 		}
-		if unread[s.Signal] > 0 {
+		if o.UndecidedUntilMs != 0 {
+			w.checkUndecided(r, o, unread[s.Signal] > 0)
+		} else if unread[s.Signal] > 0 {
 			w.fail("signal wait", "%s waits for a signal that it has", r.ID)
 		}
 		if s.ChildRunId != "" {
@@ -82,6 +85,14 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		w.fail("stuck", "%s: %v", r.ID, r.Run)
 	}
 
+}
+
+// checkUndecided is for a wait that cannot tell yet whether its signal came in time. It must look again soon, or at its deadline.
+func (w *trial) checkUndecided(r rows.Run, o *pb.Open, hasSignal bool) {
+	const lookAgainMs = 5000
+	if !hasSignal || o.Step.WakeAtMs == 0 || o.UndecidedUntilMs > max(o.Step.WakeAtMs, w.now+lookAgainMs) {
+		w.fail("undecided", "%s at %d: %v", r.ID, w.now, o)
+	}
 }
 
 // standInWillTell is true if a live fork has a follower, and will answer it under the name of a run with the child's id that it stands in for.

@@ -11,6 +11,9 @@ func (tx *Tx) Want(key Key) (coming bool) { return tx.store.Want(key) }
 // Lacks is Want within a store.Attempt, which then fails, and otherwise does nothing. So one attempt can have many rows fetched.
 func (tx *Tx) Lacks(key Key) bool { return tx.store.Attempting() && tx.Want(key) }
 
+// Conclude ends any store.Attempt, and is false if that has failed.
+func (tx *Tx) Conclude() bool { return tx.store.Conclude() }
+
 // WantNamed is Want for a table of objects that go by one name.
 func (tx *Tx) WantNamed(table Table, name string) (coming bool) {
 	id := tx.ID(name)
