@@ -376,7 +376,11 @@ func TestAStaleReadAfterAStepAsksTheLeaderOnce(t *testing.T) {
 func TestAStaleReadAsksTheLeaderAfterAnyNewsOfARunsSteps(t *testing.T) {
 	t.Parallel()
 	claim := &api.ClaimResult{Runs: []*api.Activation{{History: []*api.Event{{Name: "reserve"}}}}}
+	carried := &api.StepOutcome{
+		Event: &api.Event{Kind: api.StepKind_STEP_KIND_CALL}, WaitBegan: true, WaitEvent: &api.Event{Kind: api.StepKind_STEP_KIND_WAIT, FromChild: true},
+	}
 	news := []*api.Reply{
+		{Kind: &api.Reply_Step{Step: carried}},
 		{Kind: &api.Reply_Run{Run: &api.RunInfo{Status: api.RunStatus_RUN_STATUS_COMPLETED}}},
 		{Kind: &api.Reply_History{History: &api.HistoryResult{}}},
 		{Kind: &api.Reply_CountRuns{CountRuns: &api.CountRunsResult{}}},

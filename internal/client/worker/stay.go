@@ -78,20 +78,18 @@ func msUntil(atMs int64) int64 {
 
 // cacheTimeOver is for a timer that is ms away.
 func (s *step) cacheTimeOver(ms int64) cacheTime {
-	if ms > shortWait.Milliseconds() || !s.run.mayIdle() {
+	if ms > shortWait.Milliseconds() || !s.run.lease.credit.plenty() || s.run.worker.Harness != nil {
 		return cacheTime{}
 	}
 	return cacheTime{length: 2 * shortWait}
 }
 
-func (r *run) mayIdle() bool { return r.lease.credit.plenty() && r.worker.Harness == nil }
-
 // mayStay is false of a wait for a child, since only a run that is yielded lends the child its permits. Nor does a run
-// stay on the path of an older version, which its next claim would let it leave.
+// stay on the path of an older version, which its next claim would let it leave. It needs no credit to spare, since stays has its own bound.
 func (s *step) mayStay(wait *api.Wait) bool {
 	r := s.run
 	return (s.used.steps >= longHistorySteps || s.used.bytes >= longHistoryBytes) && s.path == "" && wait.ChildRunId == "" &&
-		r.mayIdle() && r.worker.Driver.HasFormat(waitShortcutsSince) && !isClosed(r.lease.split) && r.Version == r.worker.versionOf(r.Workflow)
+		r.worker.Harness == nil && r.worker.Driver.HasFormat(waitShortcutsSince) && !isClosed(r.lease.split) && r.Version == r.worker.versionOf(r.Workflow)
 }
 
 // stay is await for a run that stays. It yields the run once the time is up, or the worker needs the room.

@@ -60,15 +60,26 @@ func TestARunWithALongHistoryIsNotReplayedAtEachSignal(t *testing.T) {
 	}
 }
 
+// untilStaying returns once the run waits in a worker. A starved worker may lose its lease, and a signal then brings the run back.
+func (s site) untilStaying(id string) {
+	s.t.Helper()
+	for tries := 0; s.until(id, waiting).Worker == ""; tries++ {
+		if tries == 5 {
+			s.t.Fatalf("run %q leaves its worker at every wait", id)
+		}
+		s.say(id, "")
+	}
+}
+
 func TestTheRunThatHasStayedLongestMakesRoom(t *testing.T) {
 	t.Parallel()
-	s, c := newSite(t), &conversation{steps: longHistory, left: make(chan string, 100)}
+	s, c := newSite(t), &conversation{steps: longHistory}
 	s.serve(keelson.WorkerOptions{MaxRuns: 4}, c.code)
 	for _, id := range []string{"old", "new"} {
 		s.start(id, "")
-		s.until(id, waiting)
+		s.untilStaying(id)
 	}
-	want(t, "the first to leave", <-c.left, "old")
+	s.until("old", func(info keelson.RunInfo) bool { return waiting(info) && info.Worker == "" })
 	for _, id := range []string{"old", "new"} {
 		s.say(id, id, "end")
 		want(t, "result", s.await(id), id)
