@@ -164,3 +164,4 @@ In about the order of the work.
 | [step-machine](step-machine.md) | A step as a state machine |
 | [review-of-tests-for-the-views-engine](review-of-tests-for-the-views-engine.md) | Review of the tests that the views' engine changed |
 | [review-of-the-thin-link-and-five-fixes](review-of-the-thin-link-and-five-fixes.md) | A second reading of the thin link, and of five fixes |
+| [reading-ahead](reading-ahead.md) | Reading ahead |
