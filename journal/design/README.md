@@ -165,3 +165,4 @@ In about the order of the work.
 | [review-of-tests-for-the-views-engine](review-of-tests-for-the-views-engine.md) | Review of the tests that the views' engine changed |
 | [review-of-the-thin-link-and-five-fixes](review-of-the-thin-link-and-five-fixes.md) | A second reading of the thin link, and of five fixes |
 | [reading-ahead](reading-ahead.md) | Reading ahead |
+| [review-of-the-go-worker](review-of-the-go-worker.md) | A second reading of the Go worker |
