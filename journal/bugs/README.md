@@ -290,3 +290,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [the-fuzzer-and-undecided-waits](the-fuzzer-and-undecided-waits.md) | The fuzzer took an undecided wait for a missed timer |
 | [a-stale-read-after-a-carried-wait](a-stale-read-after-a-carried-wait.md) | A stale read could miss a child's writes after a carried wait |
 | [no-run-stayed-in-a-small-worker](no-run-stayed-in-a-small-worker.md) | No run stayed in a worker with a small `MaxRuns` |
+| [a-leader-whose-fetch-hangs-leads-on](a-leader-whose-fetch-hangs-leads-on.md) | A leader whose fetch hung kept the lead for ever |

@@ -166,3 +166,4 @@ In about the order of the work.
 | [review-of-the-thin-link-and-five-fixes](review-of-the-thin-link-and-five-fixes.md) | A second reading of the thin link, and of five fixes |
 | [reading-ahead](reading-ahead.md) | Reading ahead |
 | [review-of-the-go-worker](review-of-the-go-worker.md) | A second reading of the Go worker |
+| [review-of-the-nodes-threads](review-of-the-nodes-threads.md) | A second reading of the node's threads and the leader |

@@ -112,3 +112,22 @@ func TestAClaimWaitsForTheChunksOfItsRuns(t *testing.T) {
 		want(t, "input", string(run.Input), uncached(run.Hold.RunId))
 	}
 }
+
+// The group is idle, and must not rest through the time that counts.
+func TestAReadWhoseFetchHangsIsSentElsewhere(t *testing.T) {
+	t.Parallel()
+	d, stale := newColdDesk(t), coldGet("k")
+	stale.Consistency = api.Consistency_CONSISTENCY_STALE
+	d.putKey("k", []byte(uncached("value")))
+	d.pass(time.Second)
+	tag := d.ask(stale)
+	release := d.stickWork()
+	d.pass(3 * time.Second)
+	want(t, "sent elsewhere", d.answers[tag].GetBehind(), true)
+
+	release()
+	d.pass(time.Second)
+	tag = d.ask(stale)
+	d.commit()
+	want(t, "once the disk is back", string(d.reply(tag).GetKey().GetValue()), uncached("value"))
+}

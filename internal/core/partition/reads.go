@@ -134,6 +134,9 @@ func (p *Partition) answerReads() {
 	rs, now := &p.reads, p.host.Mono()
 	p.admitEarly(now)
 	rs.woken = rs.fetching.takeFetched(rs.woken)
+	if len(rs.fetching) > 0 && !p.Serving() { // They are sent elsewhere.
+		rs.woken, rs.fetching = append(rs.woken, rs.fetching...), nil
+	}
 	for r := rs.parked.takeOverdue(now); r != nil; r = rs.parked.takeOverdue(now) {
 		rs.woken = append(rs.woken, r)
 	}

@@ -13,6 +13,15 @@ type foresight struct {
 	// foreseen is the last entry that the machine has looked at.
 	foreseen position
 	held     []heldEntry
+	running  []runningFetch
+	// stuckTicks is the most that any of those has.
+	stuckTicks int64
+}
+
+type runningFetch struct {
+	fetch *store.Fetch
+	// Its headway has not changed for stuckTicks.
+	headway, stuckTicks int64
 }
 
 type heldEntry struct {
@@ -22,6 +31,19 @@ type heldEntry struct {
 
 func (a *foresight) holdsBack(index uint64) bool {
 	return slices.ContainsFunc(a.held, func(e heldEntry) bool { return e.index == index && !e.until.Over() })
+}
+
+// tick tells a read that hangs from a disk that is only busy, on which a whole fetch may take long.
+func (a *foresight) tick() {
+	a.stuckTicks = 0
+	for i := range a.running {
+		f := &a.running[i]
+		if headway := f.fetch.Headway(); headway != f.headway {
+			f.headway, f.stuckTicks = headway, 0
+		}
+		f.stuckTicks++
+		a.stuckTicks = max(a.stuckTicks, f.stuckTicks)
+	}
 }
 
 // foresee is given a leader's entries as it logs them, and any others once they are committed.
@@ -45,6 +67,7 @@ func (r *Replica) foresee(entries []*raftpb.Entry) {
 func (r *Replica) startReadingAhead() {
 	for r.err == nil && r.store.Wants() {
 		fetch := r.store.StartFetch()
+		r.foresight.running = append(r.foresight.running, runningFetch{fetch: fetch})
 		r.background(func() error {
 			fetch.Read()
 			return nil
@@ -54,6 +77,7 @@ func (r *Replica) startReadingAhead() {
 
 func (r *Replica) finishReadingAhead(fetch *store.Fetch) {
 	fetch.Finish()
+	r.foresight.running = slices.DeleteFunc(r.foresight.running, func(f runningFetch) bool { return f.fetch == fetch })
 	r.foresight.held = slices.DeleteFunc(r.foresight.held, func(e heldEntry) bool {
 		over := e.until.Over()
 		if over && e.index <= r.commit {

@@ -39,6 +39,9 @@ type proc struct {
 	holdFork    bool // the making of the next child's folder never begins
 
 	slowLog time.Duration // how much later it hears that a log write has ended
+
+	// While holdReads is set, each entry wants rows from the disk, and no fetch of them gets anywhere. wanted says that the next work is one.
+	holdReads, wanted bool
 }
 
 type host struct {
@@ -50,6 +53,11 @@ func (h host) Go(work, done func()) {
 	p, held := h.p, false
 	if p.holdFork && p.r.Forking() {
 		p.holdFork = false
+		return
+	}
+	if p.wanted {
+		p.wanted = false
+		h.goOnceReadsGoOn(work, done)
 		return
 	}
 	var finish func()
@@ -82,6 +90,14 @@ func (h host) Go(work, done func()) {
 		p.offLoop = false
 		p.working--
 	}, finish)
+}
+
+func (h host) goOnceReadsGoOn(work, done func()) {
+	if h.p.holdReads {
+		h.p.After(replica.TickInterval, func() { h.goOnceReadsGoOn(work, done) })
+	} else {
+		h.Go(work, done)
+	}
 }
 
 func newProc(g *group, id uint32, process *virtual.Process) *proc {
@@ -246,7 +262,11 @@ func (p *proc) checkNew(e applied) {
 	p.require(e.at.Steady-last.at.Steady <= passed, "steady time gained %d µs in %d µs", e.at.Steady-last.at.Steady, passed)
 }
 
-func (p *proc) Foresee([]byte) {}
+func (p *proc) Foresee(data []byte) {
+	if p.holdReads {
+		p.wanted = p.store.WantRange(rowKey(int(binary.BigEndian.Uint64(data))), []byte{3}, 1)
+	}
+}
 
 func (p *proc) Leap(uint64) {}
 

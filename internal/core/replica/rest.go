@@ -109,7 +109,7 @@ func (r *Replica) checkRest() {
 }
 
 func (r *Replica) isIdle() bool {
-	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running &&
+	return r.raft != nil && r.doubt == nil && r.incoming == nil && !r.writer.running && len(r.foresight.running) == 0 &&
 		r.leader.barriers == 0 && !r.isMoving() && !r.isRaising() &&
 		r.soft.Lead != raft.None && r.applied == r.last() && r.raft.BasicStatus().LeadTransferee == raft.None
 }

@@ -169,3 +169,18 @@ func TestAnHeirLeadsAfterFewSyncsInARow(t *testing.T) {
 		}
 	})
 }
+
+// Its log is written as ever, and its loop is free for heartbeats.
+func TestAStuckFetchCostsTheLead(t *testing.T) {
+	g := newGroup(t, 1, 3, repeatable)
+	g.write(1)
+	leader := g.procs[g.awaitLeader(g.ids...)]
+	leader.holdReads = true
+	leader.Do(leader.propose)
+	if took := g.await("a new leader", func() bool { return g.leading(g.others(leader.id)...) != 0 }); took > 5*time.Second {
+		t.Fatalf("took %v", took)
+	}
+	g.write(5)
+	leader.holdReads = false
+	g.settle()
+}

@@ -10,6 +10,7 @@ func (r *Replica) tickStall() {
 	if r.awaitsFlush() {
 		r.flusher.heldTicks++
 	}
+	r.foresight.tick()
 	if r.stallTicks() == handOverTicks {
 		r.logger.Warn("the disk has stalled")
 		r.HandOver()
@@ -17,7 +18,9 @@ func (r *Replica) tickStall() {
 }
 
 // stallTicks is for how long the disk has held up the log or the state.
-func (r *Replica) stallTicks() int64 { return max(r.writeTicks(), r.flusher.heldTicks) }
+func (r *Replica) stallTicks() int64 { return max(r.writeTicks(), r.stateTicks()) }
+
+func (r *Replica) stateTicks() int64 { return max(r.flusher.heldTicks, r.foresight.stuckTicks) }
 
 func (r *Replica) writeTicks() int64 {
 	if !r.writer.running {
@@ -27,7 +30,7 @@ func (r *Replica) writeTicks() int64 {
 }
 
 // stalled is true when the disk makes this replica useless. A follower whose
-// flush is slow still helps to commit.
+// flush or fetch is slow still helps to commit.
 func (r *Replica) stalled() bool {
-	return r.writeTicks() >= giveUpTicks || r.flusher.heldTicks >= giveUpTicks && r.soft.RaftState == raft.StateLeader
+	return r.writeTicks() >= giveUpTicks || r.stateTicks() >= giveUpTicks && r.soft.RaftState == raft.StateLeader
 }

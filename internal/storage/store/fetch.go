@@ -15,8 +15,13 @@ const (
 	maxRangeBytes = 1 << 20
 )
 
-// These bound the threads that all stores have waiting for the disk.
-var rowReaders, rangeReaders = make(chan struct{}, 128), make(chan struct{}, 32)
+// readerPool bounds the threads that all stores have waiting for the disk.
+type readerPool struct {
+	busy  chan struct{}
+	reads atomic.Int64
+}
+
+var rowReaders, rangeReaders = &readerPool{busy: make(chan struct{}, 128)}, &readerPool{busy: make(chan struct{}, 32)}
 
 // lane has a store's fetches of one kind.
 type lane struct {
@@ -33,6 +38,9 @@ type Fetch struct {
 	lane     *lane
 	rows     []*fetched
 	finished bool
+
+	// reads counts the rows that it has read. Of its goroutines, some are queued for the pool and some are reading.
+	reads, queued, reading atomic.Int64
 }
 
 type fetched struct {
@@ -71,25 +79,28 @@ func (f *Fetch) Read() {
 	s.fetching.RLock()
 	defer s.fetching.RUnlock()
 	var next atomic.Int64
+	readers := f.readers()
 	work := func() {
 		tables := fetchedTables{timer: readTimer{opened: time.Now()}}
 		defer tables.close()
 		for i := next.Add(1); i <= int64(len(f.rows)) && !s.closed.Load(); i = next.Add(1) {
 			f.rows[i-1].read(s.disk, &tables)
+			f.reads.Add(1)
+			readers.reads.Add(1)
 		}
 	}
 	if s.disk.repeatable {
 		work()
 		return
 	}
-	readers := rowReaders
-	if f.lane == &s.ahead.ranges {
-		readers = rangeReaders
-	}
 	bounded := func() {
-		readers <- struct{}{}
+		f.queued.Add(1)
+		readers.busy <- struct{}{}
+		f.reading.Add(1)
+		f.queued.Add(-1)
 		work()
-		<-readers
+		f.reading.Add(-1)
+		<-readers.busy
 	}
 	var others sync.WaitGroup
 	for range min(len(f.rows), readersPerFetch) - 1 {
@@ -97,6 +108,21 @@ func (f *Fetch) Read() {
 	}
 	bounded()
 	others.Wait()
+}
+
+func (f *Fetch) readers() *readerPool {
+	if f.lane == &f.store.ahead.ranges {
+		return rangeReaders
+	}
+	return rowReaders
+}
+
+// Headway is a number that keeps changing unless a read hangs. A fetch that only stands behind others gets on as they do.
+func (f *Fetch) Headway() int64 {
+	if f.queued.Load() > 0 && f.reading.Load() == 0 {
+		return f.readers().reads.Load()
+	}
+	return f.reads.Load()
 }
 
 // fetchedTables are those that one goroutine of a Fetch has open. Its next row often lies in the blocks that its last did.
