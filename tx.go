@@ -20,8 +20,8 @@ import (
 // eagerReruns is how often a Tx may lose a conflict before it starts to back off.
 const eagerReruns = 4
 
-// onlyLookSince is the format from which every leader knows TURN_ONLY_LOOK.
-const onlyLookSince = 7
+// severalTurnsSince is the format from which every leader knows turns on several keys, and TURN_ONLY_LOOK.
+const severalTurnsSince = 7
 
 // A transaction's reads are only hints from the leader, and the log judges them. That holds for an outcome
 // without writes too: "the truck is full" may rest on an old value until its reads are checked.
@@ -436,7 +436,7 @@ func (tx *Tx) fetch(key string) (*api.KeyValue, error) {
 	c := tx.client
 	if !wantsTurn || tx.isRelayed(key) {
 		wish := api.Turn_TURN_NOT_YET
-		if !wantsTurn && c.driver.HasFormat(onlyLookSince) {
+		if !wantsTurn && c.driver.HasFormat(severalTurnsSince) {
 			wish = api.Turn_TURN_ONLY_LOOK
 		}
 		reply, err := c.ask(tx.ctx, &api.Query{
@@ -463,7 +463,7 @@ func (tx *Tx) isRelayed(key string) bool {
 
 // fetchAmongBusy is for a function that has lost on several keys. Its first read takes a turn on each. It gives nil for any other key.
 func (tx *Tx) fetchAmongBusy(key string) (_ *api.KeyValue, err error) {
-	if len(tx.lostOn) > 1 && !tx.choseTurn && !tx.isRelayed(tx.lostOn[0]) {
+	if len(tx.lostOn) > 1 && !tx.choseTurn && !tx.isRelayed(tx.lostOn[0]) && tx.client.driver.HasFormat(severalTurnsSince) {
 		tx.choseTurn = true
 		tx.inTurn, tx.turn, err = tx.client.driver.TakeTurns(tx.ctx, tx.client.namespace, tx.lostOn)
 	}

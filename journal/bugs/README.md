@@ -291,3 +291,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-stale-read-after-a-carried-wait](a-stale-read-after-a-carried-wait.md) | A stale read could miss a child's writes after a carried wait |
 | [no-run-stayed-in-a-small-worker](no-run-stayed-in-a-small-worker.md) | No run stayed in a worker with a small `MaxRuns` |
 | [a-leader-whose-fetch-hangs-leads-on](a-leader-whose-fetch-hangs-leads-on.md) | A leader whose fetch hung kept the lead for ever |
+| [several-turns-before-the-raise](several-turns-before-the-raise.md) | Turns on several keys failed transactions before the raise |

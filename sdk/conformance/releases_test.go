@@ -172,6 +172,27 @@ func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
 	check(t, cluster.CheckLogs(c.All()))
 }
 
+func TestTransactionsOnSeveralBusyKeysWorkWithNodesOfFormat5(t *testing.T) {
+	t.Parallel()
+	c, _ := startReleasedCluster(t, process.Format5, 1)
+	eachSDK(t, func(t *testing.T, sdk string) {
+		const a, b, rounds = `{"op": "swap", "key": "{r}/a"}`, `{"op": "swap", "key": "{r}/b"}`, 12
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		var calls []call
+		for range rounds {
+			for _, steps := range []string{a + "," + b, b + "," + a, a, b} {
+				calls = append(calls, user.begin(`transact {"steps": [%s]}`, steps))
+			}
+		}
+		for _, k := range calls {
+			k.value()
+		}
+		for _, key := range []string{"{r}/a", "{r}/b"} {
+			user.begin(`get {"key": %q}`, key).want(fmt.Sprintf(`"%d"`, 3*rounds))
+		}
+	})
+}
+
 // The two releases' SDKs say the same when they connect.
 func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
 	t.Parallel()

@@ -22,8 +22,8 @@ import { Pending, type Commit, type Committed, type WriteOptions } from "./scope
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
-/** The format from which every leader knows `ONLY_LOOK`. */
-const ONLY_LOOK_SINCE = 7;
+/** The format from which every leader knows turns on several keys, and `ONLY_LOOK`. */
+const SEVERAL_TURNS_SINCE = 7;
 
 /** @internal What one execution of a Tx's function knows of those before it. */
 export class Contention {
@@ -493,7 +493,9 @@ export class Tx {
   #fetch(key: string): Read | Promise<Read> {
     const { driver } = this.#client;
     const { key: contended, lostOn } = this.#contention;
-    if (lostOn.length > 1 && !this.#choseTurn && !this.#isRelayed(lostOn[0]!)) return this.#fetchAmongBusy(key);
+    if (lostOn.length > 1 && !this.#choseTurn && !this.#isRelayed(lostOn[0]!) && driver.hasFormat(SEVERAL_TURNS_SINCE)) {
+      return this.#fetchAmongBusy(key);
+    }
     const held = this.#inTurn?.find((value) => value.key === key);
     if (held && (held.version !== UNCOMMITTED || !this.#contention.needsVersion(key))) return { value: held };
     const mayTakeTurn = !this.#contention.needsVersion(key) && !this.#turn;
@@ -506,7 +508,7 @@ export class Tx {
       if (!(taking instanceof Promise)) return taking;
       return taking.then((read) => ((this.#choseTurn = !!(read.turn ?? read.value.version)), read));
     }
-    const turn = !wantsTurn && driver.hasFormat(ONLY_LOOK_SINCE) ? Wish.ONLY_LOOK : Wish.NOT_YET;
+    const turn = !wantsTurn && driver.hasFormat(SEVERAL_TURNS_SINCE) ? Wish.ONLY_LOOK : Wish.NOT_YET;
     return driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal).then((reply) => {
       if (wantsTurn) this.#readBusyKey ||= reply.busy;
       else if (reply.busy) this.#outOfTurn.push(key);
