@@ -16,3 +16,11 @@ A second reading changed two things. A reader that kept the pipe open and never 
 And the command now exits only once the successor is connected, so a successor that cannot start is reported, and those moments are one poll and one request.
 
 `TestAProgramThatWaitsForTheExitAndNeverReadsSkipsNoRecord` failed before. `TestAProgramMayReadItsRecordsAfterTheExit` now has a lease of an hour, so that only the successor can free the stream.
+
+One program that worked with format 5 is broken: it waits for a second `consume` before it reads the first one's lines. That takes an hour, and repeats them. The changelog has the step. Three ways out were weighed, and none was built.
+
+| option | verdict |
+|---|---|
+| The successor leaves when another member comes. | The wait ends, but the program gets every line twice at once, and nothing tells it. |
+| The successor then moves the group on, and back if the reader dies. | A kill of both loses the records, as above. |
+| Each `consume` goes on from its predecessor's successor, while the group stays before all of them. | It loses nothing, but a group would need a second position for each stream. |

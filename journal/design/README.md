@@ -167,3 +167,4 @@ In about the order of the work.
 | [reading-ahead](reading-ahead.md) | Reading ahead |
 | [review-of-the-go-worker](review-of-the-go-worker.md) | A second reading of the Go worker |
 | [review-of-the-nodes-threads](review-of-the-nodes-threads.md) | A second reading of the node's threads and the leader |
+| [review-of-reading-ahead](review-of-reading-ahead.md) | A second reading of reading ahead, and of three changed checks |

@@ -1,6 +1,8 @@
 package partition_test
 
 import (
+	"math/rand/v2"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -91,10 +93,8 @@ func TestAClaimLeavesOutAKeyOnDiskAndHasItFetched(t *testing.T) {
 	want(t, "the loop's time in files", d.readTime(), before)
 }
 
-func TestAClaimWaitsForTheChunksOfItsRuns(t *testing.T) {
-	t.Parallel()
-	d := newColdDesk(t)
-	worker := d.fetcher(false)
+// claimFromDisk returns once a claim has taken two runs whose inputs have yet to be fetched.
+func (d *desk) claimFromDisk(worker *fetcher) (tag uint64) {
 	for _, id := range []string{"a", "b"} {
 		d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{Workflow: "w", RunId: id, Input: []byte(uncached(id))}}})
 	}
@@ -104,12 +104,64 @@ func TestAClaimWaitsForTheChunksOfItsRuns(t *testing.T) {
 		d.runNextWork()
 		d.advance()
 	}
+	return claim
+}
+
+func TestAClaimWaitsForTheChunksOfItsRuns(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	claim := d.claimFromDisk(d.fetcher(false))
 	want(t, "answered before the fetch", d.reply(claim) != nil, false)
 	d.commit()
 	runs := d.reply(claim).Results[0].GetClaim().Runs
 	want(t, "runs", len(runs), 2)
 	for _, run := range runs {
 		want(t, "input", string(run.Input), uncached(run.Hold.RunId))
+	}
+}
+
+func TestAClaimThatLosesItsLeaseDuringAFetchBringsNoRun(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	worker := d.fetcher(false)
+	claim := d.claimFromDisk(worker)
+	release := d.stickWork()
+	d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{Lease: worker.lease, LeaseMs: time.Hour.Milliseconds(), GiveUp: true}}})
+	want(t, "answered before the fetch", d.reply(claim) != nil, false)
+	release()
+	want(t, "runs", len(d.reply(claim).Results[0].GetClaim().Runs), 0)
+}
+
+func TestAStreamIsReadWholeAmidFetchesAndFlushes(t *testing.T) {
+	t.Parallel()
+	d, random := newColdDesk(t), rand.New(rand.NewPCG(1, 1))
+	end, from := 0, map[uint64]int{}
+	for range 20 {
+		records := make([][]byte, 1+random.IntN(40))
+		for i := range records {
+			records[i] = []byte(strconv.Itoa(end + i))
+		}
+		for range min(end, 3) {
+			offset := end - 1 - random.IntN(min(end, 60))
+			from[d.ask(&api.Query{Namespace: "test", Kind: &api.Query_Read{Read: &api.Read{Stream: "s", From: &api.Read_Offset{Offset: uint64(offset)}}}})] = offset
+		}
+		appended := d.send(only(&api.Effect{Kind: &api.Effect_Append{Append: &api.Append{Stream: "s", Records: records}}}))
+		for wait := d.advance(); d.reply(appended) == nil; wait = d.advance() { // Its flush is left for the next readers to meet.
+			if len(d.work) == 0 {
+				d.now += wait
+			} else {
+				d.runNextWork()
+			}
+		}
+		end += len(records)
+	}
+	d.commit()
+	for tag, offset := range from {
+		read := d.reply(tag).GetRead()
+		want(t, "where the page ends", uint64(offset+len(read.GetRecords())), read.GetEnd())
+		for i, record := range read.Records {
+			want(t, "record", string(record.Data), strconv.Itoa(offset+i))
+		}
 	}
 }
 
