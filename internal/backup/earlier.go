@@ -84,17 +84,26 @@ func (f *fetch) share(ctx context.Context, file *api.CopyFile) (shared bool, err
 	if !ok || ctx.Err() != nil {
 		return false, ctx.Err()
 	}
-	if err := archive.CheckFile(f.FS, old.dir, old.CopyFile, io.Discard); err != nil {
+	if err := old.giveTo(f.FS, f.dir); err != nil {
 		f.copied.warn(fmt.Errorf("a file is fetched again, since an earlier backup cannot give it: %w", err))
 		return false, nil
-	}
-	if err := vfs.LinkOrCopy(f.FS, f.FS.PathJoin(old.dir, file.Name), f.FS.PathJoin(f.dir, file.Name)); err != nil {
-		return false, err
 	}
 	f.shared[file.Name] = old.CopyFile
 	f.received += file.Size
 	f.copied.add(file.Size, 0)
 	return true, nil
+}
+
+// giveTo does not use vfs.LinkOrCopy, which gives up at the error of a file system that has no links.
+func (e earlierFile) giveTo(disk vfs.FS, dir string) error {
+	if err := archive.CheckFile(disk, e.dir, e.CopyFile, io.Discard); err != nil {
+		return err
+	}
+	from, to := disk.PathJoin(e.dir, e.Name), disk.PathJoin(dir, e.Name)
+	if disk.Link(from, to) == nil {
+		return nil
+	}
+	return vfs.Copy(disk, from, to)
 }
 
 // describe lists the files for the manifest, with their origins for later backups.

@@ -2,14 +2,21 @@ package backup_test
 
 import (
 	"bytes"
+	"cmp"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/backup/archive"
 	"keelson.dev/keelson/internal/node/nodetest"
 )
 
@@ -67,5 +74,37 @@ func TestALaterBackupFetchesOnlyWhatNoEarlierOneHas(t *testing.T) {
 	}
 	if read != 2 {
 		t.Errorf("%d records were restored", read)
+	}
+}
+
+// linkingFS has its own way to make a hard link.
+type linkingFS struct {
+	vfs.FS
+	link func(from, to string) error
+}
+
+func (fs linkingFS) Link(from, to string) error { return fs.link(from, to) }
+
+func TestABackupDoesWithoutALinkThatCannotBeMade(t *testing.T) {
+	t.Parallel()
+	s := start(t, nodetest.Options{Nodes: 1, Partitions: 1})
+	s.check(errorOf(ledger.Append(t.Context(), s.connect(), "ledger", [][]byte{parcel(0)})))
+	for why, link := range map[string]func(from, to string) error{
+		"the file system has no links": func(from, to string) error { return &os.LinkError{Op: "link", Old: from, New: to, Err: syscall.EPERM} },
+		"the earlier one is removed":   func(from, to string) error { return cmp.Or(os.Remove(from), os.Link(from, to)) },
+	} {
+		var tried atomic.Bool
+		job := s.job(s.take() + "-later")
+		job.FS = linkingFS{job.FS, func(from, to string) error {
+			tried.Store(true)
+			return link(from, to)
+		}}
+		manifest, err := job.Take(t.Context(), unpaced)
+		if err != nil || !tried.Load() {
+			t.Errorf("if %s: %v, and a link was tried: %t", why, err, tried.Load())
+		}
+		for _, c := range manifest.GetCopies() {
+			s.check(archive.Check(vfs.Default, archive.CopyDir(vfs.Default, job.Dir, c.Partition), c, io.Discard))
+		}
 	}
 }

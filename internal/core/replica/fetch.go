@@ -45,6 +45,8 @@ type incoming struct {
 	allowance int64         // bytes that the throttle still allows
 	quickest  time.Duration // of the whole chunks, from asking to having synced
 
+	superseded bool // another offer waits
+
 	opened files // by the install, and not yet in use
 }
 
@@ -69,7 +71,7 @@ func (in *incoming) left() int { return len(in.missing) + len(in.streams) }
 
 func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	if in := r.incoming; in != nil && offer.Id != in.offer.Id && offer.Term >= in.offer.Term {
-		r.chunks.ticks = 0 // No more may come of the last offer, so it gets no extra time.
+		r.chunks.ticks, in.superseded = 0, true // No more may come of the last offer, so it gets no extra time.
 	}
 	if r.incoming != nil || r.partial.removing || nodeOf(offer.From) != from || !wellFormedOffer(offer) || offer.Refusals != r.cfg.Refusals.count() {
 		return
@@ -264,8 +266,10 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 		return
 	}
 	sum := cmp.Or(file.Sum, chunk.Sum)
-	if sum == 0 { // The sender is still checking the file.
-		in.heardAt, in.retries = r.ticks, 0
+	if sum == 0 { // The sender is still checking the file, which on a disk that hangs never ends.
+		if !in.superseded {
+			in.heardAt, in.retries = r.ticks, 0
+		}
 		return
 	}
 	if isCopyIntact(chunk) {

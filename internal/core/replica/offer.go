@@ -146,14 +146,17 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 		r.withdrawSnapshot(r.peers[i])
 		return
 	}
-	if s.users >= maxFetchStreams || int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
+	if int(fetch.File) >= len(s.files) || fetch.Offset < 0 || fetch.Offset > s.files[fetch.File].Size {
 		return
 	}
-	r.peers[i].heardAt = r.ticks
+	r.peers[i].heardAt, s.usedAt = r.ticks, r.ticks
 	to, file, live := nodeOf(r.peers[i].id), s.files[fetch.File], r.store
 	sum, begun := s.sums[fetch.File]
 	if begun && sum == 0 { // It was asked for again during its check. An answer with nothing in it shows that work goes on.
 		r.send(to, &replicapb.Message{Chunk: &replicapb.Chunk{Fetch: fetch}})
+		return
+	}
+	if s.users >= maxFetchStreams {
 		return
 	}
 	mustCheck := file.Sum == 0 && !begun && fetch.Offset < file.Size

@@ -1,0 +1,59 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
+	"keelson.dev/keelson/internal/storage/store"
+)
+
+// fetchWithSlowChecks has node 3 begin to fetch from node 1, which takes so long to check each file. It gives node 1's offers, as they come.
+func (g *group) fetchWithSlowChecks(each time.Duration) (offers map[uint64]*replicapb.Offer) {
+	offers = map[uint64]*replicapb.Offer{}
+	asked := map[*replicapb.File]bool{}
+	g.watch(func(from, to uint32, m *replicapb.Message) bool {
+		if from == 1 && m.Offer != nil && offers[m.Offer.Id] == nil {
+			offers[m.Offer.Id] = m.Offer
+		}
+		if to != 1 || m.Fetch == nil {
+			return false
+		}
+		file := offers[m.Fetch.Offer].Files[m.Fetch.File]
+		if asked[file] || !store.HoldsRows(file.Name) {
+			return false
+		}
+		asked[file] = true
+		g.procs[1].After(0, func() {
+			usual := g.Node(1).WorkTime
+			g.Node(1).WorkTime = virtual.Span{Min: each, Max: each + time.Second}
+			g.procs[1].r.Receive(from, m)
+			g.Node(1).WorkTime = usual
+		})
+		return true
+	})
+	g.start(3)
+	g.await("the first check", func() bool { return len(asked) > 0 })
+	return offers
+}
+
+// Each check takes longer than either end waits for a silent one, and the checks take up all of the sender's streams.
+func TestAnOfferOutlastsSlowChecksOfItsFiles(t *testing.T) {
+	g := raised(newGroup(t, 1, 3, smallLog, repeatable))
+	g.leaveBehind(300)
+	offers := g.fetchWithSlowChecks(15 * time.Second)
+	g.RunUntil(3*time.Minute, func() bool { return !strings.Contains(g.status(3).Waiting, " of ") })
+	if !g.RunUntil(time.Second, func() bool { return g.procs[3].loads > 1 }) || len(offers) != 1 {
+		t.Errorf("the transfer broke off, with %d offers made", len(offers))
+	}
+}
+
+func TestACheckThatHangsGivesWayToTheNextLeadersOffer(t *testing.T) {
+	g := raised(newGroup(t, 1, 3, smallLog, repeatable))
+	g.leaveBehind(300)
+	g.fetchWithSlowChecks(time.Hour)
+	g.procs[1].Do(func() { g.procs[1].r.HandOverTo(2) })
+	g.await("node 3 to catch up", func() bool { return g.procs[3].count == len(g.history) })
+}
