@@ -292,3 +292,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [no-run-stayed-in-a-small-worker](no-run-stayed-in-a-small-worker.md) | No run stayed in a worker with a small `MaxRuns` |
 | [a-leader-whose-fetch-hangs-leads-on](a-leader-whose-fetch-hangs-leads-on.md) | A leader whose fetch hung kept the lead for ever |
 | [several-turns-before-the-raise](several-turns-before-the-raise.md) | Turns on several keys failed transactions before the raise |
+| [a-backup-that-cannot-link](a-backup-that-cannot-link.md) | A backup failed if it could not link a file, and blamed a sound node |
+| [slow-checks-break-a-transfer](slow-checks-break-a-transfer.md) | A transfer broke off while its sender was checking files |
