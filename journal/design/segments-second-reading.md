@@ -18,6 +18,14 @@ Without final reads the judge fails each of the 13 streams once, and checks no o
 and 254 were jobs whose fate only the final reads would have told.
 The missed changes are from the last 0.1 s before the cut.
 
+## Seed 53 failed, and is open
+
+Seeds 45, 47, 49 and 51 (aimed) passed at 120 s. Seed 53 failed, with a load average near 290: after a power cut everywhere, a rewound node took 91 s to rebuild, and 90 are allowed. Its record was not judged, and it was not run again.
+
+The two busy partitions had 9 and 8 new leaders meanwhile. Those that were looked at stepped down for a stalled disk. The node gave up seven transfers, and one from another sender begins anew.
+Each had about 900 files for 28 MB, and each file costs a sync. The machine may explain it, but small segments make it likelier: with a short log they come quickly, and are merged only once a minute.
+The log's `missing` now counts files that are there but unconfirmed, so it does not show whether a transfer resumed.
+
 ## Tests that were altered
 
 | tests | change | verdict |
