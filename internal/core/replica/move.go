@@ -31,11 +31,11 @@ func (r *Replica) Place(p *Placement) {
 }
 
 // admit answers a node's wish to join. The newcomer becomes a learner, in place of any earlier learner there.
-func (r *Replica) admit(node NodeID, ticket uint64) {
+func (r *Replica) admit(node NodeID, ticket uint64, knows uint32) {
 	earlier := func(m *replicapb.Member) bool { return m.Learner && nodeOf(m.Id) == node }
 	if i := slices.IndexFunc(r.members.List, earlier); i >= 0 && r.members.List[i].Ticket == ticket {
 		p := r.peer(r.members.List[i].Id)
-		p.heardAt = r.ticks
+		p.heardAt, p.knows = r.ticks, knows
 		r.wantSnapshot(p)
 	} else if slices.Contains(r.members.Placement.GetNodes(), node) && !isJoint(r.members) {
 		next := proto.CloneOf(r.members)

@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson/internal/base/format"
 	"keelson.dev/keelson/internal/core/replica"
+	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
@@ -246,4 +247,22 @@ func raised(g *group) *group {
 	b.raise()
 	b.awaitRaise()
 	return g
+}
+
+func TestARaiseDoesNotWaitForANewMembersSnapshot(t *testing.T) {
+	b := newBuilds(t)
+	b.kill(3)
+	b.Node(3).SwapDisk(nil)
+	asked, hold := false, true
+	b.watch(func(_, _ uint32, m *replicapb.Message) bool {
+		asked = asked || m.Fetch != nil
+		return hold && m.Chunk != nil
+	})
+	b.start(3)
+	b.await("the transfer to begin", func() bool { return asked })
+	b.tellToRaise()
+	b.await("the raise", func() bool { return b.procs[1].r.Format() == newFormat })
+	hold = false
+	b.settle()
+	b.awaitRaise()
 }

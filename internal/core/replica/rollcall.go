@@ -126,7 +126,7 @@ func (r *Replica) answerRollCall(from NodeID, call *replicapb.RollCall) {
 	r.hearStandings(call.Roster...)
 	r.report(from, call)
 	if call.Ticket != 0 && r.leader.leading && call.Knows >= r.leader.format {
-		r.admit(from, call.Ticket)
+		r.admit(from, call.Ticket, call.Knows)
 	}
 	if call.ReturnTicket != 0 && r.leader.leading {
 		r.readmit(call)
