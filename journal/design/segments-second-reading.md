@@ -41,3 +41,6 @@ The log's `missing` now counts files that are there but unconfirmed, so it does 
 
 An offer lists every file, and is sent ten times a second throughout a transfer. Segments of 4 MiB or more are never merged, so a terabyte may be 250,000 files,
 and an offer 5 MB. `keepIntact` also searches that list once for each file that it has.
+
+Its record was judged later. Besides what the missing final reads explain, two keys were not linearizable and a stale read went back. The checker takes the order of writes from
+the watches, which the failure had cut off. With the last 12 s of those two keys taken as unknown, both checks held. The slow rebuild remains open.

@@ -88,6 +88,9 @@ type cluster struct {
 	log    io.Writer
 	// verbose adds every request and its reply to the log.
 	verbose bool
+
+	// messages counts those that servers have received. A short scenario bounds them, or a storm would take hours to play out.
+	messages, maxMessages int
 }
 
 // zoneOf puts nodes and clients in two zones or in none, so that leaders meet polls that are near, far and neither.

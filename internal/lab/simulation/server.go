@@ -53,6 +53,9 @@ func (c *cluster) replica(node, partition uint32) *hosted {
 
 func (s *server) Receive(from uint32, message any) {
 	s.events++
+	if s.c.messages++; s.c.messages == s.c.maxMessages {
+		s.c.require(false, progress, "the nodes have had %d messages, and are not done", s.c.messages)
+	}
 	switch m := message.(type) {
 	case virtual.Envelope:
 		s.find(m.Group).touch(func(p *partition.Partition) { p.Receive(from, m.Open()) })
