@@ -169,3 +169,4 @@ In about the order of the work.
 | [review-of-the-nodes-threads](review-of-the-nodes-threads.md) | A second reading of the node's threads and the leader |
 | [review-of-reading-ahead](review-of-reading-ahead.md) | A second reading of reading ahead, and of three changed checks |
 | [segments-second-reading](segments-second-reading.md) | A second reading of segments, shared backups and transfers |
+| [engine](engine.md) | The engine: what it gained, and how far the roofline is |

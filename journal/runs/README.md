@@ -9,3 +9,4 @@
 | [verification-to-format-5](verification-to-format-5.md) | Verification runs up to the release of format 5 |
 | [sprint-at-format-6](sprint-at-format-6.md) | What the fixes of format 6 cost the booking |
 | [verification-of-format-7](verification-of-format-7.md) | The check from outside learns format 7 |
+| [bookings-at-format-7](bookings-at-format-7.md) | Bookings on the new engine |

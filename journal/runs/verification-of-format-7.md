@@ -82,3 +82,7 @@ The gaps of [the last check](verification-of-format-6.md#what-judges-the-new-pro
 
 A split flushes five times a second, and each flush can now write segments. In the trial, a partition of 8 MiB had 706 files after two splits. A scrub counts each read as at least 32 KiB,
 which is the likely reason that damage there took 26 s to find, and 40 s more until its replica was given up. No promise names a time.
+
+## After the last fixes
+
+All 18 jobs were repeated on `6ca50d93`, on 32 cores and with seeds from 1485900. All held, the job without an observer among them.
