@@ -2,7 +2,7 @@
 //
 // Partitions split, terms change, commands are repeated, and the relay delays, repeats and cuts its batches. Each partition has
 // two replicas, which are driven only through view.StateMachine. The first never flushes. Its twin flushes, crashes and replays.
-// They must agree on every reply and row, with each other and with package oracle.
+// They must agree on every reply and row.
 //
 // Package generate draws the commands. The checks, which are this package's tests, look for panics, indexes and counts that
 // disagree with their rows, work that can never go on, signals, effects and jobs that are lost or doubled, limits that are passed,

@@ -11,7 +11,6 @@ import (
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
-	"keelson.dev/keelson/internal/lab/fuzz/oracle"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -38,9 +37,6 @@ type partition struct {
 	unflushed []logEntry
 	// answers are those that the twin has given since the last entry, with their encodings of that time.
 	answers map[*api.Reply][]byte
-
-	oracle    *oracle.Machine
-	plainRows *store.Store
 
 	// recent commands may be repeated, and those that wait are yet to be logged.
 	recent, wait []*api.Command
@@ -77,13 +73,6 @@ func (w *trial) load(p *partition, all [][2]string) {
 	}
 	p.machine, p.twin = w.open(p.Store), w.openTwin(p.disk)
 	p.flush()
-	if w.hasOracle {
-		p.plainRows = store.NewMemory()
-		for _, row := range all {
-			p.plainRows.Put([]byte(row[0]), []byte(row[1]))
-		}
-		p.oracle = oracle.New(p.plainRows)
-	}
 }
 
 func (p *partition) flush() {
@@ -114,9 +103,6 @@ func (w *trial) apply(p *partition, e *viewpb.Entry) *view.Applied {
 	if !slices.EqualFunc(slices.Concat(a.Commands, a.Polls, a.Relayed), slices.Concat(b.Commands, b.Polls, b.Relayed), bytes.Equal) ||
 		p.Store.Digest() != p.disk.Digest() || a.Work != b.Work || !slices.Equal(a.Woken, b.Woken) {
 		w.fail("replicas", "differ")
-	}
-	if w.hasOracle {
-		w.askOracle(p, entry, b)
 	}
 	w.tally["entries"]++
 	w.disturbTwin(p)

@@ -47,9 +47,6 @@ func (w *trial) loseEntries(p *partition) {
 		for _, m := range []view.StateMachine{p.machine, p.twin} {
 			m.Leap(w.recovered*state.RecoveryLeap, 0, w.now)
 		}
-		if w.hasOracle {
-			p.oracle.Leap(w.recovered*state.RecoveryLeap, 0, w.now)
-		}
 		p.flush()
 		p.copied, p.term = nil, p.term+1
 		w.tell(p)

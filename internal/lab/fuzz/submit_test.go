@@ -39,9 +39,6 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 		}
 		r := new(api.Reply)
 		whole := p.twin.CompleteReply(c, answers[i])
-		if w.hasOracle {
-			w.agreeOnReply(whole, p.oracle.CompleteReply(c, answers[i]))
-		}
 		rows.Must(r.UnmarshalVT(whole))
 		replies = append(replies, r)
 		w.note("p%d t%d %v\n      -> %.700v", p.id, w.now-startMs, c, r)

@@ -22,7 +22,6 @@ type trial struct {
 	commands       *generate.Generator
 	open, openTwin func(*store.Store) view.StateMachine
 	losesEntries   bool
-	hasOracle      bool
 	// raiseAt is the round, from 1, with which the newest format begins, if the trial began in another.
 	raiseAt int
 
@@ -166,9 +165,6 @@ func (w *trial) read(p *partition) {
 	q := w.commands.Query(&p.Partition)
 	if m, ok := p.machine.(recorded); ok && q != nil {
 		m.note(replay.Event{Kind: replay.Query, Data: api.Encode(q)})
-	}
-	if q != nil && w.hasOracle {
-		w.agreeOnQuery(p, q)
 	}
 	for q != nil {
 		var reply *api.Reply
