@@ -21,7 +21,7 @@ import (
 const eagerReruns = 4
 
 // severalTurnsSince is the format from which every leader knows turns on several keys, and TURN_ONLY_LOOK.
-const severalTurnsSince = 7
+const severalTurnsSince = 8
 
 // A transaction's reads are only hints from the leader, and the log judges them. That holds for an outcome
 // without writes too: "the truck is full" may rest on an old value until its reads are checked.

@@ -10,18 +10,18 @@ import (
 // Since gives the format that brought in a field of a command or a value of one of its enums, by its full
 // name, unless that is Oldest. The test of the saved formats fails for a new one that is not listed.
 var Since = map[protoreflect.FullName]uint32{
-	"keelson.v1.Limit.keep_concurrency": 7,
-	"keelson.v1.Limit.keep_rate":        7,
-	"keelson.v1.Limit.keep_burst":       7,
-	"keelson.v1.Retain.keep_max_age":    7,
-	"keelson.v1.Retain.keep_max_bytes":  7,
+	"keelson.v1.Limit.keep_concurrency": 8,
+	"keelson.v1.Limit.keep_rate":        8,
+	"keelson.v1.Limit.keep_burst":       8,
+	"keelson.v1.Retain.keep_max_age":    8,
+	"keelson.v1.Retain.keep_max_bytes":  8,
 
-	"keelson.v1.Start.detached":              7,
-	"keelson.v1.Control.ACTION_STOP_WAITING": 7,
+	"keelson.v1.Start.detached":              8,
+	"keelson.v1.Control.ACTION_STOP_WAITING": 8,
 
-	"keelson.v1.Step.then_wait": 7,
-	"keelson.v1.Step.then_name": 7,
-	"keelson.v1.Step.stay":      7,
+	"keelson.v1.Step.then_wait": 8,
+	"keelson.v1.Step.then_name": 8,
+	"keelson.v1.Step.stay":      8,
 }
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one

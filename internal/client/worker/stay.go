@@ -26,7 +26,7 @@ const (
 	decodedEventBytes = 384
 
 	// waitShortcutsSince is the first format with Step.stay and Step.then_wait.
-	waitShortcutsSince = 7
+	waitShortcutsSince = 8
 )
 
 // cacheTime is for how long a run is kept in memory for an open step.
