@@ -22,6 +22,8 @@ const Interval = partition.EntryInterval
 type Clock struct {
 	// Clients are swept at each beat, before any partition hears of it. Their polls must never wait.
 	Clients Readers
+	// Rounds works whether or not the clock runs.
+	Rounds Rounds
 
 	mu        sync.RWMutex
 	followers map[uint32]func()

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/beat"
 	"keelson.dev/keelson/internal/node/collector"
 	"keelson.dev/keelson/internal/wire/transport"
 )
@@ -37,6 +38,7 @@ const memoryPatience = 30 * time.Second
 type served struct {
 	Client
 	conn   *transport.Conn
+	rounds *beat.Rounds
 	number uint64
 	// unanswered is the cost of its calls. settled is the part of that which the next Answer gives back.
 	unanswered, settled atomic.Int64
@@ -173,7 +175,7 @@ func (s *served) answer(answers []*api.Answer, writeNow bool) {
 }
 
 func (s *served) send(answers []*api.Answer, writeNow bool) {
-	Answers{s.conn}.answer(answers, writeNow) // which may turn more of them into refusals
+	Answers{s.conn}.answer(answers, writeNow, s.rounds) // which may turn more of them into refusals
 	for _, answer := range answers {
 		if code := api.CodeOf(answer.Reply); code != 0 {
 			s.Refusals.Add(code)

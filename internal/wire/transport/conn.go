@@ -44,7 +44,7 @@ var (
 //
 // Senders encode into one shared buffer, out, and one writer at a time claims
 // all of it. Whenever out is not empty, some goroutine is writing or gathering,
-// and will look at it again before it stops. So batches grow with load, a
+// and will look at it again before it stops, or owes a Flush. So batches grow with load, a
 // message on a quiet Conn leaves at once, and an idle Conn has no goroutine.
 type Conn struct {
 	socket    eagerSocket
@@ -65,6 +65,7 @@ type Conn struct {
 	queued      int           // bytes of messages in out, or being written
 	calls       int           // how many sends are in out
 	hurry       bool          // one of them was a SendNow
+	flushOwed   bool          // a caller of Queue has yet to call Flush
 	writing     bool          // a batch or a ping is on its way to the socket
 	gathering   bool          // gather is running
 	sent        bool          // a message was queued since the last beat

@@ -57,11 +57,35 @@ func (c *Conn) SendNow(msgs ...Message) error {
 		c.mu.Unlock()
 		return err
 	}
+	c.writeNow()
+	return nil
+}
+
+// Queue is SendNow without the write, so that several loops can share one. Whoever is told that it owes a Flush must soon make it.
+func (c *Conn) Queue(msgs ...Message) (owesFlush bool, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.enqueue(msgs); err != nil {
+		return false, err
+	}
+	owesFlush, c.flushOwed = !c.flushOwed, true
+	return owesFlush, nil
+}
+
+// Flush writes what has been queued, as SendNow would.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	c.flushOwed = false
+	c.writeNow()
+}
+
+// writeNow is called with mu, and unlocks that.
+func (c *Conn) writeNow() {
 	c.hurry = true
 	batch := c.claim()
 	c.mu.Unlock()
 	if batch == nil {
-		return nil
+		return
 	}
 	written := c.socket.tryWrite(batch)
 	if written == len(batch) {
@@ -70,7 +94,6 @@ func (c *Conn) SendNow(msgs ...Message) error {
 	if batch != nil {
 		go c.write(batch, written)
 	}
-	return nil
 }
 
 // Queued returns how many bytes wait to be written.

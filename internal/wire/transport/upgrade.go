@@ -116,6 +116,15 @@ func Accept(w http.ResponseWriter, r *http.Request) (*Conn, error) {
 	return newConn(socket, early).watch(acceptorPatience), nil
 }
 
+// AcceptAsEqual is Accept for a side that depends on the connection as much as the dialer, and so gives up on a silent one as soon.
+func AcceptAsEqual(w http.ResponseWriter, r *http.Request) (*Conn, error) {
+	conn, err := Accept(w, r)
+	if err == nil {
+		conn.patience = dialerPatience
+	}
+	return conn, err
+}
+
 // checkProtocol lets a client of a later revision in. That one keeps to what the cluster's format has.
 func checkProtocol(r *http.Request) error {
 	if asked := r.Header.Get("Upgrade"); asked != Protocol {
