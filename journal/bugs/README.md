@@ -295,3 +295,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-backup-that-cannot-link](a-backup-that-cannot-link.md) | A backup failed if it could not link a file, and blamed a sound node |
 | [slow-checks-break-a-transfer](slow-checks-break-a-transfer.md) | A transfer broke off while its sender was checking files |
 | [a-raise-waits-for-a-move](a-raise-waits-for-a-move.md) | A raise waited for every snapshot of a move |
+| [a-read-outlives-its-caller-in-a-fetch](a-read-outlives-its-caller-in-a-fetch.md) | A read that waited for the disk outlived its caller |

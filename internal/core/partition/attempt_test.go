@@ -58,6 +58,16 @@ func TestAQueryForRowsOnDiskCostsTheLoopNoRead(t *testing.T) {
 	}
 }
 
+func TestAFetchIsNotAnsweredForACallerThatHasGone(t *testing.T) {
+	t.Parallel()
+	d := newColdDesk(t)
+	d.putKey("k", []byte(uncached("value")))
+	tag := d.ask(coldGet("k"))
+	d.p.Forget(d)
+	d.commit()
+	want(t, "answered", d.reply(tag) != nil, false)
+}
+
 func TestAStuckFetchHoldsUpNobodyElseAndBringsNoOldValue(t *testing.T) {
 	t.Parallel()
 	d := newColdDesk(t)

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -126,11 +127,11 @@ func (p *Partition) Submit(r *Request) {
 
 // Forget drops the parked requests of a caller that has gone.
 func (p *Partition) Forget(caller Caller) {
-	p.eachParkingLot(func(l *parkingLot) {
-		l.takeAny(func(r *Request) bool { return r.caller == caller })
-	})
+	gone := func(r *Request) bool { return r.caller == caller }
+	p.eachParkingLot(func(l *parkingLot) { l.takeAny(gone) })
+	p.reads.fetching = slices.DeleteFunc(p.reads.fetching, gone)
 	if p.leader != nil {
-		p.leader.withdrawUnparked(func(r *Request) bool { return r.caller == caller })
+		p.leader.withdrawUnparked(gone)
 	}
 }
 
