@@ -3956,6 +3956,12 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		case 7<<3 | 0:
 			d.formats |= fieldFormats[431]
 			m.KeepBurst = v != 0
+		case 8<<3 | 0:
+			d.formats |= fieldFormats[432]
+			m.Backlog = uint32(v)
+		case 9<<3 | 0:
+			d.formats |= fieldFormats[433]
+			m.KeepBacklog = v != 0
 		default:
 			return nil
 		}
@@ -3983,10 +3989,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[434]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[435]
 			m.Epoch = v
 		default:
 			return nil
@@ -4015,10 +4021,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[436]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[437]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4047,19 +4053,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[438]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[439]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[440]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[441]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4092,21 +4098,21 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[442]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[443]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[444]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[445]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[446]
 			m.ChildUid = body
 		default:
 			return nil
@@ -4135,13 +4141,13 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[447]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[448]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[449]
 			m.Postponed = v != 0
 		default:
 			return nil
@@ -4170,16 +4176,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[450]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[451]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[452]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[453]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4208,34 +4214,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[454]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[455]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[456]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[457]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[458]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[459]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[460]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[461]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[462]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[463]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4264,71 +4270,71 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[464]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[465]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[466]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[467]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[468]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[469]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[470]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[471]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[472]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[473]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[474]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[475]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[476]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[477]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[478]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[479]
 			m.ResultApart = uint32(v)
 		default:
 			return nil
@@ -4357,45 +4363,51 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[480]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[481]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[482]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[483]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[484]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[485]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[486]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[487]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[488]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[489]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[490]
 			m.ConditionsHeld = v != 0
+		case 80<<3 | 0:
+			d.formats |= fieldFormats[491]
+			m.BacklogFull = v != 0
+		case 81<<3 | 0:
+			d.formats |= fieldFormats[492]
+			m.LeaderCommits = v != 0
 		default:
 			return nil
 		}
@@ -4415,13 +4427,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[493]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[494]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[495]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -4453,31 +4465,31 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[496]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[497]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[498]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[499]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[500]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[501]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[502]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[503]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[504]
 			m.KnownUid = body
 		default:
 			return nil
@@ -4506,36 +4518,36 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[505]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[506]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[507]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[508]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[509]
 			m.Key = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[510]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[511]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[512]
 			m.NearLogTime = v != 0
 		default:
 			return nil
@@ -4564,20 +4576,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[513]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[514]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[515]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[516]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -4610,16 +4622,16 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[517]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[518]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[519]
 			m.End = v
 		default:
 			return nil
@@ -4648,14 +4660,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[520]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[521]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -4676,13 +4688,13 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[522]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[523]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[524]
 			m.Number = v
 		default:
 			return nil
@@ -4711,36 +4723,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[525]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[526]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[527]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[528]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[529]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[530]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[531]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[532]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -4766,10 +4778,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[533]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[534]
 			m.Number = v
 		default:
 			return nil
@@ -4798,13 +4810,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[535]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[536]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[537]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -4833,22 +4845,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[538]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[539]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[540]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[541]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[542]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[543]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -4877,10 +4889,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[544]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[545]
 			m.Last = v != 0
 		default:
 			return nil
@@ -4909,20 +4921,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[546]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[547]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[548]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[549]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[550]
 			m.Provenance = body
 		default:
 			return nil
@@ -4943,10 +4955,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[551]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[552]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -4967,10 +4979,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[553]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[554]
 			m.UpTo = v
 		default:
 			return nil
@@ -4999,10 +5011,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[555]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[556]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5031,29 +5043,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[557]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[558]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[559]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[560]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[561]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[562]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[563]
 			m.Uid = body
 		default:
 			return nil
@@ -5082,16 +5094,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[564]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[565]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[566]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[567]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5120,10 +5132,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[568]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[569]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5156,10 +5168,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[570]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[571]
 			m.Key = body
 		default:
 			return nil
@@ -5188,43 +5200,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[572]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[573]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[574]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[575]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[576]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[577]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[578]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[579]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[580]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[581]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[582]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[583]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[584]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -5257,28 +5269,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[585]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[586]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[587]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[588]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[589]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[590]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[591]
 			m.Queue = body
 		default:
 			return nil
@@ -5936,6 +5948,8 @@ var fieldNames = [...]string{
 	"keelson.v1.Limit.keep_concurrency",
 	"keelson.v1.Limit.keep_rate",
 	"keelson.v1.Limit.keep_burst",
+	"keelson.v1.Limit.backlog",
+	"keelson.v1.Limit.keep_backlog",
 	"keelson.v1.Hold.run_id",
 	"keelson.v1.Hold.epoch",
 	"keelson.v1.Place.branch",
@@ -5993,6 +6007,8 @@ var fieldNames = [...]string{
 	"keelson.v1.Error.clocks_disagree",
 	"keelson.v1.Error.needs_format",
 	"keelson.v1.Error.conditions_held",
+	"keelson.v1.Error.backlog_full",
+	"keelson.v1.Error.leader_commits",
 	"keelson.view.Vouch.slot",
 	"keelson.view.Vouch.slot_end",
 	"keelson.view.Vouch.id",
