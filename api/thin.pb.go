@@ -49,6 +49,7 @@ type ThinRequest struct {
 	//	*ThinRequest_Retain
 	//	*ThinRequest_SetLimit
 	//	*ThinRequest_RemoveLimit
+	//	*ThinRequest_Worker
 	Kind          isThinRequest_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +222,15 @@ func (x *ThinRequest) GetRemoveLimit() *LimitRemoval {
 	return nil
 }
 
+func (x *ThinRequest) GetWorker() *FromWorker {
+	if x != nil {
+		if x, ok := x.Kind.(*ThinRequest_Worker); ok {
+			return x.Worker
+		}
+	}
+	return nil
+}
+
 type isThinRequest_Kind interface {
 	isThinRequest_Kind()
 }
@@ -266,6 +276,11 @@ type ThinRequest_RemoveLimit struct {
 	RemoveLimit *LimitRemoval `protobuf:"bytes,18,opt,name=remove_limit,json=removeLimit,proto3,oneof"`
 }
 
+type ThinRequest_Worker struct {
+	// A link that has had one of these carries nothing else.
+	Worker *FromWorker `protobuf:"bytes,30,opt,name=worker,proto3,oneof"`
+}
+
 func (*ThinRequest_Command) isThinRequest_Kind() {}
 
 func (*ThinRequest_Transaction) isThinRequest_Kind() {}
@@ -284,6 +299,8 @@ func (*ThinRequest_SetLimit) isThinRequest_Kind() {}
 
 func (*ThinRequest_RemoveLimit) isThinRequest_Kind() {}
 
+func (*ThinRequest_Worker) isThinRequest_Kind() {}
+
 // ThinResponse answers a request, in any order. With tag 0 it is the greeting or a ping.
 type ThinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -298,6 +315,7 @@ type ThinResponse struct {
 	// For a watch. There is a cursor after each change, or just one if there are no changes.
 	Changes       []*Change `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
 	Cursors       []string  `protobuf:"bytes,7,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Worker        *ToWorker `protobuf:"bytes,15,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +399,13 @@ func (x *ThinResponse) GetCursors() []string {
 	return nil
 }
 
+func (x *ThinResponse) GetWorker() *ToWorker {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
 type SlotSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
@@ -438,7 +463,7 @@ var File_api_thin_proto protoreflect.FileDescriptor
 const file_api_thin_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/thin.proto\x12\n" +
-	"keelson.v1\x1a\x11api/cluster.proto\x1a\x11api/command.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x11api/service.proto\x1a\x11api/streams.proto\"\xaf\x05\n" +
+	"keelson.v1\x1a\x11api/cluster.proto\x1a\x11api/command.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x10api/remote.proto\x1a\x11api/service.proto\x1a\x11api/streams.proto\"\xe1\x05\n" +
 	"\vThinRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -457,8 +482,9 @@ const file_api_thin_proto_rawDesc = "" +
 	"\tfind_dead\x18\x0f \x01(\v2\x19.keelson.v1.DescribeQueueH\x00R\bfindDead\x125\n" +
 	"\x06retain\x18\x10 \x01(\v2\x1b.keelson.v1.RetentionChangeH\x00R\x06retain\x126\n" +
 	"\tset_limit\x18\x11 \x01(\v2\x17.keelson.v1.LimitChangeH\x00R\bsetLimit\x12=\n" +
-	"\fremove_limit\x18\x12 \x01(\v2\x18.keelson.v1.LimitRemovalH\x00R\vremoveLimitB\x06\n" +
-	"\x04kind\"\x82\x02\n" +
+	"\fremove_limit\x18\x12 \x01(\v2\x18.keelson.v1.LimitRemovalH\x00R\vremoveLimit\x120\n" +
+	"\x06worker\x18\x1e \x01(\v2\x16.keelson.v1.FromWorkerH\x00R\x06workerB\x06\n" +
+	"\x04kind\"\xb0\x02\n" +
 	"\fThinResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12*\n" +
@@ -466,7 +492,8 @@ const file_api_thin_proto_rawDesc = "" +
 	"\x05reply\x18\x04 \x01(\v2\x11.keelson.v1.ReplyR\x05reply\x12*\n" +
 	"\x05spans\x18\x05 \x03(\v2\x14.keelson.v1.SlotSpanR\x05spans\x12,\n" +
 	"\achanges\x18\x06 \x03(\v2\x12.keelson.v1.ChangeR\achanges\x12\x18\n" +
-	"\acursors\x18\a \x03(\tR\acursors\"9\n" +
+	"\acursors\x18\a \x03(\tR\acursors\x12,\n" +
+	"\x06worker\x18\x0f \x01(\v2\x14.keelson.v1.ToWorkerR\x06worker\"9\n" +
 	"\bSlotSpan\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEndB\x19Z\x17keelson.dev/keelson/apib\x06proto3"
@@ -497,9 +524,11 @@ var file_api_thin_proto_goTypes = []any{
 	(*RetentionChange)(nil), // 9: keelson.v1.RetentionChange
 	(*LimitChange)(nil),     // 10: keelson.v1.LimitChange
 	(*LimitRemoval)(nil),    // 11: keelson.v1.LimitRemoval
-	(*Layout)(nil),          // 12: keelson.v1.Layout
-	(*Reply)(nil),           // 13: keelson.v1.Reply
-	(*Change)(nil),          // 14: keelson.v1.Change
+	(*FromWorker)(nil),      // 12: keelson.v1.FromWorker
+	(*Layout)(nil),          // 13: keelson.v1.Layout
+	(*Reply)(nil),           // 14: keelson.v1.Reply
+	(*Change)(nil),          // 15: keelson.v1.Change
+	(*ToWorker)(nil),        // 16: keelson.v1.ToWorker
 }
 var file_api_thin_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.ThinRequest.id:type_name -> keelson.v1.RequestId
@@ -512,15 +541,17 @@ var file_api_thin_proto_depIdxs = []int32{
 	9,  // 7: keelson.v1.ThinRequest.retain:type_name -> keelson.v1.RetentionChange
 	10, // 8: keelson.v1.ThinRequest.set_limit:type_name -> keelson.v1.LimitChange
 	11, // 9: keelson.v1.ThinRequest.remove_limit:type_name -> keelson.v1.LimitRemoval
-	12, // 10: keelson.v1.ThinResponse.layout:type_name -> keelson.v1.Layout
-	13, // 11: keelson.v1.ThinResponse.reply:type_name -> keelson.v1.Reply
-	2,  // 12: keelson.v1.ThinResponse.spans:type_name -> keelson.v1.SlotSpan
-	14, // 13: keelson.v1.ThinResponse.changes:type_name -> keelson.v1.Change
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 10: keelson.v1.ThinRequest.worker:type_name -> keelson.v1.FromWorker
+	13, // 11: keelson.v1.ThinResponse.layout:type_name -> keelson.v1.Layout
+	14, // 12: keelson.v1.ThinResponse.reply:type_name -> keelson.v1.Reply
+	2,  // 13: keelson.v1.ThinResponse.spans:type_name -> keelson.v1.SlotSpan
+	15, // 14: keelson.v1.ThinResponse.changes:type_name -> keelson.v1.Change
+	16, // 15: keelson.v1.ThinResponse.worker:type_name -> keelson.v1.ToWorker
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_thin_proto_init() }
@@ -533,6 +564,7 @@ func file_api_thin_proto_init() {
 	file_api_fairness_proto_init()
 	file_api_keys_proto_init()
 	file_api_queues_proto_init()
+	file_api_remote_proto_init()
 	file_api_service_proto_init()
 	file_api_streams_proto_init()
 	file_api_thin_proto_msgTypes[0].OneofWrappers = []any{
@@ -545,6 +577,7 @@ func file_api_thin_proto_init() {
 		(*ThinRequest_Retain)(nil),
 		(*ThinRequest_SetLimit)(nil),
 		(*ThinRequest_RemoveLimit)(nil),
+		(*ThinRequest_Worker)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
