@@ -22,8 +22,14 @@ func pays(weight, load float64, count int, other float64) bool {
 }
 
 // balanceReplicas takes replicas out of zones that have too many, and off nodes that are too heavy.
-// The heaviest groups choose first, and in each the heaviest node.
+// Replicas that follow their group to its copyset go first. Then the heaviest groups choose first, and in each the heaviest node.
 func (r *round) balanceReplicas() {
+	type replica struct {
+		*group
+		from *node
+	}
+	var others []replica
+	copysets, promised := r.copysets(), map[*node]bool{}
 	groups := slices.SortedStableFunc(slices.Values(r.groups), func(a, b *group) int { return cmp.Compare(b.weight, a.weight) })
 	for _, g := range groups {
 		heaviestFirst := slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(b.load, a.load) })
@@ -32,16 +38,33 @@ func (r *round) balanceReplicas() {
 			if to == nil || !r.lasted(finding{"misplaced", g.Id, from.Id}, r.waitFor(why)) {
 				continue
 			}
-			if g.SplitAt == 0 && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g) {
-				r.move(g, why, []*node{from}, []*node{to})
+			if to = g.rejoining(copysets[g.members[len(g.members)-1]], from, to); to == nil { // The last is the newest.
+				others = append(others, replica{g, from})
+			} else if !r.tryMove(g, from, to, "it follows its group to lighter nodes") && g.SplitAt == 0 && (g.moving() || g.obstacle() == "") {
+				promised[from], promised[to] = true, true
 			}
+		}
+	}
+	for _, each := range others {
+		if each.obstacle() != "" || !r.hasRoom(each.group) {
+			continue
+		}
+		if to, why := r.betterPlace(each.group, each.from); to != nil && (why == forZones || !promised[each.from] && !promised[to]) {
+			r.tryMove(each.group, each.from, to, why)
 		}
 	}
 }
 
+func (r *round) tryMove(g *group, from, to *node, why string) (begun bool) {
+	if begun = g.SplitAt == 0 && g.obstacle() == "" && to.hasRoom() && r.hasRoom(g); begun {
+		r.move(g, why, []*node{from}, []*node{to})
+	}
+	return begun
+}
+
 // betterPlace is nil unless g's replica on from should go elsewhere. Zones count for more than load.
 func (s *survey) betterPlace(g *group, from *node) (to *node, why string) {
-	to = s.target(g, from, func(n *node) bool { return !n.ailing && !n.shunned })
+	to = s.target(g, from, (*node).isFit)
 	if to == nil || !from.wanted() || !from.answers() {
 		return nil, ""
 	}

@@ -14,7 +14,7 @@
 //	rebuild.go     when a damaged replica may be given up; standstill.go, the groups that wait for silent nodes
 //	keys.go        the keys of the nodes' certificates, which are revoked with their removal
 //	operations.go  what is under way, in words
-//	spread.go      the places in a new cluster
+//	spread.go      the places in a new cluster; copysets.go keeps groups on the same nodes
 package placement
 
 import (

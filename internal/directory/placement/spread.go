@@ -9,20 +9,19 @@ import (
 
 // Spread gives the partitions of a new cluster their nodes. The first of each leads at first.
 func Spread(layout *api.Layout) {
-	// Nodes that are equally light are taken from each zone in turn, or the last ones left would all be in one.
-	statuses, turn, inZone := Statuses{}, map[uint32]int{}, map[string]int{}
+	statuses := Statuses{}
 	for _, n := range layout.Nodes {
-		inZone[n.Zone]++
-		statuses[n.Id], turn[n.Id] = new(api.NodeStatus), inZone[n.Zone]
+		statuses[n.Id] = new(api.NodeStatus)
 	}
 	for _, p := range layout.Partitions {
 		p.Nodes = nil
 	}
 	s := newSurvey(layout, statuses)
-	inTurn := slices.SortedStableFunc(slices.Values(s.open), func(a, b *node) int { return turn[a.Id] - turn[b.Id] })
+	// Nodes that are equally light are taken from each zone in turn, or the last ones left would all be in one.
+	ordered := inTurn(s.open)
 	for _, g := range s.groups {
 		// The directory weighs next to nothing, and is easiest to find on the first nodes.
-		copy(s.open, inTurn)
+		copy(s.open, ordered)
 		if g.Slot != api.DirectorySlot {
 			slices.SortStableFunc(s.open, func(a, b *node) int { return cmp.Compare(a.load, b.load) })
 		}

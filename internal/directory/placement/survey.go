@@ -68,7 +68,7 @@ func newSurvey(layout *api.Layout, statuses Statuses) *survey {
 		s.groups = append(s.groups, s.newGroup(p))
 	}
 	for _, n := range layout.Nodes {
-		if n := s.nodes[n.Id]; n.wanted() && n.works() && !n.status.Stopping {
+		if n := s.nodes[n.Id]; n.isOpen() {
 			s.open, s.zones = append(s.open, n), append(s.zones, n.Zone)
 		}
 	}
@@ -159,6 +159,8 @@ func (s *survey) target(g *group, from *node, fit func(*node) bool) (best *node)
 
 func anyNode(*node) bool { return true }
 
+func (n *node) isOpen() bool  { return n.wanted() && n.works() && !n.status.Stopping }
+func (n *node) isFit() bool   { return !n.ailing && !n.shunned }
 func (n *node) wanted() bool  { return n.Duty == api.Duty_DUTY_HOST && !n.Lost }
 func (n *node) answers() bool { return n.status != nil && n.status.Error == "" }
 func (n *node) silent() bool  { return n.status.GetError() != "" }
