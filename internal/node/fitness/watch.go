@@ -90,14 +90,21 @@ func (w *Watch) Ailment() *api.Ailment {
 
 // Measure tells how well the replica would lead.
 func (w *Watch) Measure(ctx context.Context) *nodepb.Measurement {
-	roundTrip, detours := w.cfg.Network.RoundTrip(ctx, w.cfg.Partition), w.cfg.Network.CutLinks()
+	roundTrip, detours, yielded := w.cfg.Network.RoundTrip(ctx, w.cfg.Partition), w.cfg.Network.CutLinks(), w.HasYielded()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	best, worst := w.timings.syncRange()
 	return &nodepb.Measurement{
 		BestSyncUs: best.Microseconds(), WorstSyncUs: worst.Microseconds(), RoundTripUs: roundTrip.Microseconds(),
-		Detours: uint32(detours), Yielded: time.Since(w.yieldedAt) < yieldedFor,
+		Detours: uint32(detours), Yielded: yielded,
 	}
+}
+
+// HasYielded tells whether the replica has lately given up the lead for an ailment.
+func (w *Watch) HasYielded() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Since(w.yieldedAt) < yieldedFor
 }
 
 // Run returns when ctx ends.

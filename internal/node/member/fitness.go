@@ -2,10 +2,12 @@ package member
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"keelson.dev/keelson/internal/node/hosting"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 )
@@ -36,7 +38,9 @@ func (m measured) RoundTrip(ctx context.Context, partition uint32) (longest time
 	others := m.others(partition)
 	trips := make(chan time.Duration, len(others))
 	for _, node := range others {
-		pinging.Go(func() { trips <- m.shortestPing(ctx, node) })
+		pinging.Go(func() {
+			trips <- m.pings.get(ctx, m.life, node, func(ctx context.Context) time.Duration { return m.shortestPing(ctx, node) })
+		})
 	}
 	needed := (len(others) + 1) / 2 // The node itself completes the majority.
 	for range others {
@@ -92,14 +96,16 @@ func timeAwake(work func()) time.Duration {
 	return awake
 }
 
+// MeasureOthers lets one group's answer stand for all that lie on the same nodes, since they have the same disks and links.
 func (m measured) MeasureOthers(ctx context.Context, partition uint32) map[uint32]*nodepb.Measurement {
-	ctx, cancel := context.WithTimeout(ctx, peers.AskTime)
-	defer cancel()
 	layout, others := m.Layout(), m.others(partition)
 	answers := peers.Survey(others, func(node uint32) *nodepb.Measurement {
-		// One that does not answer is no candidate, whatever the reason.
-		answer, _ := m.cfg.Peers.Fitness(layout.Addr(node)).Measure(ctx, &nodepb.Group{ClusterId: layout.ClusterId, Partition: partition})
-		return answer
+		key := fmt.Sprint(node, slices.Sorted(slices.Values(others)))
+		return m.measurements.get(ctx, m.life, key, func(ctx context.Context) *nodepb.Measurement {
+			// One that does not answer is no candidate, whatever the reason.
+			answer, _ := m.cfg.Peers.Fitness(layout.Addr(node)).Measure(ctx, &nodepb.Group{ClusterId: layout.ClusterId, Partition: partition})
+			return answer
+		})
 	})
 	measurements := map[uint32]*nodepb.Measurement{}
 	for i, answer := range answers {
@@ -116,5 +122,7 @@ func (m *Member) Measure(ctx context.Context, partition uint32) (*nodepb.Measure
 	if hosted == nil {
 		return nil, errNoReplica
 	}
-	return hosted.Fitness.Measure(ctx), nil
+	measurement := hosted.Fitness.Measure(ctx)
+	measurement.Yielded = slices.ContainsFunc(m.Replicas.All(), func(h *hosting.Hosted) bool { return h.Fitness.HasYielded() })
+	return measurement, nil
 }

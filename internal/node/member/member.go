@@ -21,6 +21,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
@@ -85,6 +86,9 @@ type Member struct {
 
 	reach   reach
 	detours *detour.Table
+	// pings are by node, and measurements by a node and the others of a group.
+	pings        recent[uint32, time.Duration]
+	measurements recent[string, *nodepb.Measurement]
 	// tunnels counts those of other nodes that lead through this one.
 	tunnels atomic.Int32
 
