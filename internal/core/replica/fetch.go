@@ -26,6 +26,12 @@ const (
 	maxChunkTicks = 30 * second
 	// What a transfer has left behind waits this long for the next offer.
 	partialTicks = 30 * second
+
+	// A small file costs a round trip and a sync, and hardly any of the link. So several take the place of one large
+	// file, and up to maxOpenFiles are synced side by side while the next are fetched.
+	smallPerStream = 4
+	smallFileBytes = chunkBytes / smallPerStream
+	maxOpenFiles   = 64
 )
 
 // incoming is a snapshot being pulled, a few files at a time and each chunk by chunk.
@@ -68,6 +74,19 @@ type chunkPace struct {
 }
 
 func (in *incoming) left() int { return len(in.missing) + len(in.streams) }
+
+// hasRoom tells whether another file may be begun.
+func (in *incoming) hasRoom() bool {
+	small, large := 0, 0
+	for _, s := range in.streams {
+		if in.offer.Files[s.file].Size > smallFileBytes {
+			large++
+		} else if !s.writing {
+			small++
+		}
+	}
+	return large+small/smallPerStream < fetchStreams+in.extra && large+small < maxFetchStreams && len(in.streams) < maxOpenFiles
+}
 
 func (r *Replica) receiveOffer(from NodeID, offer *replicapb.Offer) {
 	if in := r.incoming; in != nil && offer.Id != in.offer.Id && offer.Term >= in.offer.Term {
@@ -151,10 +170,13 @@ func (f folder) keepIntact(files []*replicapb.File, sums map[int]uint64) (missin
 		return nil, err
 	}
 	slices.Sort(names)
-	kept := map[string]bool{}
-	for _, name := range names {
-		i := slices.IndexFunc(files, func(file *replicapb.File) bool { return file.Name == name })
-		if i >= 0 {
+	kept, offered := map[string]bool{}, map[string]int{}
+	for i, file := range files {
+		offered[file.Name] = i
+	}
+	var syncs durable.Batch
+	for n, name := range names {
+		if i, ok := offered[name]; ok {
 			// A copy that cannot be read is only one more to fetch.
 			have, err := describeFile(f.fs, f.path(incomingName), name)
 			kept[name] = err == nil && have.Size == files[i].Size && have.Sum == cmp.Or(files[i].Sum, have.Sum)
@@ -164,9 +186,12 @@ func (f folder) keepIntact(files []*replicapb.File, sums map[int]uint64) (missin
 		}
 		if kept[name] {
 			// A kill may have come before its last sync, or just after one that failed.
-			err = durable.Rewrite(f.fs, f.path(incomingName, name))
+			err = durable.Rewrite(syncs.FS(f.fs), f.path(incomingName, name))
 		} else {
 			err = f.fs.Remove(f.path(incomingName, name))
+		}
+		if err != nil || (n+1)%maxOpenFiles == 0 || n+1 == len(names) {
+			err = errors.Join(err, syncs.Sync())
 		}
 		if err != nil {
 			return nil, err
@@ -183,7 +208,7 @@ func (f folder) keepIntact(files []*replicapb.File, sums map[int]uint64) (missin
 // fetch asks for each chunk whose time has come.
 func (r *Replica) fetch() {
 	in := r.incoming
-	for len(in.streams) < fetchStreams+in.extra && len(in.missing) > 0 {
+	for len(in.missing) > 0 && in.hasRoom() {
 		in.streams = append(in.streams, &stream{file: in.missing[0], sum: xxhash.New()})
 		in.missing = in.missing[1:]
 	}
@@ -297,6 +322,7 @@ func (r *Replica) receiveChunk(chunk *replicapb.Chunk) {
 		}
 		r.fetch()
 	})
+	r.fetch()
 }
 
 // refundIfQuick lets a transfer use what the link and the disks have to spare. A chunk that has met no queue is not held against the throttle.

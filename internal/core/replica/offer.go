@@ -32,6 +32,18 @@ type outgoing struct {
 	// sums has those that were taken after the offer, by file, and a 0 while one is being taken.
 	sums   map[uint32]uint64
 	usedAt int64 // the tick at which it was last fetched from
+	// nextOffer is the tick before which the offer is not repeated.
+	nextOffer int64
+}
+
+// An offer lists every file, so a long one is repeated less often. A peer that is fetching needs none.
+const (
+	offeredFilesPerTick = 100
+	maxOfferTicks       = 2 * second
+)
+
+func (s *outgoing) putOffOffer(now int64) {
+	s.nextOffer = now + min(max(int64(len(s.files))/offeredFilesPerTick, retryTicks), maxOfferTicks)
 }
 
 func totalSize(files []*replicapb.File) (sum int64) {
@@ -127,7 +139,8 @@ func (r *Replica) offerSnapshots(progress []progress) {
 		case s == nil || s.state == nil: // none is ready
 		case p.match >= s.state.Applied.Index || s.state.Applied.Index+1 < r.firstIndex():
 			r.withdrawSnapshot(p.peer)
-		default:
+		case r.ticks >= s.nextOffer:
+			s.putOffOffer(r.ticks)
 			offer := &replicapb.Offer{Id: s.id, From: r.home.member, To: p.id, Term: r.term, State: s.state, Files: s.files}
 			offer.Roster, offer.Refusals = r.roster.known, r.cfg.Refusals.count()
 			r.send(nodeOf(p.id), &replicapb.Message{Offer: offer})
@@ -150,6 +163,7 @@ func (r *Replica) answerFetch(fetch *replicapb.Fetch) {
 		return
 	}
 	r.peers[i].heardAt, s.usedAt = r.ticks, r.ticks
+	s.putOffOffer(r.ticks)
 	to, file, live := nodeOf(r.peers[i].id), s.files[fetch.File], r.store
 	sum, begun := s.sums[fetch.File]
 	if begun && sum == 0 { // It was asked for again during its check. An answer with nothing in it shows that work goes on.

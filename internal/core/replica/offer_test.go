@@ -57,3 +57,28 @@ func TestACheckThatHangsGivesWayToTheNextLeadersOffer(t *testing.T) {
 	g.procs[1].Do(func() { g.procs[1].r.HandOverTo(2) })
 	g.await("node 3 to catch up", func() bool { return g.procs[3].count == len(g.history) })
 }
+
+func TestSmallFilesAreSyncedSideBySideAndNotOfferedMeanwhile(t *testing.T) {
+	const sync = 200 * time.Millisecond
+	g := newGroup(t, 1, 3, smallLog, repeatable)
+	g.padding = 4 << 10
+	g.leaveBehind(400)
+	g.Node(3).WorkTime = virtual.Span{Min: sync, Max: sync + time.Millisecond}
+	var syncing, needless int
+	var last time.Duration
+	g.watch(func(_, _ uint32, m *replicapb.Message) bool {
+		if m.Fetch != nil {
+			syncing, last = max(syncing, g.procs[3].working), g.Now()
+		} else if m.Offer != nil {
+			if since := g.Now() - last; 10*time.Millisecond < since && since < 80*time.Millisecond {
+				needless++
+			}
+		}
+		return false
+	})
+	g.start(3)
+	g.await("the snapshot", func() bool { return g.procs[3].loads > 1 })
+	if syncing < 32 || needless > 0 {
+		t.Errorf("%d files were synced at once, and %d offers came during the transfer", syncing, needless)
+	}
+}

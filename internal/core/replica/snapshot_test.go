@@ -93,6 +93,21 @@ func TestSlowSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	}
 }
 
+// spaceChunks makes the link carry one chunk at a time, however many are asked for.
+func (g *group) spaceChunks(each time.Duration) {
+	queued := 0
+	g.watch(func(from, to uint32, m *replicapb.Message) bool {
+		if m.Chunk != nil {
+			queued++
+			g.After(time.Duration(queued)*each, func() {
+				queued--
+				g.deliver(from, to, m)
+			})
+		}
+		return m.Chunk != nil
+	})
+}
+
 // While a large state is on its way, the leader writes more than the log that it keeps for a small one.
 func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	const extra = 64 << 10
@@ -101,6 +116,7 @@ func TestLargeSnapshotUnderLoadIsSentOnce(t *testing.T) {
 	g.leaveBehind(400)
 	g.padding = 200
 	g.Node(3).WorkTime = virtual.Span{Min: 40 * time.Millisecond, Max: 80 * time.Millisecond}
+	g.spaceChunks(20 * time.Millisecond)
 	stop := g.load(5 * time.Millisecond)
 	g.start(3)
 	before := g.acked

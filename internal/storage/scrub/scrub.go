@@ -108,7 +108,8 @@ func (f *pacedFile) fill(offset int64) error {
 	if offset >= info.Size() {
 		return io.EOF
 	}
-	start := offset &^ (blockSize - 1)
+	// A table is read from its end first, so the last window is as full as any, and a small file takes one read.
+	start := min(offset, max(info.Size()-windowBytes+blockSize-1, 0)) &^ (blockSize - 1)
 	want := int(min(windowBytes, info.Size()-start))
 	if err := fs.wait(want); err != nil {
 		return err

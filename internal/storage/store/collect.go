@@ -27,7 +27,11 @@ const (
 	mergeGrowth       = 4
 	maxMergedBytes    = 2 * mergeFiles * smallSegmentBytes
 	// A table's newest youngFiles are not merged, so history that soon expires, such as the change log, is written once.
-	youngFiles = 128
+	// Those under defaultTinySegmentBytes are, since a file costs a transfer, a clone and a scrub more than to write them again.
+	youngFiles              = 128
+	defaultTinySegmentBytes = 256 << 10
+	// So many new files bring the next round forward.
+	filesPerRound = 4 * mergeFiles
 )
 
 // suspect says that rows of any of a table's files may have died.
@@ -50,6 +54,13 @@ func (s *segments) needCollecting() bool {
 	return false
 }
 
+// arePilingUp tells whether the next round should not wait for its time.
+func (s *segments) arePilingUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.added >= filesPerRound
+}
+
 // collectIfDue follows a flush. Only a repeatable store collects within one. Others leave that to their tidier.
 func (d *disk) collectIfDue(parts []*part) {
 	due := false
@@ -68,6 +79,7 @@ func (d *disk) collectIfDue(parts []*part) {
 func (d *disk) collect(ctx context.Context) {
 	d.segments.mu.Lock()
 	tables := slices.Sorted(maps.Keys(d.segments.tables))
+	d.segments.added = 0
 	d.segments.mu.Unlock()
 	for _, table := range tables {
 		err := d.dropDead(ctx, table)
@@ -122,11 +134,16 @@ func (d *disk) mergeSmall(ctx context.Context, table byte) error {
 	files := slices.Clone(t.files)
 	t.grown = false
 	d.segments.mu.Unlock()
-	if !d.repeatable { // A simulation never has so many.
-		files = files[:max(len(files)-youngFiles, 0)]
+	old := max(len(files)-youngFiles, 0)
+	if err := d.mergeUnder(ctx, files[:old], smallSegmentBytes); err != nil {
+		return err
 	}
+	return d.mergeUnder(ctx, files[old:], d.segments.tinyBytes)
+}
+
+func (d *disk) mergeUnder(ctx context.Context, files []*segmentFile, fileBytes uint64) error {
 	for len(files) > 0 {
-		n, anyDead := worthMerging(files), false
+		n, anyDead := worthMerging(files, fileBytes), false
 		for _, file := range files[:n] {
 			anyDead = anyDead || file.deadSamples > 0
 		}
@@ -141,11 +158,11 @@ func (d *disk) mergeSmall(ctx context.Context, table byte) error {
 }
 
 // worthMerging says how many of the first files are, which may be none.
-func worthMerging(files []*segmentFile) (n int) {
+func worthMerging(files []*segmentFile, fileBytes uint64) (n int) {
 	var total, largest uint64
 	for i, file := range files {
 		total, largest = total+file.bytes, max(largest, file.bytes)
-		if largest >= smallSegmentBytes || total > maxMergedBytes {
+		if largest >= fileBytes || total > maxMergedBytes {
 			break
 		}
 		if i+1 >= mergeFiles && total >= mergeGrowth*largest {

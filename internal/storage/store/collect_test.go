@@ -15,18 +15,26 @@ import (
 	"keelson.dev/keelson/internal/storage/durable"
 )
 
+// flushSegments gives a store segments of one record each.
+func flushSegments(t *testing.T, s *Store, count, size int) rows {
+	want := rows{}
+	for n := range count {
+		value := noise(n, size)
+		want[string(recordKey("a", n))] = string(value)
+		s.Append(recordKey("a", n), value, 1)
+		mustFlush(t, s)
+		synctest.Wait()
+	}
+	return want
+}
+
 func TestOnlySegmentsBeyondTheYoungOnesAreMerged(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
-		s, err := Open(fs, dir, Options{MinSegmentBytes: 1})
+		s, err := Open(fs, dir, Options{MinSegmentBytes: 1, tinySegmentBytes: 1})
 		succeed(t, err)
-		want := rows{}
-		for n := range youngFiles + 2*mergeFiles {
-			want[string(recordKey("a", n))] = string(noise(n, 100))
-			s.Append(recordKey("a", n), noise(n, 100), 1)
-			mustFlush(t, s)
-		}
+		want := flushSegments(t, s, youngFiles+2*mergeFiles, 100)
 		young := segmentNames(t, s)[2*mergeFiles:]
 		time.Sleep(3 * defaultTidyAfter)
 		if files := segmentNames(t, s); !slices.Equal(files[1:], young) {
@@ -35,6 +43,19 @@ func TestOnlySegmentsBeyondTheYoungOnesAreMerged(t *testing.T) {
 		digest := s.Digest()
 		succeed(t, s.Close())
 		expectOneOf(t, fs, dir, []state{{rows: want, digest: digest}})
+	})
+}
+
+func TestTinySegmentsAreMergedAsFastAsTheyCome(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := Open(vfs.NewMem(), dir, Options{MinSegmentBytes: 1})
+		succeed(t, err)
+		defer s.Close()
+		want := flushSegments(t, s, 3*filesPerRound, 100)
+		if files := len(segmentNames(t, s)); files > filesPerRound || !maps.Equal(contents(s), want) {
+			t.Errorf("%d records are in %d files, and %d can be read", len(want), files, len(contents(s)))
+		}
 	})
 }
 

@@ -76,6 +76,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	}
 	options := pebbleOptions(d, opts)
 	d.segments.minBytes, d.segments.options = cmp.Or(opts.MinSegmentBytes, defaultMinSegmentBytes), segmentOptions(options)
+	d.segments.tinyBytes = cmp.Or(opts.tinySegmentBytes, defaultTinySegmentBytes)
 	d.segments.tables, d.anchors = map[byte]*tableSegments{}, map[byte]*anchors{}
 	if err = d.removeLeftovers(); err == nil {
 		d.db, err = pebble.Open(dir, options)

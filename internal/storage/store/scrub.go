@@ -29,12 +29,18 @@ func (s *Store) Parts() []scrub.Part {
 		Check:  d.verifyManifest,
 		Needed: func() bool { return true },
 	}}
-	for _, name := range slices.Sorted(maps.Keys(d.liveFiles())) {
+	live := d.liveFiles()
+	for _, name := range slices.Sorted(maps.Keys(live)) {
 		path := d.fs.PathJoin(d.dir, name)
 		parts = append(parts, scrub.Part{
-			Name:   path,
-			Check:  func(fs vfs.FS) error { return s.VerifyFile(fs, path) },
-			Needed: func() bool { return d.liveFiles()[name] },
+			Name:  path,
+			Check: func(fs vfs.FS) error { return s.VerifyFile(fs, path) },
+			Needed: func() bool {
+				if live[name] { // No file comes back, so one listing does for all that had gone by then.
+					live = d.liveFiles()
+				}
+				return live[name]
+			},
 		})
 	}
 	return parts

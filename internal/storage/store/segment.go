@@ -66,8 +66,9 @@ type segments struct {
 	shapes [ownTable]shape
 	last   uint64 // the highest number in use
 
-	minBytes int
-	options  sstable.WriterOptions
+	minBytes  int
+	tinyBytes uint64
+	options   sstable.WriterOptions
 
 	// committing is held while Pebble shows a flush that is not durable.
 	committing sync.Mutex
@@ -78,6 +79,7 @@ type segments struct {
 	// tables have only files whose flushes are durable, or never will be.
 	tables map[byte]*tableSegments
 	bytes  uint64
+	added  int // files, since the collector's last round began
 }
 
 type tableSegments struct {
@@ -111,6 +113,7 @@ func (d *disk) loadSegments() error {
 func (s *segments) add(files []*segmentFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.added += len(files)
 	for _, file := range files {
 		t := s.tables[file.table]
 		if t == nil {

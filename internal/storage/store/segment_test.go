@@ -189,6 +189,7 @@ func TestACloneHasTheHistoryOfItsMoment(t *testing.T)       { expiring.cloneArou
 func TestCompactionsLeaveSegmentsAlone(t *testing.T) {
 	t.Parallel()
 	s := memory(t)
+	s.disk.segments.tinyBytes = 1 // or the collector would merge them
 	var first []string
 	for round := range enoughToCompact {
 		archive(s, runKey(round), noise(round, 1000))

@@ -57,6 +57,9 @@ func (t *tidier) noteFlush(parts []*part) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.setTimer()
+	if t.timer != nil && len(parts) > 0 && t.disk.segments.arePilingUp() && t.timer.Stop() {
+		t.timer.Reset(0)
+	}
 }
 
 // setTimer needs mu.
