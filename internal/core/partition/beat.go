@@ -28,7 +28,7 @@ func (p *Partition) Beat() {
 func (l *leader) isOnBeat() bool { return l.hasBeat && l.pacer.steady && !l.contended }
 
 func (p *pacer) beat() {
-	if p.beats++; p.beats > idleBeats {
+	if p.beats++; p.beats > idleBeats && (!p.nodeCrowded || p.beats > crowdedIdleBeats) {
 		p.steadiness, p.steady = 0, false
 	}
 }

@@ -54,6 +54,8 @@ const (
 	steadyEntries = 6
 	idleBeats     = 3
 	beatPatience  = idleBeats * EntryInterval
+	// On a crowded node it stays for crowdedIdleBeats. The clock runs anyway, and to leave it would rouse all clients' readers.
+	crowdedIdleBeats = 32
 	// The interval of ripe entries, times the requests of one, is at least gatherTotal. And no more than entriesPerCommit
 	// entries are made in the time that the quickest take.
 	gatherTotal      = 36 * time.Millisecond

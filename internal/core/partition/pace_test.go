@@ -158,6 +158,14 @@ func TestOnACrowdedNodeSmallEntriesSuitABeatAndALoneCallerDoesNot(t *testing.T) 
 	if !light.steady || lone.steady {
 		t.Errorf("it suits a light load: %v, and a lone caller: %v", light.steady, lone.steady)
 	}
+	for range crowdedIdleBeats {
+		if light.beat(); !light.steady {
+			t.Fatal("a short lull has taken a light leader off the beat")
+		}
+	}
+	if light.beat(); light.steady {
+		t.Error("an idle leader keeps the clock running")
+	}
 }
 
 func TestALeaderWhoseCoresAreShortStaysOnTheBeat(t *testing.T) {

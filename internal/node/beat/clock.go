@@ -24,6 +24,7 @@ type Clock struct {
 	Clients Readers
 	// Rounds works whether or not the clock runs.
 	Rounds Rounds
+	alarms alarms
 
 	mu        sync.RWMutex
 	followers map[uint32]func()
@@ -76,8 +77,6 @@ func (c *Clock) run() {
 		if len(strikes) == 0 {
 			return
 		}
-		for _, strike := range strikes {
-			strike()
-		}
+		c.wakeTogether(strikes)
 	}
 }

@@ -73,3 +73,27 @@ func TestTheClockSweepsBeforeItStrikesAndStopsWithItsLastFollower(t *testing.T) 
 		time.Sleep(2 * Interval)
 	})
 }
+
+func TestAlarmsThatAreNearEachOtherRingTogetherAndNeverEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const grains, perGrain = 3, 10
+		var clock Clock
+		rung := make(chan time.Time, grains*perGrain)
+		for i := range time.Duration(cap(rung)) {
+			at := time.Now().Add(i * AlarmGrain / perGrain)
+			clock.WakeAt(at, func() {
+				if late := time.Since(at); late < 0 || late > AlarmGrain {
+					t.Errorf("an alarm is %v late", late)
+				}
+				rung <- time.Now()
+			})
+		}
+		times := map[time.Time]bool{}
+		for range cap(rung) {
+			times[<-rung] = true
+		}
+		if len(times) != grains {
+			t.Errorf("they rang at %d times", len(times))
+		}
+	})
+}
