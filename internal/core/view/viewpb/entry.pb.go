@@ -70,7 +70,7 @@ func (x RelayMessage_View) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RelayMessage_View.Descriptor instead.
 func (RelayMessage_View) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Entry is one batch of a partition's log. Its parts apply in the order of their fields, with
@@ -101,8 +101,10 @@ type Entry struct {
 	ConfirmedMs int64 `protobuf:"varint,11,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	// In a term's first entries: the leader's monotonic clock has counted all of the time since this earlier term, if any.
 	CountedSinceTerm uint64 `protobuf:"varint,14,opt,name=counted_since_term,json=countedSinceTerm,proto3" json:"counted_since_term,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// After a split: the next part of what the leader has found the other half's rows to count for.
+	Deductions    *Deductions `protobuf:"bytes,60,opt,name=deductions,proto3" json:"deductions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -219,6 +221,13 @@ func (x *Entry) GetCountedSinceTerm() uint64 {
 	return 0
 }
 
+func (x *Entry) GetDeductions() *Deductions {
+	if x != nil {
+		return x.Deductions
+	}
+	return nil
+}
+
 // Split gives a partition's upper slots to a new one.
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,6 +289,183 @@ func (x *Split) GetSlotEnd() uint32 {
 	return 0
 }
 
+// Recount takes the rows outside some slots out of the rows that count them, in the order of those.
+type Recount struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Slot    uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	SlotEnd uint32                 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
+	// The counts below this key are right.
+	From          []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recount) Reset() {
+	*x = Recount{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recount) ProtoMessage() {}
+
+func (x *Recount) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recount.ProtoReflect.Descriptor instead.
+func (*Recount) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Recount) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Recount) GetSlotEnd() uint32 {
+	if x != nil {
+		return x.SlotEnd
+	}
+	return 0
+}
+
+func (x *Recount) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// Deductions carry a Recount on. They are passed over unless it is exactly where they begin.
+type Deductions struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Of     *Recount               `protobuf:"bytes,1,opt,name=of,proto3" json:"of,omitempty"`
+	Counts []*Deduction           `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	// Where the recount goes on, or empty at its end.
+	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deductions) Reset() {
+	*x = Deductions{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deductions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deductions) ProtoMessage() {}
+
+func (x *Deductions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deductions.ProtoReflect.Descriptor instead.
+func (*Deductions) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Deductions) GetOf() *Recount {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *Deductions) GetCounts() []*Deduction {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+func (x *Deductions) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// Deduction is what one row counts too much, in each of its columns.
+type Deduction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Amounts       []uint64               `protobuf:"varint,2,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deduction) Reset() {
+	*x = Deduction{}
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deduction) ProtoMessage() {}
+
+func (x *Deduction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deduction.ProtoReflect.Descriptor instead.
+func (*Deduction) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deduction) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Deduction) GetAmounts() []uint64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
 // Config is what the views need from the directory. It goes through the log, so that every replica
 // learns it at the same index.
 type Config struct {
@@ -305,7 +491,7 @@ type Config struct {
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +503,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[2]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +516,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Config) GetLayoutVersion() uint64 {
@@ -417,7 +603,7 @@ type SplitPoint struct {
 
 func (x *SplitPoint) Reset() {
 	*x = SplitPoint{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +615,7 @@ func (x *SplitPoint) String() string {
 func (*SplitPoint) ProtoMessage() {}
 
 func (x *SplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[3]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +628,7 @@ func (x *SplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPoint.ProtoReflect.Descriptor instead.
 func (*SplitPoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SplitPoint) GetPartition() uint32 {
@@ -493,6 +679,10 @@ type Head struct {
 	EarlyRemovalsUntilMs int64 `protobuf:"varint,70,opt,name=early_removals_until_ms,json=earlyRemovalsUntilMs,proto3" json:"early_removals_until_ms,omitempty"`
 	// After a split: the key from which the other half's rows have yet to be deleted.
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
+	// An entry has followed that split, and has had the store drop the rows that need no sweep.
+	SweepBegun bool `protobuf:"varint,60,opt,name=sweep_begun,json=sweepBegun,proto3" json:"sweep_begun,omitempty"`
+	// Set until the other half's runs are out of the counts.
+	Recount *Recount `protobuf:"bytes,61,opt,name=recount,proto3" json:"recount,omitempty"`
 	// Some namespace has had a limit. Until then, nothing looks for one.
 	Limited bool `protobuf:"varint,10,opt,name=limited,proto3" json:"limited,omitempty"`
 	// The partition has once left a message to itself for a later entry. Until then, nothing looks for one.
@@ -542,7 +732,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +744,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[4]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +757,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Head) GetCounter() uint64 {
@@ -671,6 +861,20 @@ func (x *Head) GetEarlyRemovalsUntilMs() int64 {
 func (x *Head) GetSweepFrom() []byte {
 	if x != nil {
 		return x.SweepFrom
+	}
+	return nil
+}
+
+func (x *Head) GetSweepBegun() bool {
+	if x != nil {
+		return x.SweepBegun
+	}
+	return false
+}
+
+func (x *Head) GetRecount() *Recount {
+	if x != nil {
+		return x.Recount
 	}
 	return nil
 }
@@ -843,7 +1047,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1059,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[5]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1072,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tail) GetEpoch() uint64 {
@@ -904,7 +1108,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1120,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[6]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1133,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vouch) GetSlot() uint32 {
@@ -967,7 +1171,7 @@ type LateFlow struct {
 
 func (x *LateFlow) Reset() {
 	*x = LateFlow{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1183,7 @@ func (x *LateFlow) String() string {
 func (*LateFlow) ProtoMessage() {}
 
 func (x *LateFlow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[7]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1196,7 @@ func (x *LateFlow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateFlow.ProtoReflect.Descriptor instead.
 func (*LateFlow) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LateFlow) GetFlow() uint64 {
@@ -1032,7 +1236,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1248,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[8]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1261,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Doubt) GetSteadyMs() int64 {
@@ -1099,7 +1303,7 @@ type Agreement struct {
 
 func (x *Agreement) Reset() {
 	*x = Agreement{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1315,7 @@ func (x *Agreement) String() string {
 func (*Agreement) ProtoMessage() {}
 
 func (x *Agreement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[9]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1328,7 @@ func (x *Agreement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agreement.ProtoReflect.Descriptor instead.
 func (*Agreement) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Agreement) GetSteadyMs() int64 {
@@ -1153,7 +1357,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1369,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[10]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1382,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Session) GetDoneBelow() uint64 {
@@ -1222,7 +1426,7 @@ type IdempotencyRecord struct {
 
 func (x *IdempotencyRecord) Reset() {
 	*x = IdempotencyRecord{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1438,7 @@ func (x *IdempotencyRecord) String() string {
 func (*IdempotencyRecord) ProtoMessage() {}
 
 func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[11]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1451,7 @@ func (x *IdempotencyRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyRecord.ProtoReflect.Descriptor instead.
 func (*IdempotencyRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IdempotencyRecord) GetFingerprint() uint64 {
@@ -1289,7 +1493,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1505,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[12]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1518,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RelayMessage) GetNumber() uint64 {
@@ -1386,7 +1590,7 @@ type RelayBatch struct {
 
 func (x *RelayBatch) Reset() {
 	*x = RelayBatch{}
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1602,7 @@ func (x *RelayBatch) String() string {
 func (*RelayBatch) ProtoMessage() {}
 
 func (x *RelayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[13]
+	mi := &file_internal_core_view_viewpb_entry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1615,7 @@ func (x *RelayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayBatch.ProtoReflect.Descriptor instead.
 func (*RelayBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_viewpb_entry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RelayBatch) GetSlot() uint32 {
@@ -1474,7 +1678,7 @@ var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xad\x03\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xe7\x03\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1488,11 +1692,26 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x17settings_known_until_ms\x18\n" +
 	" \x01(\x03R\x14settingsKnownUntilMs\x12!\n" +
 	"\fconfirmed_ms\x18\v \x01(\x03R\vconfirmedMs\x12,\n" +
-	"\x12counted_since_term\x18\x0e \x01(\x04R\x10countedSinceTerm\"T\n" +
+	"\x12counted_since_term\x18\x0e \x01(\x04R\x10countedSinceTerm\x128\n" +
+	"\n" +
+	"deductions\x18< \x01(\v2\x18.keelson.view.DeductionsR\n" +
+	"deductions\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
-	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"\xe9\x02\n" +
+	"\bslot_end\x18\x03 \x01(\rR\aslotEnd\"L\n" +
+	"\aRecount\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x19\n" +
+	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"x\n" +
+	"\n" +
+	"Deductions\x12%\n" +
+	"\x02of\x18\x01 \x01(\v2\x15.keelson.view.RecountR\x02of\x12/\n" +
+	"\x06counts\x18\x02 \x03(\v2\x17.keelson.view.DeductionR\x06counts\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"7\n" +
+	"\tDeduction\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
+	"\aamounts\x18\x02 \x03(\x04R\aamounts\"\xe9\x02\n" +
 	"\x06Config\x12%\n" +
 	"\x0elayout_version\x18\x01 \x01(\x04R\rlayoutVersion\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
@@ -1511,7 +1730,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\x9b\v\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xed\v\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1531,7 +1750,10 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x14retention_held_at_ms\x18G \x01(\x03H\x00R\x11retentionHeldAtMs\x88\x01\x01\x125\n" +
 	"\x17early_removals_until_ms\x18F \x01(\x03R\x14earlyRemovalsUntilMs\x12\x1d\n" +
 	"\n" +
-	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x18\n" +
+	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x1f\n" +
+	"\vsweep_begun\x18< \x01(\bR\n" +
+	"sweepBegun\x12/\n" +
+	"\arecount\x18= \x01(\v2\x15.keelson.view.RecountR\arecount\x12\x18\n" +
 	"\alimited\x18\n" +
 	" \x01(\bR\alimited\x12\x1e\n" +
 	"\n" +
@@ -1637,43 +1859,50 @@ func file_internal_core_view_viewpb_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_view_viewpb_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_core_view_viewpb_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_core_view_viewpb_entry_proto_goTypes = []any{
 	(RelayMessage_View)(0),    // 0: keelson.view.RelayMessage.View
 	(*Entry)(nil),             // 1: keelson.view.Entry
 	(*Split)(nil),             // 2: keelson.view.Split
-	(*Config)(nil),            // 3: keelson.view.Config
-	(*SplitPoint)(nil),        // 4: keelson.view.SplitPoint
-	(*Head)(nil),              // 5: keelson.view.Head
-	(*Tail)(nil),              // 6: keelson.view.Tail
-	(*Vouch)(nil),             // 7: keelson.view.Vouch
-	(*LateFlow)(nil),          // 8: keelson.view.LateFlow
-	(*Doubt)(nil),             // 9: keelson.view.Doubt
-	(*Agreement)(nil),         // 10: keelson.view.Agreement
-	(*Session)(nil),           // 11: keelson.view.Session
-	(*IdempotencyRecord)(nil), // 12: keelson.view.IdempotencyRecord
-	(*RelayMessage)(nil),      // 13: keelson.view.RelayMessage
-	(*RelayBatch)(nil),        // 14: keelson.view.RelayBatch
-	(*api.Settings)(nil),      // 15: keelson.v1.Settings
+	(*Recount)(nil),           // 3: keelson.view.Recount
+	(*Deductions)(nil),        // 4: keelson.view.Deductions
+	(*Deduction)(nil),         // 5: keelson.view.Deduction
+	(*Config)(nil),            // 6: keelson.view.Config
+	(*SplitPoint)(nil),        // 7: keelson.view.SplitPoint
+	(*Head)(nil),              // 8: keelson.view.Head
+	(*Tail)(nil),              // 9: keelson.view.Tail
+	(*Vouch)(nil),             // 10: keelson.view.Vouch
+	(*LateFlow)(nil),          // 11: keelson.view.LateFlow
+	(*Doubt)(nil),             // 12: keelson.view.Doubt
+	(*Agreement)(nil),         // 13: keelson.view.Agreement
+	(*Session)(nil),           // 14: keelson.view.Session
+	(*IdempotencyRecord)(nil), // 15: keelson.view.IdempotencyRecord
+	(*RelayMessage)(nil),      // 16: keelson.view.RelayMessage
+	(*RelayBatch)(nil),        // 17: keelson.view.RelayBatch
+	(*api.Settings)(nil),      // 18: keelson.v1.Settings
 }
 var file_internal_core_view_viewpb_entry_proto_depIdxs = []int32{
-	3,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
+	6,  // 0: keelson.view.Entry.config:type_name -> keelson.view.Config
 	2,  // 1: keelson.view.Entry.split:type_name -> keelson.view.Split
-	15, // 2: keelson.view.Config.settings:type_name -> keelson.v1.Settings
-	2,  // 3: keelson.view.Config.ceded:type_name -> keelson.view.Split
-	4,  // 4: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
-	10, // 5: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
-	8,  // 6: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
-	7,  // 7: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
-	6,  // 8: keelson.view.Head.tails:type_name -> keelson.view.Tail
-	0,  // 9: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
-	13, // 10: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
-	4,  // 11: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 2: keelson.view.Entry.deductions:type_name -> keelson.view.Deductions
+	3,  // 3: keelson.view.Deductions.of:type_name -> keelson.view.Recount
+	5,  // 4: keelson.view.Deductions.counts:type_name -> keelson.view.Deduction
+	18, // 5: keelson.view.Config.settings:type_name -> keelson.v1.Settings
+	2,  // 6: keelson.view.Config.ceded:type_name -> keelson.view.Split
+	7,  // 7: keelson.view.Config.splits:type_name -> keelson.view.SplitPoint
+	13, // 8: keelson.view.Head.agreements:type_name -> keelson.view.Agreement
+	3,  // 9: keelson.view.Head.recount:type_name -> keelson.view.Recount
+	11, // 10: keelson.view.Head.late_flows:type_name -> keelson.view.LateFlow
+	10, // 11: keelson.view.Head.heard_vouches:type_name -> keelson.view.Vouch
+	9,  // 12: keelson.view.Head.tails:type_name -> keelson.view.Tail
+	0,  // 13: keelson.view.RelayMessage.view:type_name -> keelson.view.RelayMessage.View
+	16, // 14: keelson.view.RelayBatch.messages:type_name -> keelson.view.RelayMessage
+	7,  // 15: keelson.view.RelayBatch.splits:type_name -> keelson.view.SplitPoint
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_viewpb_entry_proto_init() }
@@ -1681,14 +1910,14 @@ func file_internal_core_view_viewpb_entry_proto_init() {
 	if File_internal_core_view_viewpb_entry_proto != nil {
 		return
 	}
-	file_internal_core_view_viewpb_entry_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_core_view_viewpb_entry_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_viewpb_entry_proto_rawDesc), len(file_internal_core_view_viewpb_entry_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
