@@ -16,6 +16,7 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/storage/raftlog"
 )
 
@@ -26,8 +27,15 @@ func Logs(out io.Writer, fs vfs.FS, path string, opts Options) error {
 
 func (p *printer) log(dir string) error {
 	log, err := raftlog.NewSurvey(p.fs, dir)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
+	case log.IsShared(): // Its entries are shown with their partitions'.
+		return log.CheckNotes()
+	case log.GoesOn():
+		if err := p.addShared(log, dir); err != nil {
+			p.damage(fmt.Errorf("%s goes on in its node's log: %w", dir, err))
+		}
 	}
 	p.print("log", fmt.Sprintf("%s: entries %d to %d, known to be committed to %d, term %d", dir, log.First, log.Last, log.Commit, log.Term), nil)
 	if log.Damage != nil {
@@ -44,6 +52,20 @@ func (p *printer) log(dir string) error {
 		}
 	}
 	return nil
+}
+
+// addShared adds the newest entries of a replica's log, which are in that of its node.
+func (p *printer) addShared(log *raftlog.Survey, dir string) error {
+	if p.shared != nil && log.AddShared(p.shared) {
+		return nil
+	}
+	dir = folder.Folder{FS: p.fs, Dir: p.fs.PathJoin(dir, "..", "..", "..")}.LogDir()
+	shared, err := raftlog.NewSurvey(p.fs, dir)
+	if err == nil && !log.AddShared(shared) {
+		err = fmt.Errorf("%s is another", dir)
+	}
+	p.shared = shared
+	return err
 }
 
 func (p *printer) entry(raw *raftpb.Entry) error {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/storage/raftlog"
 )
 
 // printer writes one line for each thing: what it is, where, and a message.
@@ -25,6 +26,7 @@ type printer struct {
 	out     *bufio.Writer
 	err     error // of out
 	damaged bool
+	shared  *raftlog.Survey // the last node's log that was needed
 }
 
 func (p *printer) damage(err error) {

@@ -17,7 +17,7 @@ import (
 
 // A replica's folder. Each step that must be atomic is one rename.
 //
-//	member-ID-DISK/log/      the Raft log
+//	member-ID-DISK/log/      the Raft log, whose newest writes may be in the node's
 //	member-ID-DISK/state-N/  the store, which began at index N; the highest N is in use
 //	damaged-member-ID-DISK/  set aside until the replica is whole again, as are lower IDs
 //	diverged-member-ID-DISK/ has a history that is not its group's; only an operator deletes it

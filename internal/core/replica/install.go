@@ -2,7 +2,6 @@ package replica
 
 import (
 	"keelson.dev/keelson/internal/storage/durable"
-	"keelson.dev/keelson/internal/storage/raftlog"
 	"keelson.dev/keelson/internal/storage/store"
 )
 
@@ -53,7 +52,7 @@ func (f folder) install(h home, at position, joining bool, cfg *Config) (opened 
 		if err := f.makeHome(h, snapshot, at, cfg.Log); err != nil {
 			return opened, err
 		}
-		opened.log, err = raftlog.Open(f.fs, f.logDir(h), cfg.Log)
+		opened.log, err = cfg.openLog(h)
 	} else {
 		err = durable.Rename(f.fs, snapshot, stateDir)
 	}

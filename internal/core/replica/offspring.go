@@ -132,6 +132,7 @@ func (o *Offspring) makeNewborn(h home, cfg *Config) (_ *Newborn, err error) {
 		n.Close()
 		return nil, err
 	}
+	n.log.Join(cfg.SharedLog, cfg.logName(h))
 	n.election = firstElection{candidate: o.vote, syncTicks: int64((o.now() - began) / TickInterval)}
 	return n, nil
 }

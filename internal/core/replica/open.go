@@ -119,7 +119,7 @@ func (r *Replica) openHome() (err error) {
 	if r.store, r.stateDir, err = r.folder().openState(r.home, r.cfg.Store); err != nil {
 		return err
 	}
-	if r.log, err = raftlog.Open(r.cfg.FS, r.folder().logDir(r.home), r.cfg.Log); err != nil {
+	if r.log, err = r.cfg.openLog(r.home); err != nil {
 		return err
 	}
 	return r.startFromFiles()

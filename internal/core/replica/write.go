@@ -66,6 +66,7 @@ func (r *Replica) startWrite() {
 	if w.running || r.err != nil {
 		return
 	}
+	r.log.Share(r.mayShareLog())
 	write := r.log.Take()
 	if write == nil {
 		r.release(&w.next)
@@ -81,13 +82,13 @@ func (r *Replica) startWrite() {
 	var took time.Duration
 	stagedAt := w.stagedAt
 	start := r.cfg.WriteLog
-	if start == nil {
+	if write.Shared() && r.cfg.WriteShared != nil {
+		start = r.cfg.WriteShared
+	} else if start == nil {
 		start = r.host.Go
 	}
-	r.backgroundBy(start, func() error {
-		began := r.host.Mono()
-		err := write.Run()
-		took = r.host.Mono() - began
+	r.backgroundBy(start, func() (err error) {
+		took, err = write.RunTimed(r.host.Mono)
 		return err
 	}, func() {
 		r.counts.Syncs.Add(took)

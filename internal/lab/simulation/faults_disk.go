@@ -149,7 +149,7 @@ func (n *nemesis) damage(id uint32) {
 	n.tainted[id] = true
 	n.kill(id)
 	// Pebble's write-ahead logs are empty and unused, and it deletes them at no fixed point.
-	files := slices.DeleteFunc(node.Files(dataDir), func(path string) bool { return strings.HasSuffix(path, ".log") })
+	files := slices.DeleteFunc(slices.Concat(node.Files(dataDir), node.Files(sharedLogDir)), func(path string) bool { return strings.HasSuffix(path, ".log") })
 	which, where, remove := n.Rand.Float64(), n.Rand.Float64(), n.Chance(0.3)
 	if len(files) == 0 {
 		return

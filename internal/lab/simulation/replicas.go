@@ -14,15 +14,17 @@ import (
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
 	"keelson.dev/keelson/internal/storage/durable"
+	"keelson.dev/keelson/internal/storage/raftlog"
 	"keelson.dev/keelson/internal/storage/witness"
 )
 
-// A server's disk has a folder for each replica, and a name for each layout that it has saved.
+// A server's disk has a folder for each replica, their shared log, and a name for each layout that it has saved.
 // So a backup brings back an old layout, as a real identity file would.
 const (
-	dataDir    = "data"
-	layoutsDir = "layouts"
-	trashDir   = "trash"
+	dataDir      = "data"
+	layoutsDir   = "layouts"
+	trashDir     = "trash"
+	sharedLogDir = "/log"
 )
 
 func folderOf(partition uint32) string { return fmt.Sprint(dataDir, "/", partition) }
@@ -99,6 +101,7 @@ func (s *server) deleteStray(partition uint32) {
 	virtual.Host{Process: s.Process, Group: partition}.Store(witness.Mark{})
 	if s.FS.Rename(folderOf(partition), trashDir) == nil && durable.SyncDir(s.FS, dataDir) == nil {
 		_ = s.FS.RemoveAll(trashDir)
+		s.log.Forget(func(name raftlog.Name) bool { return name.Group == partition })
 	}
 }
 

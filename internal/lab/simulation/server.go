@@ -18,6 +18,8 @@ const (
 	turnTime = 20 * time.Microsecond
 	// settleEvery separates a server's looks at the folders that it waits for, or has yet to delete.
 	settleEvery = 200 * time.Millisecond
+	// sharedLogBytes is small, so that a server's log often drops and carries notes.
+	sharedLogBytes = 256 << 10
 )
 
 // server is the program of a node, and stands in for package node.
@@ -27,6 +29,7 @@ type server struct {
 	id     uint32
 	link   *link
 	hosted []*hosted
+	log    *raftlog.Shared
 	// newborns has what the last fork into each partition left for its first Open.
 	newborns map[uint32]*replica.Newborn
 	// events counts the messages and the finished disk work that its loop has handled.
@@ -35,6 +38,7 @@ type server struct {
 
 func newServer(c *cluster, id uint32, process *virtual.Process) *server {
 	s := &server{Process: process, c: c, id: id, newborns: map[uint32]*replica.Newborn{}}
+	s.log = replica.NewSharedLog(process.FS, sharedLogDir, sharedLogBytes, nil)
 	s.link, c.servers[id] = newLink(c, id, process, c.savedLayout(process.FS), s.setLayout), s
 	s.settle()
 	s.Every(settleEvery, s.settle)
@@ -96,6 +100,7 @@ func (s *server) Stop() {
 	for _, born := range s.newborns {
 		born.Close()
 	}
+	_ = s.log.Close() // a failed disk may fail again
 }
 
 func (s *server) configure(partition uint32) replica.Config {
@@ -104,7 +109,8 @@ func (s *server) configure(partition uint32) replica.Config {
 		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver, Newborn: s.newborns[partition],
 		HoldsNothing: func(node uint32) bool { return node == s.c.stray },
 
-		Log:   raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
-		Store: store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)},
+		SharedLog: s.log,
+		Log:       raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
+		Store:     store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)},
 	}
 }

@@ -5,6 +5,8 @@
 //	cluster-ID     empty, and says whose replicas these are
 //	probe          written to find out whether the disk works
 //	reserve-N      room for saving the identity on a full disk (reserve.go)
+//	log            the newest writes of the replicas' logs, which share their syncs there
+//	damaged-log    the last such log in which damage was found
 //	partition-N    a replica, whose contents are package replica's business
 //	deleted-N      a replica that is being deleted
 //	restoring-ID   the copies of a backup that is being restored (staging.go)
@@ -29,6 +31,7 @@ const (
 	lockFile      = "lock"
 	probeFile     = "probe"
 	identityFile  = "identity"
+	logDir        = "log"
 	reservePrefix = "reserve-"
 	clusterPrefix = "cluster-"
 	replicaPrefix = "partition-"
@@ -61,6 +64,9 @@ func (f Folder) Lock() (io.Closer, error) {
 func (f Folder) ReplicaDir(partition uint32) string {
 	return f.path(fmt.Sprint(replicaPrefix, partition))
 }
+
+// LogDir is where the node's log is, or would be.
+func (f Folder) LogDir() string { return f.path(logDir) }
 
 // Replicas lists the partitions that have a folder.
 func (f Folder) Replicas() (partitions []uint32, err error) {

@@ -55,6 +55,8 @@ type Config struct {
 	FetchLayout func(context.Context) (*api.Layout, error)
 	// Waiting is shared by all of the node's replicas.
 	Waiting *WaitingBudget
+	// LogWriter is shared by them too, and is needed if there is a Replica.SharedLog.
+	LogWriter *LogWriter
 	// Deliver is Replica.Deliver, with a context that ends when this replica is closed.
 	Deliver func(context.Context, *replica.Offspring) error
 	// ScrubEvery is the time between scrubs, or 0 for the default. ScrubPace is shared by all of the node's replicas.

@@ -39,17 +39,22 @@ type logWrites struct {
 // writeLog is replica.Config.WriteLog. A write is not kept waiting while its turn goes on to apply entries.
 func (l *loop) writeLog(work, done func()) {
 	w := &l.logWrites
+	l.countWrite()
+	if w.offered && !l.partition.MayApply() {
+		w.kept = logWrite{work, done}
+	} else {
+		w.passed <- logWrite{work, done}
+	}
+}
+
+func (l *loop) countWrite() {
+	w := &l.logWrites
 	collector.NoteSync()
 	number := l.cfg.Waiting.logWrites.Add(1)
 	if w.inARow++; number != w.number+1 {
 		w.inARow = 0
 	}
 	w.number, w.own, w.beganAt = number, w.own+1, l.Mono()
-	if w.offered && !l.partition.MayApply() {
-		w.kept = logWrite{work, done}
-	} else {
-		w.passed <- logWrite{work, done}
-	}
 }
 
 // turnAndKeepWrite is turn for a goroutine that can wait for the disk afterward. The write that it returns may be empty.
@@ -66,12 +71,12 @@ func (l *loop) turnAndKeepWrite() (write logWrite, again bool) {
 }
 
 // finishWrite tells the replica that the work is done.
-func (l *loop) finishWrite(write logWrite) {
-	l.bring(func() {
-		l.logWrites.took = l.Mono() - l.logWrites.beganAt
-		l.hasSynced = !l.leading
-		write.done()
-	})
+func (l *loop) finishWrite(write logWrite) { l.bring(func() { l.endWrite(write.done) }) }
+
+func (l *loop) endWrite(done func()) {
+	l.logWrites.took = l.Mono() - l.logWrites.beganAt
+	l.hasSynced = !l.leading
+	done()
 }
 
 // bringFromPeer is bring for a peer's reader. A follower then receives, syncs and acknowledges on one thread.

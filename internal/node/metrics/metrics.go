@@ -41,6 +41,7 @@ type Node struct {
 	Refusals          *gateway.Refusals
 	Disk              *vfs.DiskUsage
 	DiskFailed        bool
+	SharedSyncs       uint64
 	CertificateExpiry time.Time
 }
 

@@ -70,6 +70,9 @@ func (s *Set) settle(ctx context.Context) (strays []uint32, unborn bool, err err
 			return nil
 		}
 		folders, err := s.cfg.Folder.Replicas()
+		if err == nil {
+			s.forgetDeleted(layout, folders)
+		}
 		for _, id := range folders {
 			if s.unwanted(layout, id) {
 				strays = append(strays, id)
@@ -229,7 +232,7 @@ func (s *Set) dismiss(id uint32, term uint64) error {
 		return fmt.Errorf("the replica of partition %d has been vouched for, and is kept until its group has a leader", id)
 	}
 	s.cfg.Logger.Error("the cluster has two histories: this replica was vouched for after its group had moved away, and is set aside", "partition", id)
-	return errors.Join(s.removeWitness(id), folder.SetAside(id, s.cfg.Layouts.Layout().Version))
+	return errors.Join(s.removeWitness(id), s.setAsideStray(id))
 }
 
 // FoundAlone puts an empty replica, which is all of its group, in the place of whatever the node has of a partition.

@@ -12,6 +12,7 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/folder"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/replicas"
 )
 
@@ -43,7 +44,7 @@ func TestAStartThatFailedIsRepeatedThoughADeletionHasSucceeded(t *testing.T) {
 	if err := disk.FS.MkdirAll(disk.ReplicaDir(1), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	set := replicas.New(replicas.Config{Machine: replicas.Machine{Folder: disk, Logger: slog.New(slog.DiscardHandler)}, Node: 1, Layouts: layouts})
+	set := replicas.New(replicas.Config{Machine: replicas.Machine{Folder: disk, Logger: slog.New(slog.DiscardHandler)}, Node: 1, Layouts: layouts, Gateway: new(gateway.Gateway)})
 	var keeping sync.WaitGroup
 	t.Cleanup(set.Close)
 	t.Cleanup(keeping.Wait)

@@ -110,6 +110,7 @@ type Set struct {
 	fileCache  *store.FileCache
 	waiting    *hosting.WaitingBudget
 	scrubPace  scrub.Pace
+	log        sharedLog
 
 	// turn is full during a turn.
 	turn      chan struct{}
@@ -126,7 +127,7 @@ type Set struct {
 
 // New starts no replica yet.
 func New(cfg Config) *Set {
-	return &Set{
+	s := &Set{
 		cfg: cfg, waiting: hosting.NewWaitingBudget(cfg.Memory),
 		blockCache: pebble.NewCache(int64(cfg.Memory.Scale(blockCacheBytes))), rowCache: store.NewRowCache(cfg.Memory.Scale(rowCacheBytes)),
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
@@ -134,6 +135,8 @@ func New(cfg Config) *Set {
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
 		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8),
 	}
+	s.startSharedLog()
+	return s
 }
 
 // Get gives nil unless the partition's replica runs here.
@@ -182,6 +185,7 @@ func (s *Set) Close() {
 	for id := range s.running {
 		s.stop(id)
 	}
+	s.log.close()
 	s.blockCache.Unref()
 	s.fileCache.Close()
 }
@@ -209,7 +213,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	}
 	cfg := hosting.Config{
 		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: s.waiting, Deliver: s.deliver,
-		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network,
+		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)
 		},
@@ -253,6 +257,7 @@ func (s *Set) configure(partition uint32) replica.Config {
 		Group: partition, Node: s.cfg.Node, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(partition), Logger: s.cfg.Logger,
 		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, FileCache: s.fileCache, Logger: s.cfg.Logger.With("partition", partition)},
 
+		SharedLog:     s.log.Shared,
 		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },
 		HoldTail:      func(tail replica.Tail) string { return s.cfg.HoldTail(partition, tail) },
 		HoldsNothing:  s.cfg.HoldsNothing,

@@ -31,6 +31,8 @@ type disk struct {
 	head   vfs.File
 	buffer []byte
 	failed error
+	// written is in bytes, since it was opened.
+	written int64
 
 	tidying    chan tidied // non-nil until the result is collected
 	oldestKept uint64      // the oldest file in use when tidy last began
@@ -41,22 +43,22 @@ type tidied struct {
 	err   error
 }
 
-// append makes w durable. A failed sync may have dropped pages that a second
+// append makes c durable. A failed sync may have dropped pages that a second
 // one would call clean, so the first failure is final.
-func (d *disk) append(w *Write) error {
+func (d *disk) append(c change, next sequel) error {
 	if d.failed == nil {
-		d.failed = d.write(w)
+		d.failed = d.write(c, next)
 	}
 	return d.failed
 }
 
-func (d *disk) write(w *Write) error {
+func (d *disk) write(c change, next sequel) error {
 	l := &d.layout
-	headers, size := planRecords(w, l.Writes+1)
+	headers, size := planRecords(c, next, l.Writes+1)
 	if err := d.makeRoom(size); err != nil {
 		return err
 	}
-	if _, err := d.head.WriteAt(d.encode(headers, w.entries, size), l.End); err != nil {
+	if _, err := d.head.WriteAt(d.encode(headers, c.entries, next, size), l.End); err != nil {
 		return err
 	}
 	if err := d.head.SyncData(); err != nil {
@@ -67,6 +69,8 @@ func (d *disk) write(w *Write) error {
 		l.apply(h)
 	}
 	d.mu.Unlock()
+	l.sequel = next
+	d.written += size
 	if d.tidying == nil && (l.Spare.File == 0 || l.oldestFile() != d.oldestKept) {
 		d.startTidy()
 	}
@@ -74,7 +78,7 @@ func (d *disk) write(w *Write) error {
 }
 
 // encode returns a Write's records, in memory that the next Write reuses.
-func (d *disk) encode(headers []header, entries []*raftpb.Entry, size int64) []byte {
+func (d *disk) encode(headers []header, entries []*raftpb.Entry, next sequel, size int64) []byte {
 	buf := d.buffer
 	if int64(len(buf)) < size {
 		buf = alignedBuffer(size)
@@ -86,7 +90,11 @@ func (d *disk) encode(headers []header, entries []*raftpb.Entry, size int64) []b
 	for i := range headers {
 		h := &headers[i]
 		h.Previous = previous
-		encodeRecord(rest[:h.size()], d.layout.Salt, h, entries[:h.Count])
+		if h.isSequel() {
+			encodeSequel(rest[:h.size()], d.layout.Salt, h, next)
+		} else {
+			encodeRecord(rest[:h.size()], d.layout.Salt, h, entries[:h.Count])
+		}
 		rest, entries, previous = rest[h.size():], entries[h.Count:], h.Sum
 	}
 	return buf[:size]
@@ -108,15 +116,19 @@ func (d *disk) makeRoom(size int64) error {
 	if fits {
 		return nil
 	}
+	return d.roll()
+}
+
+func (d *disk) roll() error {
 	if err := d.closeHead(); err != nil {
 		return err
 	}
-	l.roll()
+	d.layout.roll()
 	return d.openHead()
 }
 
 func (d *disk) startTidy() {
-	l := layout{d.layout.summary, slices.Clone(d.layout.spans)}
+	l := layout{d.layout.summary, d.layout.sequel, slices.Clone(d.layout.spans)}
 	result := make(chan tidied, 1)
 	d.tidying, d.oldestKept = result, l.oldestFile()
 	work := func() {
@@ -160,6 +172,9 @@ func (d *disk) close() error {
 	d.failed = errors.New("the log is closed")
 	return errors.Join(d.awaitTidy(), d.closeHead())
 }
+
+// end is the sequel that points past the last entry of a shared log.
+func (d *disk) end() sequel { return sequel{true, d.layout.Salt, d.layout.Last} }
 
 // locate returns the span that holds index, and the last index that counts in it.
 func (d *disk) locate(index uint64) (s span, last uint64) {

@@ -54,7 +54,7 @@ func (f folder) tidy(l layout, segmentBytes int64) (segment, error) {
 	if err != nil {
 		return segment{}, err
 	}
-	newest := uint64(0)
+	newest := l.Head.File
 	for _, s := range unused {
 		newest = max(newest, s.File)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// formatVersion is the last format to have changed the manifest, or the segments that it describes.
+	// formatVersion is the last format to have changed a manifest without a sequel, or the segments that it describes.
 	// It may be older than any whose entries can be applied.
 	formatVersion = 5
 	// prefixSize is that of the manifest's checksum and version.
@@ -22,7 +22,8 @@ const (
 // it, which recovery brings up to date from the records that follow.
 type layout struct {
 	summary
-	spans []span // in order, covering (State.Base, Last]
+	sequel sequel // of the last Write
+	spans  []span // in order, covering (State.Base, Last]
 }
 
 // summary is the part of a layout that has a fixed size.
@@ -53,6 +54,8 @@ type span struct {
 }
 
 func (s span) size() int64 { return s.End - s.Start }
+
+func (l *layout) revision() revision { return revision{l.Writes, l.LastSum} }
 
 // roll moves on to the spare segment.
 func (l *layout) roll() { l.Head, l.End, l.Spare = l.Spare, 0, segment{} }
@@ -125,11 +128,15 @@ func (l *layout) needs() map[uint64]int64 {
 	return sizes
 }
 
-// encode returns a manifest: a checksum of the rest, the version, the summary
-// and the spans. Later versions must keep the first two where they are.
+// encode returns a manifest: a checksum of the rest, the version, the summary,
+// any sequel and the spans. Later versions must keep the first two where they are.
 func (l *layout) encode() []byte {
 	buf := byteOrder.AppendUint32(make([]byte, sumSize), formatVersion)
 	buf, _ = binary.Append(buf, byteOrder, l.summary) // types of fixed size cannot fail
+	if l.sequel.Shared {
+		byteOrder.PutUint32(buf[sumSize:], SharedFormat)
+		buf, _ = binary.Append(buf, byteOrder, l.sequel)
+	}
 	buf, _ = binary.Append(buf, byteOrder, l.spans)
 	byteOrder.PutUint32(buf, crc32.Checksum(buf[sumSize:], castagnoli))
 	return buf
@@ -140,16 +147,21 @@ func decodeLayout(buf []byte) (l layout, err error) {
 		return l, damaged("the manifest fails its checksum")
 	}
 	version := byteOrder.Uint32(buf[sumSize:])
-	if err := format.Check("it", version); err != nil && version != formatVersion {
+	if err := format.Check("it", version); err != nil && version != formatVersion && version != SharedFormat {
 		return l, err
 	}
-	n, err := binary.Decode(buf[prefixSize:], byteOrder, &l.summary)
+	buf = buf[prefixSize:]
+	n, err := binary.Decode(buf, byteOrder, &l.summary)
+	if err == nil && version == SharedFormat {
+		buf = buf[n:]
+		n, err = binary.Decode(buf, byteOrder, &l.sequel)
+	}
 	if err == nil {
-		buf = buf[prefixSize+n:]
+		buf = buf[n:]
 		l.spans = make([]span, len(buf)/binary.Size(span{}))
 		n, err = binary.Decode(buf, byteOrder, l.spans)
 	}
-	if err != nil || n != len(buf) {
+	if err != nil || n != len(buf) || l.sequel.Shared != (version == SharedFormat) {
 		return l, damaged("the manifest has the wrong length")
 	}
 	return l, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -39,7 +40,7 @@ type Options struct {
 // those changes into a Write, which reaches the disk whole or not at all.
 //
 // tail holds the entries (last-len(tail), last], and always includes those not
-// yet on disk. So whatever lies between base and tail is on disk, and no Write
+// yet in its own files. So whatever lies between base and tail is there, and no Write
 // that is running can change it.
 type Log struct {
 	disk *disk
@@ -54,15 +55,29 @@ type Log struct {
 	staged  bool   // there is something for Take
 	untaken uint64 // the first index that no Write has taken
 	running *Write
+	// dropped says that something has been replaced or dropped since the last Take.
+	dropped bool
+
+	sharing sharing
 }
 
 // Write is a set of changes on its way to the disk.
 type Write struct {
-	disk    *disk
-	state   state
-	first   uint64 // entries replace everything from this index on
-	entries []*raftpb.Entry
-	synced  bool
+	disk *disk
+	change
+	synced bool
+	took   time.Duration
+
+	shared *Shared
+	name   Name
+	epoch  uint64
+	// leaves and enters say whether the Log's own files have a sequel before and after it.
+	leaves, enters bool
+	// A Write for the shared log is the nth after a revision. Its outcome is under Shared.writing.
+	after revision
+	nth   uint64
+	ended bool
+	err   error
 }
 
 // Open recovers the log in dir, or starts an empty one. A last write that a
@@ -70,9 +85,13 @@ type Write struct {
 // that is amiss in the manifest, the files' sizes or the newest 64 MiB is
 // ErrDamaged; older entries are checked when they are read.
 func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
+	return (*Shared)(nil).Open(fs, dir, Name{}, opts)
+}
+
+func openOwn(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	d, err := openDisk(folder{fs, dir}, cmp.Or(opts.SegmentBytes, defaultSegmentBytes))
 	if err != nil {
-		return nil, fmt.Errorf("open raft log %s: %w", dir, err)
+		return nil, err
 	}
 	return &Log{
 		disk:       d,
@@ -83,8 +102,8 @@ func Open(fs vfs.FS, dir string, opts Options) (*Log, error) {
 	}, nil
 }
 
-// Close drops what is staged and releases the files. No Write may be running.
-func (l *Log) Close() error { return l.disk.close() }
+// Close drops what is staged, takes back what the shared log has, and releases the files. No Write may be running.
+func (l *Log) Close() error { return errors.Join(l.leave(), l.disk.close()) }
 
 // Stage sets the hard state, unless it is nil or empty, and appends entries in
 // place of any at the same or later indexes. The entries must never change
@@ -112,7 +131,7 @@ func (l *Log) Stage(hard *raftpb.HardState, entries []*raftpb.Entry) {
 func (l *Log) Reset(index, term uint64) {
 	l.state.Base, l.state.BaseTerm = index, term
 	l.tail, l.tailBytes = nil, 0
-	l.last, l.untaken, l.staged = index, index+1, true
+	l.last, l.untaken, l.staged, l.dropped = index, index+1, true, true
 }
 
 // Truncate drops the entries up to and including index, or all if there are fewer.
@@ -123,7 +142,7 @@ func (l *Log) Truncate(index uint64) {
 	}
 	term, _ := l.Term(index) // in range
 	l.state.Base, l.state.BaseTerm = index, term
-	l.untaken, l.staged = max(l.untaken, index+1), true
+	l.untaken, l.staged, l.dropped = max(l.untaken, index+1), true, true
 	for l.tailStart() <= index {
 		l.evict()
 	}
@@ -132,23 +151,34 @@ func (l *Log) Truncate(index uint64) {
 // Take returns all that is staged, or nil if nothing needs a sync or the
 // previous Write is not Done.
 func (l *Log) Take() *Write {
-	if !l.staged || l.running != nil {
+	if l.running != nil || !l.staged && !l.sharing.mustFile() {
 		return nil
 	}
 	entries := slices.Clone(l.tail[l.untaken-l.tailStart():])
-	l.running = &Write{disk: l.disk, state: l.state, first: l.untaken, entries: entries}
-	l.untaken, l.staged = l.last+1, false
+	l.running = &Write{disk: l.disk, change: change{l.state, l.untaken, entries}}
+	l.sharing.route(l.running, !l.dropped)
+	l.untaken, l.staged, l.dropped = l.last+1, false, false
 	return l.running
 }
 
-// Run makes the Write durable. Once one has failed, every later one fails too,
-// without touching the disk: close the Log and open it again.
+// Run makes the Write durable. After a failure nothing more is written to the files
+// that it met: close the Log and open it again.
 func (w *Write) Run() error {
-	if err := w.disk.append(w); err != nil {
-		return fmt.Errorf("write raft log %s: %w", w.disk.dir, err)
+	_, err := w.RunTimed(func() time.Duration { return 0 })
+	return err
+}
+
+// RunTimed is Run, and also tells how long the disk took, even if that was within the Run of another Log's Write.
+func (w *Write) RunTimed(now func() time.Duration) (time.Duration, error) {
+	if w.Shared() {
+		w.shared.run(w, now)
+	} else {
+		began := now()
+		w.err = w.file()
+		w.took = now() - began
 	}
-	w.synced = true
-	return nil
+	w.synced = w.err == nil
+	return w.took, w.err
 }
 
 // Done ends a Write whose Run has returned.
@@ -159,22 +189,24 @@ func (l *Log) Done(w *Write) {
 	l.running = nil
 	if !w.synced {
 		// Its entries are staged again, so that they stay in memory.
-		l.untaken, l.staged = max(min(l.untaken, w.first), l.state.Base+1), true
+		l.untaken, l.staged, l.dropped = max(min(l.untaken, w.first), l.state.Base+1), true, true
 		return
 	}
-	for l.tailBytes > l.cacheBytes && l.tailStart() < l.untaken {
-		l.evict()
-	}
+	l.sharing.done(w)
+	l.Shed(l.last, l.cacheBytes)
 }
 
 // CachedBytes is what the entries in memory take.
 func (l *Log) CachedBytes() int { return l.tailBytes }
 
-// Shed drops written entries from memory, up to index at most, until no more than so many bytes are left there.
+// Shed drops entries that its own files have from memory, up to index at most, until no more than so many bytes are left there.
 func (l *Log) Shed(index uint64, bytes int) {
 	unwritten := l.untaken
 	if l.running != nil {
 		unwritten = min(unwritten, l.running.first)
+	}
+	if unfiled := &l.sharing.unfiled; unfiled.writes > 0 {
+		unwritten = min(unwritten, unfiled.first)
 	}
 	for l.tailBytes > bytes && l.tailStart() < min(unwritten, index+1) {
 		l.evict()
@@ -190,6 +222,7 @@ func (l *Log) cut(index uint64) {
 		l.tailBytes -= weight(e)
 	}
 	clear(l.tail[keep:])
+	l.dropped = l.dropped || index < l.untaken
 	l.tail, l.last = l.tail[:keep], index-1
 	l.untaken, l.staged = min(l.untaken, index), true
 }
@@ -202,6 +235,13 @@ func (l *Log) evict() {
 }
 
 func weight(e *raftpb.Entry) int { return len(e.GetData()) + entryOverhead }
+
+func weightOf(entries []*raftpb.Entry) (bytes int64) {
+	for _, e := range entries {
+		bytes += int64(weight(e))
+	}
+	return bytes
+}
 
 func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))

@@ -73,7 +73,9 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 
 // BytesAfter returns roughly how much disk the written entries after index
 // take. For small Writes that is far more than their data.
-func (l *Log) BytesAfter(index uint64) int64 { return l.disk.bytesAfter(index) }
+func (l *Log) BytesAfter(index uint64) int64 {
+	return l.disk.bytesAfter(index) + l.sharing.bytesAfter(index)
+}
 
 // InMemory reports whether Entries can give those from index on without reading the disk.
 func (l *Log) InMemory(index uint64) bool { return index >= l.tailStart() }

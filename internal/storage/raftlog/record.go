@@ -9,6 +9,7 @@ import (
 
 // A record is a header, a body of entries of one term, and zeros up to the next
 // block. An entry is its type (1 byte), its length (4 bytes) and its data.
+// If a Write has a sequel, that is the whole body of one more record.
 const (
 	// blockSize aligns every record. A write therefore never shares a sector
 	// with what is already synced, and recovery knows where headers can be.
@@ -53,12 +54,14 @@ func (h header) size() int64 { return wholeBlocks(int64(headerSize) + int64(h.Bo
 // last is the index at which the log ends after this record.
 func (h header) last() uint64 { return h.First + uint64(h.Count) - 1 }
 
+func (h header) isSequel() bool { return h.Count == 0 && int(h.BodySize) == sequelSize }
+
 func wholeBlocks(n int64) int64 { return (n + blockSize - 1) &^ (blockSize - 1) }
 
 // planRecords divides a Write among records, and leaves their sums to encodeRecord.
-func planRecords(w *Write, number uint64) (headers []header, size int64) {
-	h := header{Write: number, State: w.state, First: w.first}
-	for _, e := range w.entries {
+func planRecords(c change, next sequel, number uint64) (headers []header, size int64) {
+	h := header{Write: number, State: c.state, First: c.first}
+	for _, e := range c.entries {
 		n := uint32(entryPrefixSize + len(e.GetData()))
 		if h.Count > 0 && (e.GetTerm() != h.Term || h.BodySize+n > maxBodyBytes) {
 			headers, size = append(headers, h), size+h.size()
@@ -67,6 +70,12 @@ func planRecords(w *Write, number uint64) (headers []header, size int64) {
 		h.Term = e.GetTerm()
 		h.Count++
 		h.BodySize += n
+	}
+	if next.Shared {
+		if h.Count > 0 {
+			headers, size = append(headers, h), size+h.size()
+		}
+		h.First, h.Count, h.BodySize = c.last()+1, 0, uint32(sequelSize)
 	}
 	h.Final = true
 	return append(headers, h), size + h.size()
@@ -80,6 +89,24 @@ func encodeRecord(buf []byte, salt uint32, h *header, entries []*raftpb.Entry) {
 		body = byteOrder.AppendUint32(body, uint32(len(e.GetData())))
 		body = append(body, e.GetData()...)
 	}
+	seal(buf, salt, h, body)
+}
+
+func encodeSequel(buf []byte, salt uint32, h *header, next sequel) {
+	body, _ := binary.Append(buf[headerSize:headerSize], byteOrder, next) // fixed size
+	seal(buf, salt, h, body)
+}
+
+// decodeSequel reads a Write's last record, which is intact.
+func decodeSequel(h header, record []byte) (next sequel) {
+	if h.isSequel() {
+		_, _ = binary.Decode(record[headerSize:], byteOrder, &next) // it has that size
+	}
+	return next
+}
+
+// seal finishes a record whose body is in place.
+func seal(buf []byte, salt uint32, h *header, body []byte) {
 	clear(buf[headerSize+len(body):])
 	h.BodySum = crc32.Checksum(body, castagnoli)
 	_, _ = binary.Encode(buf, byteOrder, h) // fixed size, and buf has room

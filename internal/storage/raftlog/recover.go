@@ -142,6 +142,8 @@ func (l *layout) applyWrites(buf []byte) (lastWrite, rest []byte) {
 		for _, h := range headers {
 			l.apply(h)
 		}
+		final := headers[len(headers)-1]
+		l.sequel = decodeSequel(final, buf[size-final.size():])
 		lastWrite, buf = buf[:size], buf[size:]
 	}
 }

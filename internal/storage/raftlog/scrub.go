@@ -2,7 +2,10 @@ package raftlog
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,8 +13,9 @@ import (
 )
 
 // Parts lists what a restart or a lagging follower would need of the files as they are now.
-func (l *Log) Parts() []scrub.Part {
-	d := l.disk
+func (l *Log) Parts() []scrub.Part { return l.disk.parts() }
+
+func (d *disk) parts() []scrub.Part {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	dir, salt, writes := d.dir, d.layout.Salt, d.layout.Writes
@@ -77,4 +81,49 @@ func (f folder) checkReplay(writes uint64) error {
 		return err
 	}
 	return damaged("write %d of %d is unreadable", l.Writes+1, writes)
+}
+
+// Scrub reads all of the shared log through fs. If it finds damage, it mends that and returns it. No replica need
+// be rebuilt, since all that counts is also in memory. So a false alarm does no harm either.
+func (s *Shared) Scrub(fs vfs.FS) (damage, err error) {
+	s.writing.Lock()
+	d := s.disk
+	s.writing.Unlock()
+	if d == nil {
+		return nil, nil
+	}
+	for _, part := range d.parts() {
+		switch err := part.Check(fs); {
+		case err == nil || !part.Needed():
+		case s.isDamage(err) || errors.Is(err, syscall.EIO):
+			return fmt.Errorf("%s: %w", part.Name, err), s.mend(d)
+		default:
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// mend carries every account to another segment, and saves a manifest that needs no older one.
+func (s *Shared) mend(d *disk) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.disk != d {
+		return nil
+	}
+	renew := func() error {
+		if err := d.awaitTidy(); err != nil {
+			return err
+		}
+		d.layout.Spare = segment{} // It may be what is missing.
+		d.startTidy()
+		return d.awaitTidy()
+	}
+	carry := func() error { return s.write(nil, d.layout.Last) }
+	for _, step := range []func() error{renew, d.roll, carry, d.awaitTidy} {
+		if err := step(); err != nil {
+			return errors.Join(err, s.giveUp())
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -23,12 +24,20 @@ type Survey struct {
 	folder  folder
 	salt    uint32
 	records []located // those that count, in order
+
+	// own is the last Write that was found, and next its sequel.
+	own     revision
+	next    sequel
+	unfiled []*raftpb.Entry // those that AddShared has found
+	// accounts are those of a shared log, once they have been asked for.
+	accounts map[Name]*account
 }
 
 type located struct {
 	header
 	file   uint64
 	offset int64
+	next   sequel
 }
 
 // Holds tells whether a folder with these files is a log.
@@ -50,6 +59,7 @@ func NewSurvey(fs vfs.FS, dir string) (*Survey, error) {
 	s.salt = byteOrder.Uint32(manifest[prefixSize:]) // of a damaged manifest too, in the hope that it is intact
 	segments, unlisted := s.folder.segments()
 	s.Damage = errors.Join(err, unlisted, checkSizes(l.needs(), segments))
+	s.own, s.next = l.revision(), l.sequel
 	s.replay(l.summary, s.findRecords(segments))
 	return s, nil
 }
@@ -60,7 +70,7 @@ func (s *Survey) findRecords(segments []segment) (found []located) {
 		s.Damage = errors.Join(s.Damage, err)
 		for offset := 0; offset < len(buf); offset += blockSize {
 			if h, ok := decodeHeader(buf[offset:], s.salt); ok {
-				found = append(found, located{h, segment.File, int64(offset)})
+				found = append(found, located{h, segment.File, int64(offset), decodeSequel(h, buf[offset:])})
 			}
 		}
 	}
@@ -82,16 +92,74 @@ func (s *Survey) replay(end summary, found []located) {
 		s.records = append(s.records, r)
 		if r.Write >= end.Writes {
 			end.State, end.Last = r.State, r.last()
+			s.own, s.next = revision{r.Write, r.Sum}, r.next
 		}
 	}
-	s.First, s.Last = end.State.Base+1, end.Last
-	s.Term, s.Vote, s.Commit = end.State.Term, end.State.Vote, end.State.Commit
+	s.endAt(end.State, end.Last)
+}
+
+func (s *Survey) endAt(end state, last uint64) {
+	s.First, s.Last = end.Base+1, last
+	s.Term, s.Vote, s.Commit = end.Term, end.Vote, end.Commit
+}
+
+// IsShared tells a node's shared log from a replica's, which always has a term.
+func (s *Survey) IsShared() bool { return s.Term == 0 }
+
+// GoesOn tells whether the log's newest Writes may be in its node's shared log, as they may while that runs or after a crash.
+func (s *Survey) GoesOn() bool { return s.next.Shared }
+
+// AddShared adds the Writes that a shared log has of this one, and reports whether that is the one in which this goes on.
+func (s *Survey) AddShared(shared *Survey) bool {
+	if !s.GoesOn() || s.next.Salt != shared.salt {
+		return false
+	}
+	s.Damage = errors.Join(s.Damage, shared.CheckNotes())
+	for _, a := range shared.accounts {
+		if a.after == s.own && a.writes > 0 && a.first == s.Last+1 { // A revision has a salted checksum, and so names its log.
+			s.unfiled = a.entries
+			s.endAt(a.state, a.last())
+		}
+	}
+	return true
+}
+
+// CheckNotes reads a shared log's entries, and returns all of its damage.
+func (s *Survey) CheckNotes() error {
+	if s.accounts == nil {
+		s.accounts = map[Name]*account{}
+		for e, err := range s.Entries(0, s.Last) {
+			if err == nil {
+				err = replayNote(s.accounts, e)
+			}
+			s.Damage = errors.Join(s.Damage, err)
+		}
+	}
+	if s.Damage != nil {
+		return fmt.Errorf("the node's log %s: %w", s.folder.dir, s.Damage)
+	}
+	return nil
 }
 
 // Entries yields those from one index to another, and in their places an error for any that cannot be read.
 func (s *Survey) Entries(from, to uint64) iter.Seq2[*raftpb.Entry, error] {
 	return func(yield func(*raftpb.Entry, error) bool) {
-		next, to := max(from, s.First), min(to, s.Last)
+		for e, err := range s.filed(from, min(to, s.Last-uint64(len(s.unfiled)))) {
+			if !yield(e, err) {
+				return
+			}
+		}
+		for _, e := range s.unfiled {
+			if from <= e.GetIndex() && e.GetIndex() <= to && !yield(e, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Survey) filed(from, to uint64) iter.Seq2[*raftpb.Entry, error] {
+	return func(yield func(*raftpb.Entry, error) bool) {
+		next := max(from, s.First)
 		for i, r := range s.records {
 			last := min(to, r.last())
 			if i+1 < len(s.records) {
