@@ -175,7 +175,7 @@ func (tx *Tx) judge(use *clientUse) error {
 	}
 	for _, effect := range tx.effects {
 		key := overwrittenBy(effect)
-		if key == "" || tx.keys.get(key) != nil {
+		if key == "" || tx.reader.HasRead(key) {
 			continue
 		}
 		if use.readMore {

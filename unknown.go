@@ -24,7 +24,7 @@ func (k Keys[T]) Dropping(fields ...string) Keys[T] {
 func (k Keys[T]) keepingInTx(to Writer, w write) write {
 	tx, ok := to.(*Tx)
 	put := w.effect.GetPut()
-	if !ok || w.err != nil || !codec.HasFields[T](put.Value) || !tx.running.Load() || tx.keys.get(put.Key) == nil && put.GetIfVersion() == 0 {
+	if !ok || w.err != nil || !codec.HasFields[T](put.Value) || !tx.running.Load() || !tx.reader.HasRead(put.Key) && put.GetIfVersion() == 0 {
 		return w
 	}
 	old, err := tx.readKey(put.Key, put.GetIfVersion() != 0)

@@ -32,6 +32,7 @@ var floors = [][]string{
 	{"internal/core/view"},
 	{"internal/storage"},
 	{".", "internal/client/sdktest"},
+	{"internal/client/txread"},
 	{"internal/client/worker"},
 	{"internal/client/driver", "internal/client/codec"},
 	{"internal/client/scope"},

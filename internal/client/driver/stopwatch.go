@@ -47,6 +47,13 @@ func (d *Driver) beginWait(ctx context.Context) *Stopwatch {
 	if s == nil {
 		return nil
 	}
+	return s.beginWait()
+}
+
+// Wait counts a wait that no Driver sees, until end is called.
+func (s *Stopwatch) Wait() (end func()) { return s.beginWait().endWait }
+
+func (s *Stopwatch) beginWait() *Stopwatch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -19,6 +20,25 @@ type Policy struct {
 	MaxAttempts  int
 	FirstDelay   time.Duration
 	MaxDelay     time.Duration
+}
+
+const (
+	// DefaultCallTimeout is long, since a call that is cut off may have had its effect, and then has it again.
+	DefaultCallTimeout = 5 * time.Minute
+	// DefaultCommitTimeout is that of a commit's first attempt.
+	DefaultCommitTimeout = 30 * time.Second
+)
+
+// WithDefaults fills in what a user has left out.
+func (p Policy) WithDefaults(timeout time.Duration) Policy {
+	first := cmp.Or(max(p.FirstDelay, 0), 100*time.Millisecond)
+	return Policy{
+		Timeout:      cmp.Or(min(max(p.Timeout, 0), api.MaxDuration), timeout),
+		TimeoutGrows: p.Timeout <= 0,
+		MaxAttempts:  p.MaxAttempts,
+		FirstDelay:   first,
+		MaxDelay:     cmp.Or(max(p.MaxDelay, 0), max(first, time.Minute)),
+	}
 }
 
 // delay doubles with each failure. Its upper half is random, so that runs that failed together do
@@ -59,6 +79,8 @@ type Attempt struct {
 	NeedsVersions, ReadLargeValue bool
 	// Conflict is set if the attempt is known to have lost: it has given way on a busy key, or has panicked on a stale read.
 	Conflict *api.Error
+	// Late says that remote code has not begun while its clearance held. It then gets another.
+	Late bool
 
 	// heldUp says that the failure is Keelson's, and not the step's.
 	heldUp bool
@@ -95,15 +117,21 @@ func (s *step) submit(cmd *api.Command, readBusyKey bool) steps.Action {
 func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 	r := s.run
 	s.announce(policy)
-	mayBegin := s.awaitClearance()
-	if mayBegin && r.worker.Observe != nil {
-		s.observe(Starting, nil)
-		mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
+	var attempt Attempt
+	for {
+		mayBegin := s.awaitClearance()
+		if mayBegin && r.worker.Observe != nil {
+			s.observe(Starting, nil)
+			mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
+		}
+		if !mayBegin {
+			return Attempt{Failure: canceledFailure(), Permanent: true}
+		}
+		if attempt = s.execute(policy, code); !attempt.Late {
+			break
+		}
+		s.leaveIfStopping()
 	}
-	if !mayBegin {
-		return Attempt{Failure: canceledFailure(), Permanent: true}
-	}
-	attempt := s.execute(policy, code)
 	s.attempted(attempt)
 	s.turn = attempt.Turn
 	s.endFirstReads(&attempt)

@@ -74,6 +74,9 @@ func (l *lease) execute(activation *api.Activation, keys []driver.Prefetched, cl
 	r.firstReads.keys, r.firstReads.claimed = keys, claimed
 	r.main.heard = claimed
 	defer func() { r.main.unwound(recover()) }()
+	if l.Remote != nil {
+		defer r.admit()()
+	}
 	r.awaitProbation()
 	r.fetchResults()
 	r.play()

@@ -162,6 +162,11 @@ func (l *lease) cause() error {
 }
 
 func (l *lease) do(ctx context.Context, slot uint32, effect *api.Effect, wait time.Duration) (*api.Result, error) {
+	if l.Remote != nil {
+		if err := l.Remote.Await(ctx, effect); err != nil {
+			return nil, err
+		}
+	}
 	cmd := &api.Command{Namespace: l.Namespace, Slot: slot, WaitMs: uint32(TimerMillis(wait)), Effects: []*api.Effect{effect}}
 	if cmd.WaitMs > 0 {
 		cmd.Zone = l.Driver.Zone()

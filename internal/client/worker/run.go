@@ -163,6 +163,9 @@ func (r *run) stopAfterUnwinding(cause any) {
 }
 
 func (r *run) panicked(cause any) *api.Effect {
+	if reason, ok := cause.(RemotePanic); ok {
+		return r.blocked(api.Failure_KIND_PANIC, string(reason))
+	}
 	return r.blocked(api.Failure_KIND_PANIC, fmt.Sprintf("panic: %v\n%s", cause, debug.Stack()))
 }
 

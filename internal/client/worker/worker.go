@@ -18,6 +18,7 @@
 //   - probation.go isolates a run that may have killed a worker.
 //
 // observe.go, trace.go and log.go tell of all this. harness.go and replay.go serve users' tests.
+// remote.go is for a node that does a worker's work for code in another process.
 package worker
 
 import (
@@ -74,7 +75,7 @@ const (
 // Handler is a workflow's code. The engine fills in the Hold of what it returns.
 type Handler func(main *Branch, input []byte) *api.Finish
 
-// Config has no defaults, and only Observe, Tracer, Harness and SealText may be nil.
+// Config has no defaults, and only Observe, Tracer, Harness, Remote and SealText may be nil.
 type Config struct {
 	Driver    *driver.Driver
 	Namespace string
@@ -91,6 +92,7 @@ type Config struct {
 	Tracer      trace.Tracer
 	Logger      *slog.Logger
 	Harness     *Harness
+	Remote      Remote
 	// SealText puts the reason for which a run is blocked through the client's codec, since it may quote the run's data.
 	SealText func(string) string
 	// EncodeFailure gives the record of an error, as it does for those that steps return.

@@ -1,0 +1,61 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// Remote ties a worker that runs in a node to the process that has the workflows' code.
+type Remote interface {
+	// Await returns once an effect on a lease may be sent. It must come before each renewal, claim and giving up,
+	// so that a lease is worth as much as if that process kept it.
+	Await(ctx context.Context, effect *api.Effect) error
+	// Admit takes the memory for a run, and gives what frees that. It gives nil if there is no room.
+	Admit(activation *api.Activation) (free func())
+}
+
+// RemotePanic is a cause for a panic that says all about itself. The stack of this process would be of no use.
+type RemotePanic string
+
+func (r *run) admit() (free func()) {
+	if free = r.worker.Remote.Admit(r.Activation); free == nil {
+		r.leave(r.handBack())
+	}
+	return free
+}
+
+// Recorded gives the events of the branch that its code has yet to ask for.
+func (b *Branch) Recorded() []*api.Event { return b.track.events }
+
+// Replaying tells whether the history shows that an earlier activation went on from here.
+func (b *Branch) Replaying() bool { return b.passedBefore() }
+
+// LeaseLeft is how much longer the run's lease is sure to be live.
+func (b *Branch) LeaseLeft() time.Duration { return b.run.lease.timeLeft() }
+
+// Stopped is closed when the activation has ended.
+func (b *Branch) Stopped() <-chan struct{} { return b.run.ctx.Done() }
+
+// Stop ends the activation, unless it has ended already. The run is handed back once its branches have unwound.
+func (b *Branch) Stop() { b.run.stop(b.run.handBack()) }
+
+// Leave is Stop, and unwinds the calling branch. It does not return.
+func (b *Branch) Leave() { b.run.leave(b.run.handBack()) }
+
+// BeginStandingDown has the run handed back once the steps in progress have ended.
+func (b *Branch) BeginStandingDown() { b.run.standingDown.Store(true) }
+
+// StandDown is BeginStandingDown for a branch that is between steps. It does not return.
+func (b *Branch) StandDown() {
+	b.inStep.Store(true) // It is not stuck, however long the other branches take.
+	b.recordPending()
+	(&step{Branch: b}).standDown()
+}
+
+// RemoteMismatch is Mismatch with a message that must stay as it is, since it may have been through a codec.
+func (b *Branch) RemoteMismatch(message string) {
+	b.recordPending()
+	b.run.leave(b.run.blocked(api.Failure_KIND_MISMATCH, message))
+}
