@@ -1,10 +1,12 @@
 package node
 
 import (
+	"context"
 	"net/http"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/node/access"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/thin"
 	"keelson.dev/keelson/internal/wire/transport"
@@ -32,5 +34,16 @@ func (n *Node) serveThin(w http.ResponseWriter, r *http.Request) {
 	}
 	caller := access.CallerOf(r.Context())
 	guest.WorkFor(caller.Tenant(namespace))
-	thin.Serve(r.Context(), socket, m.Driver, thin.Client{Namespace: namespace, Grant: caller.Grant(), Memory: guest})
+	thin.Serve(r.Context(), socket, m.Driver, thin.Client{Namespace: namespace, Grant: caller.Grant(), Memory: guest,
+		Dial: func(context.Context) (*transport.Conn, error) {
+			near, far := transport.Pipe()
+			inner := n.lobby.Enter(func() { go far.Close() })
+			inner.WorkFor(caller.Tenant(namespace))
+			go func() {
+				defer inner.Leave()
+				m.Gateway.Serve(r.Context(), far, gateway.Client{Grant: caller.Grant(), Refusals: &n.refusals, Memory: inner})
+			}()
+			return near, nil
+		},
+	})
 }

@@ -1,6 +1,7 @@
 // Package thin serves the clients that leave the driver's work to a node, as the Python SDK does. docs/thin-protocol.md has the protocol.
 //
 // link.go has the frames, the pings and the memory of one connection, and requests.go what each kind of request does.
+// worker.go hands the frames of a remote worker to package remote.
 package thin
 
 import (
@@ -20,7 +21,9 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/node/remote"
 	"keelson.dev/keelson/internal/node/rpc"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 const (
@@ -49,6 +52,8 @@ type Client struct {
 	// Grant is nil for one who may do anything.
 	Grant  *api.Grant
 	Memory *lobby.Guest
+	// Dial is that of a remote.Link.
+	Dial func(context.Context) (*transport.Conn, error)
 }
 
 type link struct {
@@ -56,6 +61,10 @@ type link struct {
 	driver    *driver.Driver
 	unwritten chan outgoing
 	running   sync.WaitGroup
+	hangUp    func()
+	heard     hearing
+	// worker is nil unless the link is one's.
+	worker *remote.Worker
 	// idle counts the goroutines that wait at toIdle for another request.
 	idle   atomic.Int32
 	toIdle chan func()
@@ -85,12 +94,13 @@ func Serve(ctx context.Context, socket net.Conn, d *driver.Driver, client Client
 	defer l.running.Wait()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	l.hangUp, l.heard.Reader, l.heard.began = hangUp, socket, time.Now()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	l.running.Go(func() {
 		defer hangUp()
 		l.write(ctx, bufio.NewWriterSize(socket, bufferBytes))
 	})
-	in := bufio.NewReaderSize(socket, bufferBytes)
+	in := bufio.NewReaderSize(&l.heard, bufferBytes)
 	for ctx.Err() == nil {
 		if l.read(ctx, in) != nil {
 			return
@@ -115,6 +125,10 @@ func (l *link) read(life context.Context, in io.Reader) error {
 	request, refusal, err := decode(ctx, in, int(size))
 	if err != nil {
 		return err // The guest leaves, with all that it holds.
+	}
+	if l.worker != nil || request.GetWorker() != nil {
+		l.toWorker(life, request, refusal, int(size), end)
+		return nil
 	}
 	tag := request.Tag
 	l.mu.Lock()

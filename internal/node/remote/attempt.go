@@ -1,0 +1,172 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+	"keelson.dev/keelson/internal/client/txread"
+	"keelson.dev/keelson/internal/client/worker"
+)
+
+const (
+	// maxClearance bounds how old the news of a run may be when its code begins.
+	maxClearance = 750 * time.Millisecond
+	// lateClearance is how long after its time-out code may still begin. It is abandoned, and its run handed on, only later.
+	lateClearance = 500 * time.Millisecond
+)
+
+func policyOf(step *api.RemoteStep, timeout time.Duration) worker.Policy {
+	return worker.Policy{
+		Timeout: durationOf(step.TimeoutMs), MaxAttempts: int(step.MaxAttempts),
+		FirstDelay: durationOf(step.FirstDelayMs), MaxDelay: durationOf(step.MaxDelayMs),
+	}.WithDefaults(timeout)
+}
+
+func (b *branch) call(step *api.RemoteStep) worker.Outcome {
+	return b.Call(step.Name, policyOf(step, worker.DefaultCallTimeout), func(ctx context.Context, key string) worker.Attempt {
+		attempt := (&attempt{branch: b, ctx: ctx}).run(key)
+		attempt.Effects, attempt.Sent = nil, nil
+		return attempt
+	})
+}
+
+func (b *branch) commit(step *api.RemoteStep) worker.Outcome {
+	reader := &txread.Reader{Driver: b.worker.driver, Namespace: b.worker.link.Namespace}
+	last := &attempt{branch: b, reader: reader}
+	defer func() {
+		last.reader.Close()
+		last.freeReads()
+	}()
+	return b.Commit(step.Name, policyOf(step, worker.DefaultCommitTimeout), func(ctx context.Context, slot uint32) (made worker.Attempt) {
+		a, returned := &attempt{branch: b, ctx: ctx, reader: new(txread.Reader)}, false
+		a.reader.Follow(last.reader)
+		last.freeReads()
+		last = a
+		a.reader.BeginStep(ctx, b.Branch, slot)
+		defer func() {
+			if a.reader.EndStep(&made); !returned {
+				b.Interrupted(made)
+			}
+		}()
+		made = a.run("")
+		made.Conflict, returned = a.reader.GiveWay(made.Effects), true
+		return made
+	}, func(ctx context.Context, conflict *api.Error) { last.reader.AwaitRerun(ctx, conflict) })
+}
+
+// attempt is one execution of a step's code in the process.
+type attempt struct {
+	*branch
+	ctx context.Context
+	// reader is nil for a call. readBytes is the memory that it has taken.
+	reader    *txread.Reader
+	readBytes int
+	aborted   bool
+	// resume starts the attempt's clock again. It is nil while that runs.
+	resume func()
+}
+
+// run returns only once the code has, or is sure never to begin. So, as in a Go worker, the run is not handed on before.
+func (a *attempt) run(key string) worker.Attempt {
+	w := a.worker
+	defer a.holdUp(false)
+	by := w.clear(func() time.Duration {
+		deadline, _ := a.ctx.Deadline()
+		return min(a.LeaseLeft(), time.Until(deadline)+lateClearance)
+	})
+	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
+	for ended, hurried := a.ctx.Done(), w.hurried.Done(); ; {
+		select {
+		case frame := <-a.inbox:
+			a.keep(frame)
+			if made, over := a.hear(frame); over {
+				return made
+			}
+		case <-ended:
+			ended = nil
+			a.abort()
+		case <-hurried:
+			hurried = nil
+			a.Stop()
+		case <-w.dead:
+			a.Leave()
+		}
+	}
+}
+
+func (a *attempt) abort() {
+	if err := a.ctx.Err(); err != nil && !a.aborted {
+		a.aborted = true
+		a.send(&api.ToWorker{Kind: &api.ToWorker_Abort{Abort: errors.Is(err, context.DeadlineExceeded)}})
+	}
+}
+
+func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
+	held, isHeld := frame.GetKind().(*api.FromWorker_HeldUp)
+	switch result := frame.GetResult(); {
+	case frame.Refusal.GetCode() == api.Code_CODE_TOO_LARGE && a.reader != nil:
+		return worker.Attempt{Failure: frame.Refusal.AsFailure(), Permanent: true}, true
+	case isHeld:
+		a.holdUp(held.HeldUp)
+	case frame.GetRead() != nil && a.reader != nil:
+		a.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: a.read(frame.GetRead())}})
+	case result == nil || result.Late && a.readBytes > 0:
+		panic(outOfPlace(frame))
+	case result.Late:
+		if a.worker.isJammed(a.main) {
+			a.BeginStandingDown()
+		}
+		return worker.Attempt{Late: true}, true
+	case result.Failure.GetKind() == api.Failure_KIND_PANIC:
+		panic(worker.RemotePanic(result.Failure.Message))
+	default:
+		return worker.Attempt{
+			Result: result.Result, Failure: clean(result.Failure), Permanent: result.Permanent, Effects: result.Effects, Sent: result.Sent,
+		}, true
+	}
+	return made, false
+}
+
+func (a *attempt) holdUp(held bool) {
+	if a.resume != nil {
+		a.resume()
+		a.resume = nil
+	}
+	if stopwatch, ok := a.ctx.Value(driver.StopwatchKey{}).(*driver.Stopwatch); held && ok {
+		a.resume = stopwatch.Wait()
+	}
+}
+
+var errNoRoomToRead = api.Errorf(api.Code_CODE_OVERLOADED, "the worker's node has no memory for more of the step's reads")
+
+func (a *attempt) read(read *api.RemoteRead) *api.Reply {
+	reply, err := a.fetch(read)
+	if size := reply.SizeVT() + read.SizeVT() + itemBytes; err == nil && a.worker.link.Memory.TryReserve(size) {
+		a.readBytes += size
+		return reply
+	}
+	a.abort() // If that is the reason, the code must hear of it first.
+	return &api.Reply{Error: cmp.Or(driver.Refusal(err), errNoRoomToRead)}
+}
+
+func (a *attempt) fetch(read *api.RemoteRead) (*api.Reply, error) {
+	if stream, ok := read.Kind.(*api.RemoteRead_EndOfStream); ok {
+		end, err := a.reader.End(stream.EndOfStream)
+		return &api.Reply{Kind: &api.Reply_Stream{Stream: &api.StreamInfo{End: end}}}, err
+	}
+	if read.Versioned {
+		a.reader.NeedVersion(read.GetKey())
+	}
+	stored, err := a.reader.Key(read.GetKey())
+	return &api.Reply{Kind: &api.Reply_Key{Key: stored}}, err
+}
+
+func (a *attempt) freeReads() {
+	if a.readBytes > 0 {
+		a.worker.link.Memory.Hold(-a.readBytes)
+	}
+}

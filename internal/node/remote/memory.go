@@ -1,0 +1,58 @@
+package remote
+
+import (
+	"sync/atomic"
+
+	"keelson.dev/keelson/api"
+)
+
+const (
+	// branchBytes is about what a branch costs in stack, steps and small frames.
+	branchBytes = 32 << 10
+	// itemBytes is about what a decoded event, or a read, costs besides its size.
+	itemBytes = 384
+	// Runs leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
+	maxSpareBytes = 5 * api.MaxCommandBytes
+)
+
+// room is what a worker's runs have of the node's memory for clients.
+type room struct {
+	taken atomic.Int64
+	// lacked is the size of what has last found no room, until there is.
+	lacked atomic.Int64
+}
+
+// Admit is for worker.Remote.
+func (w *Worker) Admit(activation *api.Activation) (free func()) {
+	size := branchBytes + activation.SizeVT()
+	for _, event := range activation.History {
+		size += itemBytes
+		if event.ResultApart != 0 {
+			size += api.MaxValueBytes
+		}
+	}
+	return w.take(size)
+}
+
+// take gives nil if there is no room. The worker then claims nothing until there is.
+func (w *Worker) take(size int) (free func()) {
+	if !w.fits(size) || !w.link.Memory.TryReserve(size) {
+		w.lacked.Store(int64(size))
+		return nil
+	}
+	w.taken.Add(int64(size))
+	return func() {
+		w.taken.Add(int64(-size))
+		w.link.Memory.Hold(-size)
+	}
+}
+
+func (w *Worker) fits(size int) bool {
+	return w.link.Memory.Fits(size + int(min(w.taken.Load(), maxSpareBytes)))
+}
+
+// hasRoomAgain asks for some to spare. Otherwise each run that ends would let a whole claim in, only to be handed back.
+func (w *Worker) hasRoomAgain() bool {
+	size := w.lacked.Load()
+	return size == 0 || w.fits(int(size+w.taken.Load()/4)) && w.lacked.CompareAndSwap(size, 0)
+}

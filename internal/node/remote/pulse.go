@@ -1,0 +1,143 @@
+package remote
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
+)
+
+const (
+	// Nothing is renewed or claimed for a process that has been silent for quietTime. The link ends after
+	// silentTicks such times in a row. They are counted, so that a node which was frozen blames nobody.
+	quietTime   = time.Second
+	silentTicks = 4
+	// A process whose thread is blocked gets no more runs after busyTime, and after jamTime loses those that wait for the thread.
+	busyTime = time.Second
+	jamTime  = 5 * time.Second
+	// lookEvery is how often a request that is held back looks again.
+	lookEvery = 20 * time.Millisecond
+	// A node that reaches none of probedKeys within cutOffTime sends the process to another. That outlasts an election.
+	probedKeys = 4
+	cutOffTime = 4 * time.Second
+)
+
+// pulse is what is known of the process.
+type pulse struct {
+	last atomic.Pointer[ping]
+	// jam is closed and replaced at each ping that tells of one.
+	jam atomic.Pointer[chan struct{}]
+	// clearedAt is when code was last allowed to begin.
+	clearedAt atomic.Pointer[time.Time]
+}
+
+type ping struct {
+	*api.RemotePing
+	readAt time.Time
+}
+
+func (p *pulse) notePing(message *api.RemotePing) {
+	p.last.Store(&ping{message, time.Now()})
+	if p.blockedFor() >= jamTime {
+		close(*p.jam.Swap(new(make(chan struct{}))))
+	}
+}
+
+func (p *pulse) blockedFor() time.Duration {
+	return time.Duration(p.last.Load().BlockedMs) * time.Millisecond
+}
+
+// isJammed tells whether other code than a run's own has long kept that from its thread.
+func (p *pulse) isJammed(main uint64) bool {
+	return p.blockedFor() >= jamTime && p.last.Load().BlockedBy != main
+}
+
+// clear gives a time on the process's clock that comes no later than length from now. The last ping
+// has left the process before it was read here, so every delay of that makes the time earlier.
+func (p *pulse) clear(length func() time.Duration) (byUs int64) {
+	last, now := p.last.Load(), time.Now()
+	p.clearedAt.Store(&now)
+	return last.ClockUs + (now.Sub(last.readAt) + min(length(), maxClearance)).Microseconds()
+}
+
+// Await is for worker.Remote.
+func (w *Worker) Await(ctx context.Context, effect *api.Effect) error {
+	for began := time.Now(); !w.maySend(effect, time.Since(began)); {
+		select {
+		case <-time.After(lookEvery):
+		case <-w.dead:
+			return driver.ErrClosed
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (w *Worker) maySend(effect *api.Effect, waited time.Duration) bool {
+	switch silence := w.link.Silence(); {
+	case silence > quietTime || w.last.Load() == nil:
+		return false
+	case effect.GetClaim() != nil:
+		return w.blockedFor() < busyTime && w.hasRoomAgain()
+	case effect.GetProbation().GetSurvived():
+		return silence < waited // The run may have killed the machine just now.
+	case effect.GetRenew().GetGiveUp(): // No code may begin after that.
+		at := w.clearedAt.Load()
+		return at == nil || max(time.Since(*at), waited) > maxClearance || w.stopping.Err() != nil
+	}
+	return true
+}
+
+// watchSilence returns when ctx has ended, which it sees to if the process has fallen silent.
+func (w *Worker) watchSilence(ctx context.Context) {
+	for silent := 0; ; {
+		select {
+		case <-time.After(quietTime):
+		case <-ctx.Done():
+			return
+		}
+		if silent++; w.link.Silence() < quietTime {
+			silent = 0
+		} else if silent >= silentTicks {
+			w.link.HangUp()
+		}
+	}
+}
+
+// watchReach ends the link if this node is cut off. A driver that is in trouble dials, to try another node, but this one has no other.
+func (w *Worker) watchReach(ctx context.Context, redialed <-chan struct{}) {
+	for {
+		select {
+		case <-redialed:
+		case <-ctx.Done():
+			return
+		}
+		if len(w.driver.Layout().Nodes) > 1 && !w.reachesCluster(ctx) && ctx.Err() == nil {
+			w.link.HangUp()
+		}
+	}
+}
+
+func (w *Worker) reachesCluster(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, cutOffTime)
+	defer cancel()
+	var reached atomic.Bool
+	var probes sync.WaitGroup
+	for range probedKeys {
+		probes.Go(func() {
+			get := &api.Query_Get{Get: &api.Get{Key: strconv.FormatUint(rand.Uint64(), 36)}}
+			if _, err := w.driver.Ask(ctx, &api.Query{Namespace: w.link.Namespace, Kind: get}); err == nil {
+				reached.Store(true)
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
+	return reached.Load()
+}

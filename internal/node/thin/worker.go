@@ -1,0 +1,68 @@
+package thin
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/remote"
+)
+
+// toWorker takes a frame of a link that is a worker's, or that becomes one now.
+func (l *link) toWorker(life context.Context, request *api.ThinRequest, refusal *api.Error, size int, free func()) {
+	frame := remote.Frame{FromWorker: request.GetWorker(), Tag: request.Tag, Refusal: refusal, Free: free}
+	if refusal != nil {
+		frame.FromWorker = nil
+	}
+	if l.worker != nil {
+		if size <= shortBytes { // Its branch has the memory for those.
+			free()
+			frame.Free = func() {}
+		}
+		l.worker.Deliver(frame)
+		return
+	}
+	send := func(tag uint64, message *api.ToWorker) { l.sendToWorker(life, tag, message) }
+	l.worker = remote.New(life, remote.Link{
+		Namespace: l.Namespace, Memory: l.Memory, Dial: l.Dial, Send: send, Silence: l.heard.silence, HangUp: l.hangUp,
+	})
+	if refusal == nil {
+		refusal = l.Grant.Allows(api.Right_RIGHT_WORKER, l.Namespace)
+	}
+	if refusal != nil {
+		send(0, &api.ToWorker{Kind: &api.ToWorker_Stopped{Stopped: refusal}})
+		return
+	}
+	l.running.Go(func() { l.worker.Run(frame.GetHello()) }) // It keeps the hello, and so that frame's memory.
+}
+
+func (l *link) sendToWorker(life context.Context, tag uint64, message *api.ToWorker) {
+	next := outgoing{response: &api.ThinResponse{Tag: tag, Worker: message}}
+	if size := message.SizeVT(); size > shortBytes {
+		l.Memory.Hold(size)
+		next.end = func() { l.Memory.Hold(-size) }
+	}
+	select {
+	case l.unwritten <- next:
+	case <-life.Done():
+	}
+}
+
+// hearing notes when bytes were last read. Those of a large frame count too, since the pings wait behind that.
+type hearing struct {
+	io.Reader
+	began time.Time
+	last  atomic.Int64
+}
+
+func (h *hearing) Read(p []byte) (int, error) {
+	n, err := h.Reader.Read(p)
+	if n > 0 {
+		h.last.Store(int64(time.Since(h.began)))
+	}
+	return n, err
+}
+
+func (h *hearing) silence() time.Duration { return time.Since(h.began) - time.Duration(h.last.Load()) }
