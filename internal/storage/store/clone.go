@@ -25,7 +25,7 @@ type Clone struct {
 func (s *Store) Clone() *Clone {
 	s.Forget()
 	s.writeBackAll()
-	frozen, active := new(Flush), &Flush{size: s.dirty, digest: s.digest}
+	frozen, active := new(Flush), &Flush{size: s.dirty, digest: s.digest, kept: s.kept}
 	for id, t := range s.tables {
 		if t == nil {
 			continue
@@ -47,7 +47,7 @@ func (s *Store) Clone() *Clone {
 	if s.flush == nil {
 		return &Clone{s.disk, []*Flush{active}}
 	}
-	frozen.size, frozen.digest = s.flush.size, s.flush.digest
+	frozen.size, frozen.digest, frozen.kept = s.flush.size, s.flush.digest, s.flush.kept
 	return &Clone{s.disk, []*Flush{frozen, active}}
 }
 
@@ -78,7 +78,7 @@ func (c *Clone) Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 		if err := s.disk.write(f); err != nil {
 			return nil, errors.Join(fmt.Errorf("complete the clone %s: %w", dir, err), s.Close())
 		}
-		s.digest = f.digest
+		s.digest, s.kept = f.digest, f.kept
 	}
 	s.disk.measure()
 	return s, nil

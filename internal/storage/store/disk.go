@@ -34,7 +34,7 @@ const leastBatchBytes = 1 << 10
 const maxKeptBatchBytes = 256 << 10
 
 // disk is the Pebble database under a Store. It has no write-ahead log: a flush is one batch, which
-// reaches the manifest in one edit, after the segments that it refers to. Only the goroutine that holds the Flush changes its rows.
+// reaches the manifest in one edit, after the segments that it refers to. Only the goroutine that holds the Flush changes the rows that can be read.
 type disk struct {
 	fs        vfs.FS
 	dir       string
@@ -48,6 +48,7 @@ type disk struct {
 	flushes   uint64
 	bytes     atomic.Uint64 // of its files, as of the last flush
 
+	purger       purger
 	segments     segments
 	historyBytes atomic.Uint64 // the part of bytes that is in segments
 
@@ -67,6 +68,9 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.flushEnded, d.fileCache = make(chan struct{}, 1), opts.FileCache
 	d.blocks.cache = opts.BlockCache
+	if !d.repeatable {
+		d.paces.scan.restPercent.Store(100)
+	}
 	d.fs = newGuardedFS(d.fileCache.counting(fs), g, &d.paces, &d.late)
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, 0, err
@@ -85,7 +89,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 		return nil, 0, errors.Join(cmp.Or(g.err(), markDamage(err)), d.lock.Close())
 	}
 	digest, err = d.readStamp()
-	if err = cmp.Or(g.err(), err, d.findBlobFiles(), d.loadSegments()); err != nil {
+	if err = cmp.Or(g.err(), err, d.findBlobFiles(), d.loadSegments(), d.loadPurges()); err != nil {
 		return nil, 0, errors.Join(err, d.close())
 	}
 	d.measure()
@@ -237,7 +241,7 @@ func (d *disk) fill(b *pebble.Batch, f *Flush) (files []*segmentFile, drafts []s
 			files, drafts = append(files, file), append(drafts, draft)
 		}
 	}
-	return files, drafts, b.Set(stampKey, d.stamp(f.digest), nil)
+	return files, drafts, errors.Join(d.addPurges(b, &f.kept), b.Set(stampKey, d.stamp(f.digest), nil))
 }
 
 // commit makes the segments durable, and then the batch. A crash in between leaves segments to which nothing refers, for the collector.

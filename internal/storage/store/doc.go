@@ -18,7 +18,7 @@
 //	sparing the disk      gaps.go, filter.go, cache.go; ahead.go and fetch.go read off the loop
 //	rows kept elsewhere   overlay.go
 //	history               history.go; appended.go in memory; segment.go, locator.go, archiver.go, reader.go, collect.go on disk
-//	a second store        clone.go
+//	splitting in two      clone.go; shed.go hides a half's rows, purge.go deletes them, and tour.go reads them first
 //	undoing, comparing    savepoint.go, digest.go
 //	Pebble                disk.go, anchor.go, tuning.go, scheduler.go, bulk.go, pace.go
 //	when the disk fails   failure.go, guard.go, fs.go

@@ -19,6 +19,8 @@ type files struct {
 	scanned segmentReader
 	at      locator
 	budget  scanBudget
+	// skipsArchived has scans pass over single rows that lie in segments.
+	skipsArchived bool
 	// If the last scan was stopped at a row, ranges is still there, and it is the first from emptySince on.
 	stopped    bool
 	emptySince []byte
@@ -115,6 +117,9 @@ func (f *files) visitRows(from, to []byte, visit visitor) bool {
 	must(err)
 	if !f.shape.locates(value) {
 		return visit(key, value)
+	}
+	if f.skipsArchived && !f.shape.hasSeries() {
+		return true
 	}
 	must(f.at.parse(key, value))
 	if bytes.Compare(f.at.first, to) >= 0 {

@@ -19,6 +19,7 @@ type Flush struct {
 	parts   []*part // in table order
 	size    int     // bytes, rounded up
 	digest  uint64
+	kept    [ownTable]Slots
 	hurried atomic.Bool
 	written bool
 }
@@ -66,7 +67,7 @@ func (s *Store) Freeze() *Flush {
 	}
 	s.Forget()
 	s.writeBackAll()
-	s.flush = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest}
+	s.flush = &Flush{disk: s.disk, cache: s.cache, size: s.dirty, digest: s.digest, kept: s.kept}
 	s.dirty = 0
 	for id, t := range s.tables {
 		if t == nil || t.active.empty() {
@@ -126,6 +127,7 @@ func (f *Flush) write() error {
 			}
 		}
 	}
+	f.disk.startPurging(&f.kept)
 	return nil
 }
 

@@ -27,7 +27,9 @@ const (
 // Compactions come due together: all tables reach their depth at the same flush, and so do all replicas of a
 // partition, and all partitions that are equally busy. So they begin very slowly, and are spread over most of the
 // time until the next are due. The deeper level 0 gets meanwhile, the less they rest.
-type paces struct{ flush, compaction pacer }
+//
+// The scans that follow a split are never in a hurry.
+type paces struct{ flush, compaction, scan pacer }
 
 // set is given the time for which no flush has run, and the depth of level 0.
 func (p *paces) set(idle time.Duration, depth int) {

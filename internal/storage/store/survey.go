@@ -46,7 +46,12 @@ func OpenSurvey(fs vfs.FS, dir string) (*Survey, error) {
 	s := &Survey{d}
 	stamp, _ := s.Get(stampKey) // Digest reports the damage. Locators are then shown as they are.
 	d.segments.shapes = shapesIn(stamp)
+	_ = d.loadPurges() // Failing that, it shows rows that were shed.
 	return s, nil
+}
+
+func (s *Survey) isShed(key []byte) bool {
+	return slices.ContainsFunc(s.disk.purger.purges, func(p purge) bool { return p.kept.Excludes(key) && p.table == key[0] })
 }
 
 // Close releases the files.
@@ -61,6 +66,9 @@ func (s *Survey) shapeOf(key []byte) shape {
 
 // Get gives nil for a row that does not exist.
 func (s *Survey) Get(key []byte) ([]byte, error) {
+	if s.isShed(key) {
+		return nil, nil
+	}
 	if of := s.shapeOf(key); of != noHistory {
 		r := newReader(s.disk, key[0], of)
 		defer r.close()
@@ -116,6 +124,9 @@ func (s *Survey) scan(from, to []byte, yield func(Row, error) bool) (last []byte
 	var at locator
 	for more := it.First(); more; more = it.Next() {
 		last = append(last[:0], it.Key()...)
+		if s.isShed(last) {
+			continue
+		}
 		value, err := it.ValueAndErr()
 		if err != nil {
 			return last, cmp.Or(it.Close(), err)

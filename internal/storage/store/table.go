@@ -22,6 +22,7 @@ type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
+	kept           Slots // Rows outside these are hidden, wherever they lie.
 
 	overlays []Overlay // they may have newer rows
 
@@ -62,6 +63,14 @@ func (t *table) freeze() {
 }
 
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
+	if t.kept.End == 0 {
+		return t.scanAll(from, to, horizon, visit)
+	}
+	return t.scanAll(from, to, horizon, func(key, value []byte) bool { return t.kept.Excludes(key) || visit(key, value) })
+}
+
+// scanAll includes the rows that were shed.
+func (t *table) scanAll(from, to, horizon []byte, visit visitor) bool {
 	m := t.merge(t.active, from, to)
 	return t.scanBase(from, to, horizon, func(key, value []byte) bool { return m.through(key, value, visit) }) &&
 		m.until(t.files.budget.end(to), visit)

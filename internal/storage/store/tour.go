@@ -1,0 +1,69 @@
+package store
+
+import (
+	"slices"
+	"time"
+)
+
+// tourRows is how many rows of the files one step of a Tour passes. Close waits for that.
+const tourRows = 2048
+
+// Tour reads some of a table's rows off the loop, each once and in no order. They must not change until it has ended.
+//
+// It passes over rows that were given to Archive, or at least over those that would cost a read of a segment.
+type Tour struct {
+	store  *Store
+	table  byte
+	shape  shape
+	wanted func(key []byte) bool
+	// layered are the rows that were in memory at its start, the newest first. seen has their keys, from the first step on.
+	layered []*row
+	seen    map[string]bool
+	from    []byte
+}
+
+// Tour begins one of the rows that are wanted.
+func (s *Store) Tour(table byte, wanted func(key []byte) bool) *Tour {
+	from := tableStart(int(table))
+	t := s.current(from)
+	var active, frozen part
+	active.list(t.active)
+	frozen.list(t.frozen)
+	for _, r := range active.rows {
+		r.given = true // so that its memory is not reused
+	}
+	layered := slices.Concat(active.rows, slices.Concat(active.series...), frozen.rows, slices.Concat(frozen.series...))
+	return &Tour{store: s, table: table, shape: t.files.shape, wanted: wanted, layered: layered, seen: map[string]bool{}, from: from}
+}
+
+// Step visits the next rows, which are valid only during their visits. Any one goroutine may call it. It panics with
+// a Failure as other reads do. The Tour of a store that has been closed never ends.
+func (t *Tour) Step(visit func(key, value []byte)) (more bool) {
+	s := t.store
+	s.fetching.RLock()
+	defer s.fetching.RUnlock()
+	if s.closed.Load() {
+		return true
+	}
+	for _, r := range t.layered {
+		if t.wanted(r.key()) && !t.seen[string(r.key())] {
+			if t.seen[string(r.key())] = true; r.exists() {
+				visit(r.key(), r.value())
+			}
+		}
+	}
+	t.layered = nil
+	files, n := newFiles(s.disk, &readTimer{opened: time.Now()}, int(t.table), t.shape), 0
+	defer func() { closeAll(files.takeIterators(nil)) }()
+	files.budget.rows, files.skipsArchived = tourRows, true
+	files.scan(t.from, files.end, func(key, value []byte) bool {
+		s.disk.paces.scan.restAt(n)
+		if n++; t.wanted(key) && !t.seen[string(key)] {
+			visit(key, value)
+		}
+		return true
+	})
+	s.disk.paces.scan.rest()
+	t.from = files.budget.reached
+	return t.from != nil
+}
