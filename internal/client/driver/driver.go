@@ -9,7 +9,7 @@
 //   - link.go is one connection, and path.go chooses the one for each attempt. supervisor.go decides when to
 //     leave a node, and dial.go finds the next. direct.go opens and closes further links, straight to leaders,
 //     and leaselink.go one for renewals.
-//   - span.go and lister.go divide work among partitions. keys.go, watch.go, streams.go, queues.go,
+//   - span.go and lister.go divide work among partitions. keys.go, watch.go, streams.go, follow.go, queues.go,
 //     pop.go, finder.go, runs.go and limits.go do so for one kind of thing each.
 //   - turn.go and retry_right.go keep the writers of a busy key out of each other's way.
 package driver
@@ -122,6 +122,7 @@ type Driver struct {
 	finders     jobFinders
 	turnLines   turnLines
 	retryRights retryRights
+	sharedReads sharedReads
 
 	life     context.Context // ends at Close
 	end      context.CancelCauseFunc

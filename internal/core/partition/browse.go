@@ -26,20 +26,25 @@ func (p *Partition) browse(wait time.Duration) time.Duration {
 	defer p.failOnBadRead()
 	end := now + min(max(browseSlice, share), maxBrowseSlice)
 	late := func() bool { return p.host.Mono() >= end }
-	p.browseFirst(now, late)
+	var last outcome
+	p.browseFirst(now, late, &last)
 	for rs.browsing.len() > 0 && !late() {
-		p.browseFirst(now, late)
+		p.browseFirst(now, late, &last)
 	}
 	p.out.flush()
 	rs.slicedAt = p.host.Mono()
 	return 0
 }
 
-// browseFirst works on the first query in line, until it is done or late says so.
-func (p *Partition) browseFirst(now time.Duration, late func() bool) {
+// browseFirst works on the first query in line, until it is done or late says so. last is the outcome of the one before it.
+func (p *Partition) browseFirst(now time.Duration, late func() bool, last *outcome) {
 	rs := &p.reads
 	r := rs.browsing.takeFirst(browsingTopic)
 	if !p.mayAnswer(r, r.answeredBefore) {
+		return
+	}
+	if r.draft == nil && last.suits(r.query) {
+		p.answerOrPark(r, last, now)
 		return
 	}
 	var reply *api.Reply
@@ -53,8 +58,12 @@ func (p *Partition) browseFirst(now time.Duration, late func() bool) {
 		return
 	}
 	if draft == nil || rs.browsing.len() >= maxDrafts && !draft.Empty() {
+		*last = outcome{reply: reply, topic: topic}
+		if r.draft == nil && draft == nil { // A draft moves its query on.
+			last.query = r.query
+		}
 		r.draft = nil
-		p.answerOrPark(r, reply, topic, now)
+		p.answerOrPark(r, last, now)
 		return
 	}
 	r.draft, r.answeredBefore = draft, rs.answered

@@ -6,4 +6,7 @@ func (p *Partition) ViewsWork() int { return p.views.Work() }
 // PollsWalked is how many parked polls the leader has gone past, to find the newest for the jobs of abandoned pops.
 func (p *Partition) PollsWalked() int { return p.leader.polls.walked }
 
+// PollsJudged is how many it has gone past to find those that have work.
+func (p *Partition) PollsJudged() int { return p.leader.polls.judged }
+
 const EntriesInFlight, SmallEntriesInFlight = entriesInFlight, smallEntriesInFlight

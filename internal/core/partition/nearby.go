@@ -111,7 +111,7 @@ func (w *nearWorker) lateness(now, patience time.Duration) time.Duration {
 
 // sortPolls puts a line in the order of its ranks, and keeps the order within each.
 func (l *leader) sortPolls(topic state.Topic) {
-	if l.zone == "" {
+	if l.zone == "" || !l.polls.mayOrder(topic, l.host.Mono()) {
 		return
 	}
 	now, patience := l.host.Mono(), l.claimPatience()

@@ -19,8 +19,9 @@ type parkingLot struct {
 	byDeadline deadlines
 	// shares is nil unless the lot is for requests that wait as long as their clients like.
 	shares *shares
-	// walked counts the requests that moveToFront has gone past. Tests check with it that this work is not quadratic.
-	walked int
+	crowd  crowd
+	// walked counts the requests that moveToFront has gone past, and judged those that takeWhile has. Tests check with it that this work is not quadratic.
+	walked, judged int
 }
 
 type callerTag struct {
@@ -57,9 +58,15 @@ func (l *parkingLot) park(r *Request) {
 	if l.shares != nil {
 		l.shares.add(r)
 	}
+	if r.isPoll() {
+		l.crowd.add(r)
+	}
 }
 
 func (l *parkingLot) remove(r *Request) {
+	if r.isPoll() {
+		l.crowd.remove(r)
+	}
 	r.parkedIn.remove(r)
 	if r.parkedIn.len == 0 {
 		delete(l.lines, r.topic)
@@ -74,7 +81,12 @@ func (l *parkingLot) remove(r *Request) {
 
 // take moves the requests of a topic that pick chooses to the end of taken.
 func (l *parkingLot) take(taken []*Request, topic state.Topic, pick func(*Request) bool) []*Request {
-	for next := l.lines[topic].first(); next != nil; {
+	return l.takeWhile(taken, topic, func() bool { return true }, pick)
+}
+
+// takeWhile is take, but leaves the rest of the line alone once more is false.
+func (l *parkingLot) takeWhile(taken []*Request, topic state.Topic, more func() bool, pick func(*Request) bool) []*Request {
+	for next := l.lines[topic].first(); next != nil && more(); l.judged++ {
 		r := next
 		next = r.behind
 		if pick(r) {
@@ -170,6 +182,9 @@ func (l *parkingLot) withdraw(call callerTag) bool {
 type parkedLine struct {
 	front, back *Request
 	len         int
+	// For polls: how many supplies they are after, and when they were last put in order. See crowd.go.
+	supplies  int
+	orderedAt time.Duration
 }
 
 func (l *parkedLine) first() *Request {

@@ -69,6 +69,8 @@ func (l *leader) prefetch(claim *Request, claimed *api.ClaimResult, keys view.Ke
 type favorite struct {
 	leaseOnTopic
 	until time.Duration
+	// placed is set once its claims have been put first.
+	placed bool
 }
 
 func (f favorite) hasSent(r *Request) bool {
@@ -81,10 +83,22 @@ func (l *leader) putFavoritesFirst() {
 		return
 	}
 	now := l.host.Mono()
-	for _, f := range slices.Backward(l.favorites) {
-		l.polls.moveToFront(f.topic, func(r *Request) bool { return f.hasSent(r) == (now < f.until) })
+	for i, f := range slices.Backward(l.favorites) {
+		// In a long line, advanceFavorite does this between the first time and the last.
+		if line := l.polls.lines[f.topic]; line != nil && (line.len <= shortLine || !f.placed || now >= f.until) {
+			l.polls.moveToFront(f.topic, func(r *Request) bool { return f.hasSent(r) == (now < f.until) })
+		}
+		l.favorites[i].placed = true
 	}
 	l.favorites = slices.DeleteFunc(l.favorites, func(f favorite) bool { return now >= f.until })
+}
+
+// advanceFavorite puts a claim that has just been parked in a long line first, if it is a favorite's.
+func (l *leader) advanceFavorite(r *Request) {
+	if line := r.parkedIn; line != nil && line.len > shortLine && slices.ContainsFunc(l.favorites, func(f favorite) bool { return f.hasSent(r) }) {
+		line.remove(r)
+		line.pushFront(r)
+	}
 }
 
 // chooseFavorites is given the polls of a new entry.
@@ -96,7 +110,7 @@ func (l *leader) chooseFavorites(polls []*Request) {
 		claim := r.command.Effects[0].GetClaim()
 		if len(l.favorites) < maxFavorites && slices.ContainsFunc(claim.GetPrefetch(), (*api.Prefetch).GetSwaps) &&
 			!slices.ContainsFunc(l.favorites, func(f favorite) bool { return f.hasSent(r) }) {
-			l.favorites = append(l.favorites, favorite{leaseOnTopic{r.topic, claim.Lease}, l.host.Mono() + favoriteTime})
+			l.favorites = append(l.favorites, favorite{leaseOnTopic: leaseOnTopic{r.topic, claim.Lease}, until: l.host.Mono() + favoriteTime})
 		}
 	}
 }

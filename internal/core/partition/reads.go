@@ -168,7 +168,7 @@ func (p *Partition) answerQuery(r *Request, now time.Duration) {
 	var reply *api.Reply
 	var topic state.Topic
 	if p.attempt(r, func() { reply, topic = p.views.Query(r.query) }) {
-		p.answerOrPark(r, reply, topic, now)
+		p.answerOrPark(r, &outcome{reply: reply, topic: topic}, now)
 	} else {
 		p.reads.fetching = append(p.reads.fetching, r)
 	}
@@ -197,19 +197,21 @@ func (p *Partition) mayAnswer(r *Request, answeredBefore int) bool {
 	return false
 }
 
-func (p *Partition) answerOrPark(r *Request, reply *api.Reply, topic state.Topic, now time.Duration) {
-	r.topic = topic
+func (p *Partition) answerOrPark(r *Request, o *outcome, now time.Duration) {
+	r.topic = o.topic
 	if r.query.GetChanges().GetAfter() != r.watchedFrom {
 		r.deadline = min(r.deadline, now+time.Duration(kv.UntoldMs(p.views.Config().Settings))*time.Millisecond)
 	}
-	if topic != 0 && now < r.deadline {
+	if o.topic != 0 && now < r.deadline {
 		p.parkWithinLimit(p.reads.parked, r)
 		return
 	}
-	reply.Busy = r.keyIsBusy
-	encoded := api.Encode(reply)
-	p.out.add(r, &api.Answer{Reply: encoded, Index: p.ShownIndex()})
-	p.reads.countAnswer(r.query.Namespace, len(encoded))
+	if o.encoded == nil {
+		o.reply.Busy = r.keyIsBusy
+		o.encoded = api.Encode(o.reply)
+	}
+	p.out.add(r, &api.Answer{Reply: o.encoded, Index: p.ShownIndex()})
+	p.reads.countAnswer(r.query.Namespace, len(o.encoded))
 }
 
 func (rs *reads) countAnswer(namespace string, bytes int) {

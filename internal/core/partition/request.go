@@ -72,6 +72,7 @@ type Request struct {
 	// sourceHash, and a poll that was sent twice has the same bodyHash both times.
 	limit                int
 	sourceHash, bodyHash uint64
+	takers               *takers
 	// lease is that of a claim, and 0 for a pop.
 	lease uint64
 	// withdrawn is set for a poll whose caller went away while it was on its way through the log.

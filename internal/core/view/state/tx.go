@@ -63,6 +63,7 @@ type Tx struct {
 	objects   objectCache
 	sequences sequenceCache
 	agendas   agendaMemory
+	findings  map[finding]bool
 
 	// Decoder makes messages that are valid until the next Enter.
 	Decoder flat.Decoder

@@ -1,7 +1,6 @@
 package workflow
 
 import (
-	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -34,7 +33,7 @@ const signalsNamed = 8
 
 // describe is info, and what cannot be read in the middle of a list.
 func (r *run) describe() *api.RunInfo {
-	info := r.info(liveWorkers(r.tx))
+	info := r.info(r.ownWorkers())
 	info.UnfinishedChildIds = r.unfinishedChildIDs()
 	for _, m := range r.mailboxes() {
 		if room := signalsNamed - len(info.UnreadSignals); m != nil && room > 0 {
@@ -109,27 +108,4 @@ func History(tx *state.Tx, q *api.History) (*api.HistoryResult, *api.Error) {
 	return &api.HistoryResult{
 		Run: r.describe(), Incarnation: r.Incarnation, Input: r.readTape(r.Input), InputVersion: r.InputVersion, Events: r.events(),
 	}, nil
-}
-
-// workers is what the live leases say.
-type workers struct {
-	names  map[uint64]string
-	served map[string]bool
-}
-
-func liveWorkers(tx *state.Tx) workers {
-	w := workers{names: map[uint64]string{}, served: map[string]bool{}}
-	began := tx.Work()
-	for key, value := range tx.Scan(tx.Key(Leases).Uint(tx.LastVoidLease()+1), tx.Key(Leases).End()) {
-		if len(w.names) == maxWorkersRead || tx.Work()-began > state.YieldWork {
-			break
-		}
-		lease, parts := new(pb.Lease), key.Parts()
-		state.Decode(bytes.Clone(value), lease)
-		w.names[parts.Uint()] = lease.Worker
-		for _, workflow := range lease.Workflows {
-			w.served[workflow] = true
-		}
-	}
-	return w
 }

@@ -98,6 +98,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 			return result, nil
 		}
 		number = tx.Next()
+		tx.Outdate()
 		lease.Worker = req.Worker
 		lease.Workflows = req.Workflows
 		lease.Crew = req.Crew
@@ -209,6 +210,7 @@ func (how leaseEnd) agendaRow(tx *state.Tx, number uint64, fromRun string) state
 
 func endLease(tx *state.Tx, number uint64, how leaseEnd) (rows int) {
 	leaseOf(tx, number).Delete()
+	tx.Outdate()
 	// The worker's own waiting claims must hear of it.
 	tx.Wake(state.WorkTopic(tx.Namespace))
 	return 1 + releaseHeld(tx, number, "", how)
