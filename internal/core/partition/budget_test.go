@@ -138,16 +138,18 @@ func TestCostlyReadsAreSpreadOverTurnsOfTheLoop(t *testing.T) {
 	for i := range workflows {
 		workflows[i] = fmt.Sprintf("%0*d", api.MaxNameBytes, i)
 	}
-	for range 30 { // To describe a run is to read these.
+	for range 30 { // To describe the first run of a workflow is to read these.
 		d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000, Workflows: workflows}}})
 	}
-	d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "run", Workflow: "w"}}})
 	const readers = 50
-	for range readers {
+	for i := range readers {
+		name := fmt.Sprint("run", i)
+		d.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: name, Workflow: name}}})
 		q := &api.Query{Namespace: "test", WaitMs: 100, Consistency: api.Consistency_CONSISTENCY_HINT}
-		q.Kind = &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: "run"}}
+		q.Kind = &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: name}}
 		d.ask(q)
 	}
+	d.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: 60_000}}}) // They must then be read again.
 	clear(d.answers)
 	d.now += time.Second
 	if _, err := d.p.Advance(); err != nil || len(d.answers) > readers/4 {
