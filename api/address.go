@@ -30,6 +30,8 @@ func (e *Effect) Describe() (kind, name string) {
 		return "start", k.Start.GetRunId()
 	case *Effect_Signal:
 		return "signal", k.Signal.GetRunId()
+	case *Effect_AnswerUpdate:
+		return "answer_update", k.AnswerUpdate.GetName()
 	case *Effect_Claim:
 		return "claim", ""
 	case *Effect_Renew:
@@ -202,6 +204,8 @@ func (q *Query) Name() (name string, ok bool) {
 		return k.AwaitStep.GetHold().GetRunId(), !k.AwaitStep.GetAtSite()
 	case *Query_DescribeRun:
 		return k.DescribeRun.GetRunId(), true
+	case *Query_AwaitUpdate:
+		return k.AwaitUpdate.GetRunId(), true
 	case *Query_DescribeStream:
 		return k.DescribeStream.GetStream(), true
 	case *Query_DescribeGroup:

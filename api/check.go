@@ -115,6 +115,9 @@ func (k *checker) queryKind(q *Query) {
 		k.optionalJobID(kind.ListLeased.After)
 	case *Query_DescribeRun:
 		k.uid(kind.DescribeRun.Uid)
+	case *Query_AwaitUpdate:
+		k.name("update's name", kind.AwaitUpdate.Name)
+		k.name("update's id", kind.AwaitUpdate.UpdateId)
 	case *Query_History:
 		k.uid(kind.History.Uid)
 	case *Query_AwaitStep:

@@ -62,6 +62,8 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 		k.start(kind.Start)
 	case *Effect_Signal:
 		k.signal(kind.Signal)
+	case *Effect_AnswerUpdate:
+		k.require(false, "an update is answered by a step of its run, as one of that step's sent effects")
 	default:
 		k.loneEffect(namespace, e)
 		if !alone {
@@ -89,6 +91,7 @@ func (k *checker) signal(s *Signal) {
 	k.value("signal's payload", s.Payload)
 	k.optionalName("signal's key", s.Key)
 	k.uid(s.Uid)
+	k.update(s)
 	k.require(s.Uid == "" || !s.BeforeStart && s.Start == nil, "a signal with a uid is for a run that has started, so it cannot start one or come before it")
 	if start := s.Start; start != nil {
 		k.start(start)
@@ -232,6 +235,7 @@ func (k *checker) wait(w *Wait) {
 	k.optionalName("signal's name", w.GetSignal())
 	k.optionalName("child's run id", w.GetChildRunId())
 	k.uid(w.GetChildUid())
+	k.sources(w)
 	k.time("the deadline", w.GetUntilMs())
 	k.duration("time-out", w.GetForMs())
 }
@@ -246,6 +250,7 @@ func (k *checker) step(c *Command) {
 	k.require(c.IdempotencyKey == "", "a step needs no idempotency key: its place in the run is one")
 	k.require(s.Kind != StepKind_STEP_KIND_UNSPECIFIED && StepKind_name[int32(s.Kind)] != "", "the step's kind is unknown")
 	k.require((s.Wait != nil) == (s.Kind == StepKind_STEP_KIND_WAIT), "a wait step, and no other, says what it waits for")
+	k.require(s.Kind != StepKind_STEP_KIND_WIN || s.Place.GetBranch() != "", "only a branch can win a race")
 	if s.Wait != nil {
 		k.wait(s.Wait)
 	}
@@ -256,7 +261,7 @@ func (k *checker) step(c *Command) {
 		k.wait(s.ThenWait)
 	}
 	if s.Retry != nil {
-		k.require(s.Wait == nil && s.Kind != StepKind_STEP_KIND_JOIN, "a wait or a join cannot be retried")
+		k.require(s.Wait == nil && s.Kind != StepKind_STEP_KIND_JOIN && s.Kind != StepKind_STEP_KIND_WIN, "a wait, a join or a win cannot be retried")
 		k.text("error", s.Retry.Error)
 		k.duration("back-off", s.Retry.AfterMs)
 	}
@@ -288,9 +293,17 @@ func (k *checker) step(c *Command) {
 			"a step cannot replace its own run: continue as new")
 	}
 	for _, effect := range s.Sent {
-		k.effect(c.Namespace, effect, false)
-		k.require(cannotFail(effect), "a sent effect arrives later, so it cannot have a condition, a bound, a lease or an answer")
+		k.sentEffect(c.Namespace, effect)
 	}
+}
+
+func (k *checker) sentEffect(namespace string, e *Effect) {
+	if answer := e.GetAnswerUpdate(); answer != nil {
+		k.answerUpdate(answer)
+		return
+	}
+	k.effect(namespace, e, false)
+	k.require(cannotFail(e), "a sent effect arrives later, so it cannot have a condition, a bound, a lease or an answer")
 }
 
 // cannotFail tells whether an effect may be sent to another route, where nobody hears how it went.
@@ -304,7 +317,9 @@ func cannotFail(e *Effect) bool {
 		return kind.Add.Min == nil && kind.Add.Max == nil
 	case *Effect_Append:
 		return kind.Append.IfEnd == nil
-	case *Effect_Push, *Effect_Start, *Effect_Signal:
+	case *Effect_Signal:
+		return kind.Signal.UpdateId == ""
+	case *Effect_Push, *Effect_Start:
 		return true
 	}
 	return false

@@ -486,6 +486,7 @@ type Effect struct {
 	//	*Effect_Release
 	//	*Effect_Start
 	//	*Effect_Signal
+	//	*Effect_AnswerUpdate
 	//	*Effect_Claim
 	//	*Effect_Renew
 	//	*Effect_Yield
@@ -636,6 +637,15 @@ func (x *Effect) GetSignal() *Signal {
 	if x != nil {
 		if x, ok := x.Kind.(*Effect_Signal); ok {
 			return x.Signal
+		}
+	}
+	return nil
+}
+
+func (x *Effect) GetAnswerUpdate() *AnswerUpdate {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_AnswerUpdate); ok {
+			return x.AnswerUpdate
 		}
 	}
 	return nil
@@ -815,6 +825,11 @@ type Effect_Signal struct {
 	Signal *Signal `protobuf:"bytes,11,opt,name=signal,proto3,oneof"`
 }
 
+type Effect_AnswerUpdate struct {
+	// Only in Step.sent. It applies in the entry that records the step.
+	AnswerUpdate *AnswerUpdate `protobuf:"bytes,50,opt,name=answer_update,json=answerUpdate,proto3,oneof"`
+}
+
 type Effect_Claim struct {
 	// Each of these must be alone in its command.
 	Claim *Claim `protobuf:"bytes,12,opt,name=claim,proto3,oneof"`
@@ -894,6 +909,8 @@ func (*Effect_Release) isEffect_Kind() {}
 func (*Effect_Start) isEffect_Kind() {}
 
 func (*Effect_Signal) isEffect_Kind() {}
+
+func (*Effect_AnswerUpdate) isEffect_Kind() {}
 
 func (*Effect_Claim) isEffect_Kind() {}
 
@@ -1455,6 +1472,7 @@ type Query struct {
 	//	*Query_Read
 	//	*Query_AwaitStep
 	//	*Query_DescribeRun
+	//	*Query_AwaitUpdate
 	//	*Query_DescribeQueue
 	//	*Query_DescribeStream
 	//	*Query_DescribeGroup
@@ -1628,6 +1646,15 @@ func (x *Query) GetDescribeRun() *DescribeRun {
 	return nil
 }
 
+func (x *Query) GetAwaitUpdate() *AwaitUpdate {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_AwaitUpdate); ok {
+			return x.AwaitUpdate
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetDescribeQueue() *DescribeQueue {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_DescribeQueue); ok {
@@ -1782,6 +1809,10 @@ type Query_DescribeRun struct {
 	DescribeRun *DescribeRun `protobuf:"bytes,12,opt,name=describe_run,json=describeRun,proto3,oneof"`
 }
 
+type Query_AwaitUpdate struct {
+	AwaitUpdate *AwaitUpdate `protobuf:"bytes,50,opt,name=await_update,json=awaitUpdate,proto3,oneof"`
+}
+
 type Query_DescribeQueue struct {
 	DescribeQueue *DescribeQueue `protobuf:"bytes,13,opt,name=describe_queue,json=describeQueue,proto3,oneof"`
 }
@@ -1850,6 +1881,8 @@ func (*Query_AwaitStep) isQuery_Kind() {}
 
 func (*Query_DescribeRun) isQuery_Kind() {}
 
+func (*Query_AwaitUpdate) isQuery_Kind() {}
+
 func (*Query_DescribeQueue) isQuery_Kind() {}
 
 func (*Query_DescribeStream) isQuery_Kind() {}
@@ -1897,6 +1930,7 @@ type Reply struct {
 	//	*Reply_Changes
 	//	*Reply_Read
 	//	*Reply_Run
+	//	*Reply_Update
 	//	*Reply_Queue
 	//	*Reply_Stream
 	//	*Reply_Group
@@ -2030,6 +2064,15 @@ func (x *Reply) GetRun() *RunInfo {
 	if x != nil {
 		if x, ok := x.Kind.(*Reply_Run); ok {
 			return x.Run
+		}
+	}
+	return nil
+}
+
+func (x *Reply) GetUpdate() *UpdateOutcome {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_Update); ok {
+			return x.Update
 		}
 	}
 	return nil
@@ -2190,6 +2233,10 @@ type Reply_Run struct {
 	Run *RunInfo `protobuf:"bytes,12,opt,name=run,proto3,oneof"`
 }
 
+type Reply_Update struct {
+	Update *UpdateOutcome `protobuf:"bytes,50,opt,name=update,proto3,oneof"`
+}
+
 type Reply_Queue struct {
 	Queue *QueueInfo `protobuf:"bytes,13,opt,name=queue,proto3,oneof"`
 }
@@ -2257,6 +2304,8 @@ func (*Reply_Changes) isReply_Kind() {}
 func (*Reply_Read) isReply_Kind() {}
 
 func (*Reply_Run) isReply_Kind() {}
+
+func (*Reply_Update) isReply_Kind() {}
 
 func (*Reply_Queue) isReply_Kind() {}
 
@@ -2643,7 +2692,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.keelson.v1.KeyConditionH\x00R\x03key\x125\n" +
 	"\x06stream\x18\x02 \x01(\v2\x1b.keelson.v1.StreamConditionH\x00R\x06stream\x122\n" +
 	"\x05lease\x18\x03 \x01(\v2\x1a.keelson.v1.LeaseConditionH\x00R\x05leaseB\x06\n" +
-	"\x04kind\"\x90\t\n" +
+	"\x04kind\"\xd1\t\n" +
 	"\x06Effect\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x12#\n" +
@@ -2656,7 +2705,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\arelease\x18\t \x01(\v2\x13.keelson.v1.ReleaseH\x00R\arelease\x12)\n" +
 	"\x05start\x18\n" +
 	" \x01(\v2\x11.keelson.v1.StartH\x00R\x05start\x12,\n" +
-	"\x06signal\x18\v \x01(\v2\x12.keelson.v1.SignalH\x00R\x06signal\x12)\n" +
+	"\x06signal\x18\v \x01(\v2\x12.keelson.v1.SignalH\x00R\x06signal\x12?\n" +
+	"\ranswer_update\x182 \x01(\v2\x18.keelson.v1.AnswerUpdateH\x00R\fanswerUpdate\x12)\n" +
 	"\x05claim\x18\f \x01(\v2\x11.keelson.v1.ClaimH\x00R\x05claim\x12)\n" +
 	"\x05renew\x18\r \x01(\v2\x11.keelson.v1.RenewH\x00R\x05renew\x12)\n" +
 	"\x05yield\x18\x0e \x01(\v2\x11.keelson.v1.YieldH\x00R\x05yield\x12,\n" +
@@ -2713,7 +2763,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\tthen_wait\x18\x11 \x01(\v2\x10.keelson.v1.WaitR\bthenWait\x12\x1b\n" +
 	"\tthen_name\x18\x12 \x01(\tR\bthenName\x12\x12\n" +
 	"\x04stay\x18\x13 \x01(\bR\x04stay\x12#\n" +
-	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\x92\v\n" +
+	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\xd0\v\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2731,7 +2781,8 @@ const file_api_command_proto_rawDesc = "" +
 	" \x01(\v2\x10.keelson.v1.ReadH\x00R\x04read\x126\n" +
 	"\n" +
 	"await_step\x18\v \x01(\v2\x15.keelson.v1.AwaitStepH\x00R\tawaitStep\x12<\n" +
-	"\fdescribe_run\x18\f \x01(\v2\x17.keelson.v1.DescribeRunH\x00R\vdescribeRun\x12B\n" +
+	"\fdescribe_run\x18\f \x01(\v2\x17.keelson.v1.DescribeRunH\x00R\vdescribeRun\x12<\n" +
+	"\fawait_update\x182 \x01(\v2\x17.keelson.v1.AwaitUpdateH\x00R\vawaitUpdate\x12B\n" +
 	"\x0edescribe_queue\x18\r \x01(\v2\x19.keelson.v1.DescribeQueueH\x00R\rdescribeQueue\x12E\n" +
 	"\x0fdescribe_stream\x18\x0e \x01(\v2\x1a.keelson.v1.DescribeStreamH\x00R\x0edescribeStream\x12B\n" +
 	"\x0edescribe_group\x18\x0f \x01(\v2\x19.keelson.v1.DescribeGroupH\x00R\rdescribeGroup\x123\n" +
@@ -2752,7 +2803,8 @@ const file_api_command_proto_rawDesc = "" +
 	"listLimits\x126\n" +
 	"\n" +
 	"list_usage\x18\x18 \x01(\v2\x15.keelson.v1.ListUsageH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xee\t\n" +
+	"\x04kind\"\xa3\n" +
+	"\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
 	"\aresults\x18\x02 \x03(\v2\x12.keelson.v1.ResultR\aresults\x12\x12\n" +
@@ -2764,7 +2816,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\achanges\x18\t \x01(\v2\x19.keelson.v1.ChangesResultH\x00R\achanges\x12,\n" +
 	"\x04read\x18\n" +
 	" \x01(\v2\x16.keelson.v1.ReadResultH\x00R\x04read\x12'\n" +
-	"\x03run\x18\f \x01(\v2\x13.keelson.v1.RunInfoH\x00R\x03run\x12-\n" +
+	"\x03run\x18\f \x01(\v2\x13.keelson.v1.RunInfoH\x00R\x03run\x123\n" +
+	"\x06update\x182 \x01(\v2\x19.keelson.v1.UpdateOutcomeH\x00R\x06update\x12-\n" +
 	"\x05queue\x18\r \x01(\v2\x15.keelson.v1.QueueInfoH\x00R\x05queue\x120\n" +
 	"\x06stream\x18\x0e \x01(\v2\x16.keelson.v1.StreamInfoH\x00R\x06stream\x12-\n" +
 	"\x05group\x18\x0f \x01(\v2\x15.keelson.v1.GroupInfoH\x00R\x05group\x129\n" +
@@ -2871,84 +2924,87 @@ var file_api_command_proto_goTypes = []any{
 	(*Release)(nil),             // 24: keelson.v1.Release
 	(*Start)(nil),               // 25: keelson.v1.Start
 	(*Signal)(nil),              // 26: keelson.v1.Signal
-	(*Claim)(nil),               // 27: keelson.v1.Claim
-	(*Renew)(nil),               // 28: keelson.v1.Renew
-	(*Yield)(nil),               // 29: keelson.v1.Yield
-	(*Finish)(nil),              // 30: keelson.v1.Finish
-	(*Probation)(nil),           // 31: keelson.v1.Probation
-	(*Retain)(nil),              // 32: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 33: keelson.v1.SyncGroup
-	(*Redrive)(nil),             // 34: keelson.v1.Redrive
-	(*EndLease)(nil),            // 35: keelson.v1.EndLease
-	(*Control)(nil),             // 36: keelson.v1.Control
-	(*ReleaseRuns)(nil),         // 37: keelson.v1.ReleaseRuns
-	(*Fork)(nil),                // 38: keelson.v1.Fork
-	(*Schedule)(nil),            // 39: keelson.v1.Schedule
-	(*Limit)(nil),               // 40: keelson.v1.Limit
-	(*PutResult)(nil),           // 41: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 42: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 43: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 44: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 45: keelson.v1.PushResult
-	(*PopResult)(nil),           // 46: keelson.v1.PopResult
-	(*StartResult)(nil),         // 47: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 48: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 49: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 50: keelson.v1.RenewResult
-	(*ProbationResult)(nil),     // 51: keelson.v1.ProbationResult
-	(*SyncGroupResult)(nil),     // 52: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 53: keelson.v1.RedriveResult
-	(*SetLimitResult)(nil),      // 54: keelson.v1.SetLimitResult
-	(*ReleaseRunsResult)(nil),   // 55: keelson.v1.ReleaseRunsResult
-	(*Hold)(nil),                // 56: keelson.v1.Hold
-	(*Place)(nil),               // 57: keelson.v1.Place
-	(StepKind)(0),               // 58: keelson.v1.StepKind
-	(*Failure)(nil),             // 59: keelson.v1.Failure
-	(*Wait)(nil),                // 60: keelson.v1.Wait
-	(*Retry)(nil),               // 61: keelson.v1.Retry
-	(*Get)(nil),                 // 62: keelson.v1.Get
-	(*Scan)(nil),                // 63: keelson.v1.Scan
-	(*Changes)(nil),             // 64: keelson.v1.Changes
-	(*Read)(nil),                // 65: keelson.v1.Read
-	(*AwaitStep)(nil),           // 66: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 67: keelson.v1.DescribeRun
-	(*DescribeQueue)(nil),       // 68: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 69: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 70: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 71: keelson.v1.ListDead
-	(*ListLeased)(nil),          // 72: keelson.v1.ListLeased
-	(*History)(nil),             // 73: keelson.v1.History
-	(*ListRuns)(nil),            // 74: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 75: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 76: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 77: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 78: keelson.v1.ListGroups
-	(*CountRuns)(nil),           // 79: keelson.v1.CountRuns
-	(*ListLimits)(nil),          // 80: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 81: keelson.v1.ListUsage
-	(*Error)(nil),               // 82: keelson.v1.Error
-	(*StepOutcome)(nil),         // 83: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 84: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 85: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 86: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 87: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 88: keelson.v1.RunInfo
-	(*QueueInfo)(nil),           // 89: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 90: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 91: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 92: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 93: keelson.v1.ListLeasedResult
-	(*HistoryResult)(nil),       // 94: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 95: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 96: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 97: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 98: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 99: keelson.v1.ListGroupsResult
-	(*CountRunsResult)(nil),     // 100: keelson.v1.CountRunsResult
-	(*ListLimitsResult)(nil),    // 101: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 102: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 103: keelson.v1.Grant
-	(*Layout)(nil),              // 104: keelson.v1.Layout
+	(*AnswerUpdate)(nil),        // 27: keelson.v1.AnswerUpdate
+	(*Claim)(nil),               // 28: keelson.v1.Claim
+	(*Renew)(nil),               // 29: keelson.v1.Renew
+	(*Yield)(nil),               // 30: keelson.v1.Yield
+	(*Finish)(nil),              // 31: keelson.v1.Finish
+	(*Probation)(nil),           // 32: keelson.v1.Probation
+	(*Retain)(nil),              // 33: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 34: keelson.v1.SyncGroup
+	(*Redrive)(nil),             // 35: keelson.v1.Redrive
+	(*EndLease)(nil),            // 36: keelson.v1.EndLease
+	(*Control)(nil),             // 37: keelson.v1.Control
+	(*ReleaseRuns)(nil),         // 38: keelson.v1.ReleaseRuns
+	(*Fork)(nil),                // 39: keelson.v1.Fork
+	(*Schedule)(nil),            // 40: keelson.v1.Schedule
+	(*Limit)(nil),               // 41: keelson.v1.Limit
+	(*PutResult)(nil),           // 42: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 43: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 44: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 45: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 46: keelson.v1.PushResult
+	(*PopResult)(nil),           // 47: keelson.v1.PopResult
+	(*StartResult)(nil),         // 48: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 49: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 50: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 51: keelson.v1.RenewResult
+	(*ProbationResult)(nil),     // 52: keelson.v1.ProbationResult
+	(*SyncGroupResult)(nil),     // 53: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 54: keelson.v1.RedriveResult
+	(*SetLimitResult)(nil),      // 55: keelson.v1.SetLimitResult
+	(*ReleaseRunsResult)(nil),   // 56: keelson.v1.ReleaseRunsResult
+	(*Hold)(nil),                // 57: keelson.v1.Hold
+	(*Place)(nil),               // 58: keelson.v1.Place
+	(StepKind)(0),               // 59: keelson.v1.StepKind
+	(*Failure)(nil),             // 60: keelson.v1.Failure
+	(*Wait)(nil),                // 61: keelson.v1.Wait
+	(*Retry)(nil),               // 62: keelson.v1.Retry
+	(*Get)(nil),                 // 63: keelson.v1.Get
+	(*Scan)(nil),                // 64: keelson.v1.Scan
+	(*Changes)(nil),             // 65: keelson.v1.Changes
+	(*Read)(nil),                // 66: keelson.v1.Read
+	(*AwaitStep)(nil),           // 67: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 68: keelson.v1.DescribeRun
+	(*AwaitUpdate)(nil),         // 69: keelson.v1.AwaitUpdate
+	(*DescribeQueue)(nil),       // 70: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 71: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 72: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 73: keelson.v1.ListDead
+	(*ListLeased)(nil),          // 74: keelson.v1.ListLeased
+	(*History)(nil),             // 75: keelson.v1.History
+	(*ListRuns)(nil),            // 76: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 77: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 78: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 79: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 80: keelson.v1.ListGroups
+	(*CountRuns)(nil),           // 81: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 82: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 83: keelson.v1.ListUsage
+	(*Error)(nil),               // 84: keelson.v1.Error
+	(*StepOutcome)(nil),         // 85: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 86: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 87: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 88: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 89: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 90: keelson.v1.RunInfo
+	(*UpdateOutcome)(nil),       // 91: keelson.v1.UpdateOutcome
+	(*QueueInfo)(nil),           // 92: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 93: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 94: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 95: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 96: keelson.v1.ListLeasedResult
+	(*HistoryResult)(nil),       // 97: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 98: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 99: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 100: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 101: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 102: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 103: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 104: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 105: keelson.v1.ListUsageResult
+	(*Grant)(nil),               // 106: keelson.v1.Grant
+	(*Layout)(nil),              // 107: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,   // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -2970,96 +3026,99 @@ var file_api_command_proto_depIdxs = []int32{
 	24,  // 16: keelson.v1.Effect.release:type_name -> keelson.v1.Release
 	25,  // 17: keelson.v1.Effect.start:type_name -> keelson.v1.Start
 	26,  // 18: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
-	27,  // 19: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
-	28,  // 20: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
-	29,  // 21: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
-	30,  // 22: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
-	31,  // 23: keelson.v1.Effect.probation:type_name -> keelson.v1.Probation
-	32,  // 24: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
-	33,  // 25: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
-	34,  // 26: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	35,  // 27: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
-	36,  // 28: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	37,  // 29: keelson.v1.Effect.release_runs:type_name -> keelson.v1.ReleaseRuns
-	38,  // 30: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	39,  // 31: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	40,  // 32: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
-	41,  // 33: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	42,  // 34: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	43,  // 35: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	44,  // 36: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	45,  // 37: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	46,  // 38: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	47,  // 39: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	48,  // 40: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	49,  // 41: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	50,  // 42: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	51,  // 43: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
-	52,  // 44: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	53,  // 45: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	54,  // 46: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
-	55,  // 47: keelson.v1.Result.release_runs:type_name -> keelson.v1.ReleaseRunsResult
-	56,  // 48: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	57,  // 49: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	58,  // 50: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	59,  // 51: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,   // 52: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	60,  // 53: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	61,  // 54: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	30,  // 55: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	60,  // 56: keelson.v1.Step.then_wait:type_name -> keelson.v1.Wait
-	0,   // 57: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,   // 58: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	62,  // 59: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	63,  // 60: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	64,  // 61: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	65,  // 62: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	66,  // 63: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	67,  // 64: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	68,  // 65: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	69,  // 66: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	70,  // 67: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	71,  // 68: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	72,  // 69: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
-	73,  // 70: keelson.v1.Query.history:type_name -> keelson.v1.History
-	74,  // 71: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	75,  // 72: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	76,  // 73: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	77,  // 74: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	78,  // 75: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	79,  // 76: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	80,  // 77: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	81,  // 78: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	82,  // 79: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,   // 80: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	83,  // 81: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	84,  // 82: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	85,  // 83: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	86,  // 84: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	87,  // 85: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	88,  // 86: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	89,  // 87: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	90,  // 88: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	91,  // 89: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	92,  // 90: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	93,  // 91: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
-	94,  // 92: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	95,  // 93: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	96,  // 94: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	97,  // 95: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	98,  // 96: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	99,  // 97: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	100, // 98: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	101, // 99: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	102, // 100: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	103, // 101: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	104, // 102: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	103, // 103: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	27,  // 19: keelson.v1.Effect.answer_update:type_name -> keelson.v1.AnswerUpdate
+	28,  // 20: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
+	29,  // 21: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
+	30,  // 22: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
+	31,  // 23: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
+	32,  // 24: keelson.v1.Effect.probation:type_name -> keelson.v1.Probation
+	33,  // 25: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
+	34,  // 26: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
+	35,  // 27: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
+	36,  // 28: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
+	37,  // 29: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	38,  // 30: keelson.v1.Effect.release_runs:type_name -> keelson.v1.ReleaseRuns
+	39,  // 31: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	40,  // 32: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	41,  // 33: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
+	42,  // 34: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	43,  // 35: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	44,  // 36: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	45,  // 37: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	46,  // 38: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	47,  // 39: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	48,  // 40: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	49,  // 41: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	50,  // 42: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	51,  // 43: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	52,  // 44: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
+	53,  // 45: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	54,  // 46: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	55,  // 47: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
+	56,  // 48: keelson.v1.Result.release_runs:type_name -> keelson.v1.ReleaseRunsResult
+	57,  // 49: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	58,  // 50: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	59,  // 51: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	60,  // 52: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,   // 53: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	61,  // 54: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	62,  // 55: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	31,  // 56: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	61,  // 57: keelson.v1.Step.then_wait:type_name -> keelson.v1.Wait
+	0,   // 58: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,   // 59: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	63,  // 60: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	64,  // 61: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	65,  // 62: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	66,  // 63: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	67,  // 64: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	68,  // 65: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	69,  // 66: keelson.v1.Query.await_update:type_name -> keelson.v1.AwaitUpdate
+	70,  // 67: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	71,  // 68: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	72,  // 69: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	73,  // 70: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	74,  // 71: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
+	75,  // 72: keelson.v1.Query.history:type_name -> keelson.v1.History
+	76,  // 73: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	77,  // 74: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	78,  // 75: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	79,  // 76: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	80,  // 77: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	81,  // 78: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	82,  // 79: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	83,  // 80: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	84,  // 81: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,   // 82: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	85,  // 83: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	86,  // 84: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	87,  // 85: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	88,  // 86: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	89,  // 87: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	90,  // 88: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	91,  // 89: keelson.v1.Reply.update:type_name -> keelson.v1.UpdateOutcome
+	92,  // 90: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	93,  // 91: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	94,  // 92: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	95,  // 93: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	96,  // 94: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
+	97,  // 95: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	98,  // 96: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	99,  // 97: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	100, // 98: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	101, // 99: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	102, // 100: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	103, // 101: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	104, // 102: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	105, // 103: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	106, // 104: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	107, // 105: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	106, // 106: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3093,6 +3152,7 @@ func file_api_command_proto_init() {
 		(*Effect_Release)(nil),
 		(*Effect_Start)(nil),
 		(*Effect_Signal)(nil),
+		(*Effect_AnswerUpdate)(nil),
 		(*Effect_Claim)(nil),
 		(*Effect_Renew)(nil),
 		(*Effect_Yield)(nil),
@@ -3132,6 +3192,7 @@ func file_api_command_proto_init() {
 		(*Query_Read)(nil),
 		(*Query_AwaitStep)(nil),
 		(*Query_DescribeRun)(nil),
+		(*Query_AwaitUpdate)(nil),
 		(*Query_DescribeQueue)(nil),
 		(*Query_DescribeStream)(nil),
 		(*Query_DescribeGroup)(nil),
@@ -3154,6 +3215,7 @@ func file_api_command_proto_init() {
 		(*Reply_Changes)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Run)(nil),
+		(*Reply_Update)(nil),
 		(*Reply_Queue)(nil),
 		(*Reply_Stream)(nil),
 		(*Reply_Group)(nil),

@@ -76,6 +76,9 @@ const (
 	CompensationBytes = 1 << 20
 	// MaxBranches bounds the parallel branches that one run has open.
 	MaxBranches = 256
+	// MaxWaitSources bounds the signals, updates and children of one wait, and MaxOpenSourceBytes their names in all of a run's open waits.
+	MaxWaitSources     = 256
+	MaxOpenSourceBytes = 160 << 10
 	// MaxForkDepth bounds the forks, one of another, through which a run's effects are passed on.
 	MaxForkDepth = 100
 	// ProbationsAtOnce is how many runs a worker begins with when many are suspected of crashing workers.

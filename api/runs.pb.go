@@ -99,7 +99,7 @@ const (
 	StepKind_STEP_KIND_COMMIT StepKind = 1
 	// An outside call.
 	StepKind_STEP_KIND_CALL StepKind = 2
-	// A signal, a timer or a child's end, whichever comes first.
+	// Signals, updates, children's ends or a timer, whichever comes first.
 	StepKind_STEP_KIND_WAIT StepKind = 3
 	// A recorded value, such as the time or a random seed.
 	StepKind_STEP_KIND_VALUE StepKind = 4
@@ -110,6 +110,9 @@ const (
 	// The signal that ended the step before did not decode, or its run was terminated before acting on it. This makes it a dead letter,
 	// and its failure says why.
 	StepKind_STEP_KIND_SET_ASIDE StepKind = 10
+	// The last step of a branch in a race. The first to be recorded cancels the other branches of its parallel step, and the children that
+	// they have started. Each later one fails as canceled, and only its branch's compensations follow it.
+	StepKind_STEP_KIND_WIN StepKind = 11
 )
 
 // Enum value maps for StepKind.
@@ -123,6 +126,7 @@ var (
 		6:  "STEP_KIND_CHILD",
 		7:  "STEP_KIND_JOIN",
 		10: "STEP_KIND_SET_ASIDE",
+		11: "STEP_KIND_WIN",
 	}
 	StepKind_value = map[string]int32{
 		"STEP_KIND_UNSPECIFIED": 0,
@@ -133,6 +137,7 @@ var (
 		"STEP_KIND_CHILD":       6,
 		"STEP_KIND_JOIN":        7,
 		"STEP_KIND_SET_ASIDE":   10,
+		"STEP_KIND_WIN":         11,
 	}
 )
 
@@ -293,6 +298,68 @@ func (Failure_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_runs_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type UpdateOutcome_Status int32
+
+const (
+	UpdateOutcome_STATUS_UNSPECIFIED UpdateOutcome_Status = 0
+	// The run has not waited for it yet.
+	UpdateOutcome_STATUS_UNREAD UpdateOutcome_Status = 1
+	// The run has it, and has not answered yet.
+	UpdateOutcome_STATUS_TAKEN UpdateOutcome_Status = 2
+	// This and the next two are final.
+	UpdateOutcome_STATUS_ANSWERED UpdateOutcome_Status = 3
+	UpdateOutcome_STATUS_REJECTED UpdateOutcome_Status = 4
+	// The run will never answer.
+	UpdateOutcome_STATUS_UNANSWERED UpdateOutcome_Status = 5
+)
+
+// Enum value maps for UpdateOutcome_Status.
+var (
+	UpdateOutcome_Status_name = map[int32]string{
+		0: "STATUS_UNSPECIFIED",
+		1: "STATUS_UNREAD",
+		2: "STATUS_TAKEN",
+		3: "STATUS_ANSWERED",
+		4: "STATUS_REJECTED",
+		5: "STATUS_UNANSWERED",
+	}
+	UpdateOutcome_Status_value = map[string]int32{
+		"STATUS_UNSPECIFIED": 0,
+		"STATUS_UNREAD":      1,
+		"STATUS_TAKEN":       2,
+		"STATUS_ANSWERED":    3,
+		"STATUS_REJECTED":    4,
+		"STATUS_UNANSWERED":  5,
+	}
+)
+
+func (x UpdateOutcome_Status) Enum() *UpdateOutcome_Status {
+	p := new(UpdateOutcome_Status)
+	*p = x
+	return p
+}
+
+func (x UpdateOutcome_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UpdateOutcome_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_runs_proto_enumTypes[4].Descriptor()
+}
+
+func (UpdateOutcome_Status) Type() protoreflect.EnumType {
+	return &file_api_runs_proto_enumTypes[4]
+}
+
+func (x UpdateOutcome_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UpdateOutcome_Status.Descriptor instead.
+func (UpdateOutcome_Status) EnumDescriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{10, 0}
+}
+
 type Control_Action int32
 
 const (
@@ -338,11 +405,11 @@ func (x Control_Action) String() string {
 }
 
 func (Control_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[4].Descriptor()
+	return file_api_runs_proto_enumTypes[5].Descriptor()
 }
 
 func (Control_Action) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[4]
+	return &file_api_runs_proto_enumTypes[5]
 }
 
 func (x Control_Action) Number() protoreflect.EnumNumber {
@@ -351,7 +418,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{8, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Place is where a step stands in its run. Each place is written once.
@@ -772,7 +839,12 @@ type Signal struct {
 	// Makes this a signal-with-start: if the id has no live run, this begins one. If a run that was already
 	// there ends without reading the signal, this begins the next, which gets it. Its run_id may be left out,
 	// and it takes no policies.
-	Start         *Start `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
+	Start *Start `protobuf:"bytes,7,opt,name=start,proto3" json:"start,omitempty"`
+	// Makes this an update: a signal with a place for its answer, which AwaitUpdate reads. It never becomes a dead letter. It takes
+	// neither a key nor before_start, and is a duplicate if one with this name and id is under way, or has an outcome and may have applied.
+	UpdateId string `protobuf:"bytes,8,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// Only for an update: as Start.input_digest. A duplicate with another payload is refused as IDEMPOTENCY_MISMATCH.
+	PayloadDigest []byte `protobuf:"bytes,9,opt,name=payload_digest,json=payloadDigest,proto3" json:"payload_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +928,20 @@ func (x *Signal) GetStart() *Start {
 	return nil
 }
 
+func (x *Signal) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *Signal) GetPayloadDigest() []byte {
+	if x != nil {
+		return x.PayloadDigest
+	}
+	return nil
+}
+
 type SignalResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False if it was a duplicate.
@@ -910,6 +996,278 @@ func (x *SignalResult) GetStarted() bool {
 	return false
 }
 
+// AnswerUpdate gives an update its outcome. Only a step of the run that has taken the update can send it, and only the first counts.
+type AnswerUpdate struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	UpdateId string                 `protobuf:"bytes,2,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	Result   []byte                 `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	// Set if the run rejects the update.
+	Failure       *Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerUpdate) Reset() {
+	*x = AnswerUpdate{}
+	mi := &file_api_runs_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerUpdate) ProtoMessage() {}
+
+func (x *AnswerUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerUpdate.ProtoReflect.Descriptor instead.
+func (*AnswerUpdate) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AnswerUpdate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AnswerUpdate) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *AnswerUpdate) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *AnswerUpdate) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+// AwaitUpdate can wait until an update has its outcome. That is kept for the retention of idempotency keys.
+type AwaitUpdate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunId         string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	UpdateId      string                 `protobuf:"bytes,3,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitUpdate) Reset() {
+	*x = AwaitUpdate{}
+	mi := &file_api_runs_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitUpdate) ProtoMessage() {}
+
+func (x *AwaitUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitUpdate.ProtoReflect.Descriptor instead.
+func (*AwaitUpdate) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AwaitUpdate) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *AwaitUpdate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AwaitUpdate) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+type UpdateOutcome struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Status   UpdateOutcome_Status   `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.UpdateOutcome_Status" json:"status,omitempty"`
+	UpdateId string                 `protobuf:"bytes,2,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// With ANSWERED.
+	Result []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	// With REJECTED.
+	Failure *Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// With UNANSWERED: RUN_ENDED, whose outcome is unknown if the run had taken the update, or INVALID if its code could not decode it.
+	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateOutcome) Reset() {
+	*x = UpdateOutcome{}
+	mi := &file_api_runs_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateOutcome) ProtoMessage() {}
+
+func (x *UpdateOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateOutcome.ProtoReflect.Descriptor instead.
+func (*UpdateOutcome) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UpdateOutcome) GetStatus() UpdateOutcome_Status {
+	if x != nil {
+		return x.Status
+	}
+	return UpdateOutcome_STATUS_UNSPECIFIED
+}
+
+func (x *UpdateOutcome) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *UpdateOutcome) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *UpdateOutcome) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *UpdateOutcome) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+// Source is one of the things that a wait is for: signals and updates of one name, or else a child's end.
+type Source struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Signal     string                 `protobuf:"bytes,1,opt,name=signal,proto3" json:"signal,omitempty"`
+	ChildRunId string                 `protobuf:"bytes,2,opt,name=child_run_id,json=childRunId,proto3" json:"child_run_id,omitempty"`
+	// As in a Wait.
+	ChildUid      string `protobuf:"bytes,3,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_api_runs_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Source) GetSignal() string {
+	if x != nil {
+		return x.Signal
+	}
+	return ""
+}
+
+func (x *Source) GetChildRunId() string {
+	if x != nil {
+		return x.ChildRunId
+	}
+	return ""
+}
+
+func (x *Source) GetChildUid() string {
+	if x != nil {
+		return x.ChildUid
+	}
+	return ""
+}
+
 type Control struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RunId  string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -923,7 +1281,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1293,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1306,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{8}
+	return file_api_runs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Control) GetRunId() string {
@@ -994,7 +1352,7 @@ type ReleaseRuns struct {
 
 func (x *ReleaseRuns) Reset() {
 	*x = ReleaseRuns{}
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1364,7 @@ func (x *ReleaseRuns) String() string {
 func (*ReleaseRuns) ProtoMessage() {}
 
 func (x *ReleaseRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1377,7 @@ func (x *ReleaseRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRuns.ProtoReflect.Descriptor instead.
 func (*ReleaseRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{9}
+	return file_api_runs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseRuns) GetWorkflow() string {
@@ -1048,7 +1406,7 @@ type ReleaseRunsResult struct {
 
 func (x *ReleaseRunsResult) Reset() {
 	*x = ReleaseRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1418,7 @@ func (x *ReleaseRunsResult) String() string {
 func (*ReleaseRunsResult) ProtoMessage() {}
 
 func (x *ReleaseRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1431,7 @@ func (x *ReleaseRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRunsResult.ProtoReflect.Descriptor instead.
 func (*ReleaseRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10}
+	return file_api_runs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseRunsResult) GetSlotEnd() uint32 {
@@ -1104,7 +1462,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1474,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1487,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{11}
+	return file_api_runs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fork) GetRunId() string {
@@ -1167,7 +1525,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1537,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1550,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12}
+	return file_api_runs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Schedule) GetName() string {
@@ -1234,7 +1592,7 @@ type ListSchedules struct {
 
 func (x *ListSchedules) Reset() {
 	*x = ListSchedules{}
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1604,7 @@ func (x *ListSchedules) String() string {
 func (*ListSchedules) ProtoMessage() {}
 
 func (x *ListSchedules) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1617,7 @@ func (x *ListSchedules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedules.ProtoReflect.Descriptor instead.
 func (*ListSchedules) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{13}
+	return file_api_runs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSchedules) GetAfter() string {
@@ -1288,7 +1646,7 @@ type ListSchedulesResult struct {
 
 func (x *ListSchedulesResult) Reset() {
 	*x = ListSchedulesResult{}
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1658,7 @@ func (x *ListSchedulesResult) String() string {
 func (*ListSchedulesResult) ProtoMessage() {}
 
 func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1671,7 @@ func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{14}
+	return file_api_runs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSchedulesResult) GetSchedules() []*ListSchedulesResult_Entry {
@@ -1357,14 +1715,16 @@ type OpenStep struct {
 	// As in its Wait.
 	ChildUid string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
 	// The step is a compensation.
-	Compensating  bool `protobuf:"varint,110,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	Compensating bool `protobuf:"varint,110,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	// As in its Wait.
+	Sources       []*Source `protobuf:"bytes,120,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenStep) Reset() {
 	*x = OpenStep{}
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1736,7 @@ func (x *OpenStep) String() string {
 func (*OpenStep) ProtoMessage() {}
 
 func (x *OpenStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1749,7 @@ func (x *OpenStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStep.ProtoReflect.Descriptor instead.
 func (*OpenStep) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{15}
+	return file_api_runs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenStep) GetPlace() *Place {
@@ -1476,6 +1836,13 @@ func (x *OpenStep) GetCompensating() bool {
 	return false
 }
 
+func (x *OpenStep) GetSources() []*Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
 type RunInfo struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RunId       string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -1502,7 +1869,7 @@ type RunInfo struct {
 	FairnessKey string `protobuf:"bytes,16,opt,name=fairness_key,json=fairnessKey,proto3" json:"fairness_key,omitempty"`
 	// The limit that keeps it from beginning. The scope names the key, also where the numbers are those for each key.
 	HeldBy *Limit `protobuf:"bytes,17,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
-	// The names of the first few signals that it has been sent and has not waited for. Lists leave them out.
+	// The names of the first few signals and updates that it has been sent and has not waited for. Lists leave them out.
 	UnreadSignals []string `protobuf:"bytes,18,rep,name=unread_signals,json=unreadSignals,proto3" json:"unread_signals,omitempty"`
 	// The version of its workflow's code that it last ran under, and the lowest that can continue it.
 	Version      uint32 `protobuf:"varint,70,opt,name=version,proto3" json:"version,omitempty"`
@@ -1527,13 +1894,15 @@ type RunInfo struct {
 	UnfinishedChildIds []string `protobuf:"bytes,201,rep,name=unfinished_child_ids,json=unfinishedChildIds,proto3" json:"unfinished_child_ids,omitempty"`
 	// Its compensations wait for those children.
 	AwaitsChildren bool `protobuf:"varint,202,opt,name=awaits_children,json=awaitsChildren,proto3" json:"awaits_children,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How many updates it has taken and not answered.
+	UnansweredUpdates uint32 `protobuf:"varint,210,opt,name=unanswered_updates,json=unansweredUpdates,proto3" json:"unanswered_updates,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RunInfo) Reset() {
 	*x = RunInfo{}
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1914,7 @@ func (x *RunInfo) String() string {
 func (*RunInfo) ProtoMessage() {}
 
 func (x *RunInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1927,7 @@ func (x *RunInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInfo.ProtoReflect.Descriptor instead.
 func (*RunInfo) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{16}
+	return file_api_runs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RunInfo) GetRunId() string {
@@ -1771,6 +2140,13 @@ func (x *RunInfo) GetAwaitsChildren() bool {
 	return false
 }
 
+func (x *RunInfo) GetUnansweredUpdates() uint32 {
+	if x != nil {
+		return x.UnansweredUpdates
+	}
+	return 0
+}
+
 // DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
 // waits, it keeps to the first run that it has found.
 type DescribeRun struct {
@@ -1784,7 +2160,7 @@ type DescribeRun struct {
 
 func (x *DescribeRun) Reset() {
 	*x = DescribeRun{}
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2172,7 @@ func (x *DescribeRun) String() string {
 func (*DescribeRun) ProtoMessage() {}
 
 func (x *DescribeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2185,7 @@ func (x *DescribeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRun.ProtoReflect.Descriptor instead.
 func (*DescribeRun) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{17}
+	return file_api_runs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeRun) GetRunId() string {
@@ -1847,7 +2223,7 @@ type ListRuns struct {
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2235,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2248,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{18}
+	return file_api_runs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListRuns) GetWorkflow() string {
@@ -1951,7 +2327,7 @@ type ListRunsResult struct {
 
 func (x *ListRunsResult) Reset() {
 	*x = ListRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2339,7 @@ func (x *ListRunsResult) String() string {
 func (*ListRunsResult) ProtoMessage() {}
 
 func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2352,7 @@ func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResult.ProtoReflect.Descriptor instead.
 func (*ListRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{19}
+	return file_api_runs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRunsResult) GetRuns() []*RunInfo {
@@ -2012,7 +2388,7 @@ type CountRuns struct {
 
 func (x *CountRuns) Reset() {
 	*x = CountRuns{}
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2400,7 @@ func (x *CountRuns) String() string {
 func (*CountRuns) ProtoMessage() {}
 
 func (x *CountRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2413,7 @@ func (x *CountRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRuns.ProtoReflect.Descriptor instead.
 func (*CountRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{20}
+	return file_api_runs_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CountRuns) GetAfter() string {
@@ -2066,7 +2442,7 @@ type CountRunsResult struct {
 
 func (x *CountRunsResult) Reset() {
 	*x = CountRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[21]
+	mi := &file_api_runs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2454,7 @@ func (x *CountRunsResult) String() string {
 func (*CountRunsResult) ProtoMessage() {}
 
 func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[21]
+	mi := &file_api_runs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2467,7 @@ func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult.ProtoReflect.Descriptor instead.
 func (*CountRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{21}
+	return file_api_runs_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountRunsResult) GetWorkflows() []*CountRunsResult_Entry {
@@ -2125,7 +2501,7 @@ type ListSchedulesResult_Entry struct {
 
 func (x *ListSchedulesResult_Entry) Reset() {
 	*x = ListSchedulesResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[22]
+	mi := &file_api_runs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2513,7 @@ func (x *ListSchedulesResult_Entry) String() string {
 func (*ListSchedulesResult_Entry) ProtoMessage() {}
 
 func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[22]
+	mi := &file_api_runs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2526,7 @@ func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{14, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ListSchedulesResult_Entry) GetSchedule() *Schedule {
@@ -2188,7 +2564,7 @@ type CountRunsResult_Entry struct {
 
 func (x *CountRunsResult_Entry) Reset() {
 	*x = CountRunsResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[23]
+	mi := &file_api_runs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2576,7 @@ func (x *CountRunsResult_Entry) String() string {
 func (*CountRunsResult_Entry) ProtoMessage() {}
 
 func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[23]
+	mi := &file_api_runs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2589,7 @@ func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult_Entry.ProtoReflect.Descriptor instead.
 func (*CountRunsResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *CountRunsResult_Entry) GetWorkflow() string {
@@ -2284,7 +2660,7 @@ var File_api_runs_proto protoreflect.FileDescriptor
 const file_api_runs_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/runs.proto\x12\n" +
-	"keelson.v1\x1a\x12api/fairness.proto\"7\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\"7\n" +
 	"\x05Place\x12\x16\n" +
 	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\"\xb6\x02\n" +
@@ -2325,7 +2701,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\bdetached\x18\t \x01(\bR\bdetached\"9\n" +
 	"\vStartResult\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xbd\x01\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x81\x02\n" +
 	"\x06Signal\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2333,10 +2709,39 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12!\n" +
 	"\fbefore_start\x18\x05 \x01(\bR\vbeforeStart\x12\x10\n" +
 	"\x03uid\x18\x06 \x01(\tR\x03uid\x12'\n" +
-	"\x05start\x18\a \x01(\v2\x11.keelson.v1.StartR\x05start\"D\n" +
+	"\x05start\x18\a \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x1b\n" +
+	"\tupdate_id\x18\b \x01(\tR\bupdateId\x12%\n" +
+	"\x0epayload_digest\x18\t \x01(\fR\rpayloadDigest\"D\n" +
 	"\fSignalResult\x12\x1a\n" +
 	"\baccepted\x18\x01 \x01(\bR\baccepted\x12\x18\n" +
-	"\astarted\x18\x02 \x01(\bR\astarted\"\x88\x02\n" +
+	"\astarted\x18\x02 \x01(\bR\astarted\"\x86\x01\n" +
+	"\fAnswerUpdate\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tupdate_id\x18\x02 \x01(\tR\bupdateId\x12\x16\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\x12-\n" +
+	"\afailure\x18\x04 \x01(\v2\x13.keelson.v1.FailureR\afailure\"U\n" +
+	"\vAwaitUpdate\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tupdate_id\x18\x03 \x01(\tR\bupdateId\"\xdf\x02\n" +
+	"\rUpdateOutcome\x128\n" +
+	"\x06status\x18\x01 \x01(\x0e2 .keelson.v1.UpdateOutcome.StatusR\x06status\x12\x1b\n" +
+	"\tupdate_id\x18\x02 \x01(\tR\bupdateId\x12\x16\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\x12-\n" +
+	"\afailure\x18\x04 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12'\n" +
+	"\x05error\x18\x05 \x01(\v2\x11.keelson.v1.ErrorR\x05error\"\x86\x01\n" +
+	"\x06Status\x12\x16\n" +
+	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSTATUS_UNREAD\x10\x01\x12\x10\n" +
+	"\fSTATUS_TAKEN\x10\x02\x12\x13\n" +
+	"\x0fSTATUS_ANSWERED\x10\x03\x12\x13\n" +
+	"\x0fSTATUS_REJECTED\x10\x04\x12\x15\n" +
+	"\x11STATUS_UNANSWERED\x10\x05\"_\n" +
+	"\x06Source\x12\x16\n" +
+	"\x06signal\x18\x01 \x01(\tR\x06signal\x12 \n" +
+	"\fchild_run_id\x18\x02 \x01(\tR\n" +
+	"childRunId\x12\x1b\n" +
+	"\tchild_uid\x18\x03 \x01(\tR\bchildUid\"\x88\x02\n" +
 	"\aControl\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x122\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1a.keelson.v1.Control.ActionR\x06action\x12\x16\n" +
@@ -2375,7 +2780,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x05Entry\x120\n" +
 	"\bschedule\x18\x01 \x01(\v2\x14.keelson.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\n" +
-	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xf7\x02\n" +
+	"next_at_ms\x18\x02 \x01(\x03R\bnextAtMs\"\xa5\x03\n" +
 	"\bOpenStep\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2391,7 +2796,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x06remote\x18\t \x01(\bR\x06remote\x12\x18\n" +
 	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
 	"\tchild_uid\x182 \x01(\tR\bchildUid\x12\"\n" +
-	"\fcompensating\x18n \x01(\bR\fcompensating\"\xb9\b\n" +
+	"\fcompensating\x18n \x01(\bR\fcompensating\x12,\n" +
+	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\"\xe9\b\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -2428,7 +2834,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x0frepeated_starts\x185 \x01(\rR\x0erepeatedStarts\x120\n" +
 	"\x13unfinished_children\x18\xc8\x01 \x01(\rR\x12unfinishedChildren\x121\n" +
 	"\x14unfinished_child_ids\x18\xc9\x01 \x03(\tR\x12unfinishedChildIds\x12(\n" +
-	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\"6\n" +
+	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\x12.\n" +
+	"\x12unanswered_updates\x18\xd2\x01 \x01(\rR\x11unansweredUpdates\"6\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xa6\x02\n" +
@@ -2474,7 +2881,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x14RUN_STATUS_COMPLETED\x10\x05\x12\x15\n" +
 	"\x11RUN_STATUS_FAILED\x10\x06\x12\x17\n" +
 	"\x13RUN_STATUS_CANCELED\x10\a\x12\x19\n" +
-	"\x15RUN_STATUS_TERMINATED\x10\b*\xba\x01\n" +
+	"\x15RUN_STATUS_TERMINATED\x10\b*\xcd\x01\n" +
 	"\bStepKind\x12\x19\n" +
 	"\x15STEP_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STEP_KIND_COMMIT\x10\x01\x12\x12\n" +
@@ -2484,7 +2891,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x0fSTEP_KIND_CHILD\x10\x06\x12\x12\n" +
 	"\x0eSTEP_KIND_JOIN\x10\a\x12\x17\n" +
 	"\x13STEP_KIND_SET_ASIDE\x10\n" +
-	"*\x8d\x01\n" +
+	"\x12\x11\n" +
+	"\rSTEP_KIND_WIN\x10\v*\x8d\x01\n" +
 	"\bIdPolicy\x12\x19\n" +
 	"\x15ID_POLICY_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16ID_POLICY_USE_EXISTING\x10\x01\x12\x12\n" +
@@ -2504,65 +2912,76 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 	return file_api_runs_proto_rawDescData
 }
 
-var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
 	(IdPolicy)(0),                     // 2: keelson.v1.IdPolicy
 	(Failure_Kind)(0),                 // 3: keelson.v1.Failure.Kind
-	(Control_Action)(0),               // 4: keelson.v1.Control.Action
-	(*Place)(nil),                     // 5: keelson.v1.Place
-	(*Failure)(nil),                   // 6: keelson.v1.Failure
-	(*Cause)(nil),                     // 7: keelson.v1.Cause
-	(*Trace)(nil),                     // 8: keelson.v1.Trace
-	(*Start)(nil),                     // 9: keelson.v1.Start
-	(*StartResult)(nil),               // 10: keelson.v1.StartResult
-	(*Signal)(nil),                    // 11: keelson.v1.Signal
-	(*SignalResult)(nil),              // 12: keelson.v1.SignalResult
-	(*Control)(nil),                   // 13: keelson.v1.Control
-	(*ReleaseRuns)(nil),               // 14: keelson.v1.ReleaseRuns
-	(*ReleaseRunsResult)(nil),         // 15: keelson.v1.ReleaseRunsResult
-	(*Fork)(nil),                      // 16: keelson.v1.Fork
-	(*Schedule)(nil),                  // 17: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 18: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 19: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 20: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 21: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 22: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 23: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 24: keelson.v1.ListRunsResult
-	(*CountRuns)(nil),                 // 25: keelson.v1.CountRuns
-	(*CountRunsResult)(nil),           // 26: keelson.v1.CountRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 27: keelson.v1.ListSchedulesResult.Entry
-	(*CountRunsResult_Entry)(nil),     // 28: keelson.v1.CountRunsResult.Entry
-	(*Limit)(nil),                     // 29: keelson.v1.Limit
+	(UpdateOutcome_Status)(0),         // 4: keelson.v1.UpdateOutcome.Status
+	(Control_Action)(0),               // 5: keelson.v1.Control.Action
+	(*Place)(nil),                     // 6: keelson.v1.Place
+	(*Failure)(nil),                   // 7: keelson.v1.Failure
+	(*Cause)(nil),                     // 8: keelson.v1.Cause
+	(*Trace)(nil),                     // 9: keelson.v1.Trace
+	(*Start)(nil),                     // 10: keelson.v1.Start
+	(*StartResult)(nil),               // 11: keelson.v1.StartResult
+	(*Signal)(nil),                    // 12: keelson.v1.Signal
+	(*SignalResult)(nil),              // 13: keelson.v1.SignalResult
+	(*AnswerUpdate)(nil),              // 14: keelson.v1.AnswerUpdate
+	(*AwaitUpdate)(nil),               // 15: keelson.v1.AwaitUpdate
+	(*UpdateOutcome)(nil),             // 16: keelson.v1.UpdateOutcome
+	(*Source)(nil),                    // 17: keelson.v1.Source
+	(*Control)(nil),                   // 18: keelson.v1.Control
+	(*ReleaseRuns)(nil),               // 19: keelson.v1.ReleaseRuns
+	(*ReleaseRunsResult)(nil),         // 20: keelson.v1.ReleaseRunsResult
+	(*Fork)(nil),                      // 21: keelson.v1.Fork
+	(*Schedule)(nil),                  // 22: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 23: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 24: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 25: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 26: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 27: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 28: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 29: keelson.v1.ListRunsResult
+	(*CountRuns)(nil),                 // 30: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 31: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 32: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 33: keelson.v1.CountRunsResult.Entry
+	(*Error)(nil),                     // 34: keelson.v1.Error
+	(*Limit)(nil),                     // 35: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
 	3,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
-	7,  // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
+	8,  // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
 	2,  // 2: keelson.v1.Start.if_running:type_name -> keelson.v1.IdPolicy
 	2,  // 3: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
-	9,  // 4: keelson.v1.Signal.start:type_name -> keelson.v1.Start
-	4,  // 5: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	15, // 6: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
-	27, // 7: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
-	5,  // 8: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
-	1,  // 9: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
-	0,  // 10: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
-	6,  // 11: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	20, // 12: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	8,  // 13: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	29, // 14: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
-	0,  // 15: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	21, // 16: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	28, // 17: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	17, // 18: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 4: keelson.v1.Signal.start:type_name -> keelson.v1.Start
+	7,  // 5: keelson.v1.AnswerUpdate.failure:type_name -> keelson.v1.Failure
+	4,  // 6: keelson.v1.UpdateOutcome.status:type_name -> keelson.v1.UpdateOutcome.Status
+	7,  // 7: keelson.v1.UpdateOutcome.failure:type_name -> keelson.v1.Failure
+	34, // 8: keelson.v1.UpdateOutcome.error:type_name -> keelson.v1.Error
+	5,  // 9: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
+	20, // 10: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
+	32, // 11: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	6,  // 12: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
+	1,  // 13: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
+	17, // 14: keelson.v1.OpenStep.sources:type_name -> keelson.v1.Source
+	0,  // 15: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
+	7,  // 16: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
+	25, // 17: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	9,  // 18: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	35, // 19: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	0,  // 20: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	26, // 21: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	33, // 22: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	22, // 23: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -2570,14 +2989,15 @@ func file_api_runs_proto_init() {
 	if File_api_runs_proto != nil {
 		return
 	}
+	file_api_errors_proto_init()
 	file_api_fairness_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   24,
+			NumEnums:      6,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -447,6 +447,101 @@ func (x *TransactionResult) GetResults() []*Result {
 	return nil
 }
 
+type UpdateRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RunId   string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	// Makes the update safe to repeat. Left out, it is the request's idempotency key, or else a random one.
+	UpdateId string `protobuf:"bytes,4,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
+	// These two are as in a Signal.
+	Uid   string `protobuf:"bytes,5,opt,name=uid,proto3" json:"uid,omitempty"`
+	Start *Start `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	// Left out, it is the longest that one request waits.
+	WaitMs        *uint32 `protobuf:"varint,7,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateRequest) Reset() {
+	*x = UpdateRequest{}
+	mi := &file_api_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateRequest) ProtoMessage() {}
+
+func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
+func (*UpdateRequest) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UpdateRequest) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetUid() string {
+	if x != nil {
+		return x.Uid
+	}
+	return ""
+}
+
+func (x *UpdateRequest) GetStart() *Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *UpdateRequest) GetWaitMs() uint32 {
+	if x != nil && x.WaitMs != nil {
+		return *x.WaitMs
+	}
+	return 0
+}
+
 type AwaitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RunId  string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
@@ -459,7 +554,7 @@ type AwaitRequest struct {
 
 func (x *AwaitRequest) Reset() {
 	*x = AwaitRequest{}
-	mi := &file_api_service_proto_msgTypes[6]
+	mi := &file_api_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +566,7 @@ func (x *AwaitRequest) String() string {
 func (*AwaitRequest) ProtoMessage() {}
 
 func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[6]
+	mi := &file_api_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +579,7 @@ func (x *AwaitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{6}
+	return file_api_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AwaitRequest) GetRunId() string {
@@ -520,7 +615,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_service_proto_msgTypes[7]
+	mi := &file_api_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +627,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_service_proto_msgTypes[7]
+	mi := &file_api_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +640,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_service_proto_rawDescGZIP(), []int{7}
+	return file_api_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlRequest) GetRunId() string {
@@ -609,7 +704,17 @@ const file_api_service_proto_rawDesc = "" +
 	"conditions\x12,\n" +
 	"\aeffects\x18\x02 \x03(\v2\x12.keelson.v1.EffectR\aeffects\"A\n" +
 	"\x11TransactionResult\x12,\n" +
-	"\aresults\x18\x01 \x03(\v2\x12.keelson.v1.ResultR\aresults\"P\n" +
+	"\aresults\x18\x01 \x03(\v2\x12.keelson.v1.ResultR\aresults\"\xd6\x01\n" +
+	"\rUpdateRequest\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\x12\x1b\n" +
+	"\tupdate_id\x18\x04 \x01(\tR\bupdateId\x12\x10\n" +
+	"\x03uid\x18\x05 \x01(\tR\x03uid\x12'\n" +
+	"\x05start\x18\x06 \x01(\v2\x11.keelson.v1.StartR\x05start\x12\x1c\n" +
+	"\await_ms\x18\a \x01(\rH\x00R\x06waitMs\x88\x01\x01B\n" +
+	"\n" +
+	"\b_wait_ms\"P\n" +
 	"\fAwaitRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x17\n" +
 	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x10\n" +
@@ -651,10 +756,11 @@ const file_api_service_proto_rawDesc = "" +
 	"\aRedrive\x12\x13.keelson.v1.Redrive\x1a\x19.keelson.v1.RedriveResult\x123\n" +
 	"\bEndLease\x12\x14.keelson.v1.EndLease\x1a\x11.keelson.v1.Empty2P\n" +
 	"\fTransactions\x12@\n" +
-	"\x06Commit\x12\x17.keelson.v1.Transaction\x1a\x1d.keelson.v1.TransactionResult2\xef\x06\n" +
+	"\x06Commit\x12\x17.keelson.v1.Transaction\x1a\x1d.keelson.v1.TransactionResult2\xaf\a\n" +
 	"\tWorkflows\x123\n" +
 	"\x05Start\x12\x11.keelson.v1.Start\x1a\x17.keelson.v1.StartResult\x126\n" +
-	"\x06Signal\x12\x12.keelson.v1.Signal\x1a\x18.keelson.v1.SignalResult\x128\n" +
+	"\x06Signal\x12\x12.keelson.v1.Signal\x1a\x18.keelson.v1.SignalResult\x12>\n" +
+	"\x06Update\x12\x19.keelson.v1.UpdateRequest\x1a\x19.keelson.v1.UpdateOutcome\x128\n" +
 	"\bDescribe\x12\x17.keelson.v1.DescribeRun\x1a\x13.keelson.v1.RunInfo\x126\n" +
 	"\x05Await\x12\x18.keelson.v1.AwaitRequest\x1a\x13.keelson.v1.RunInfo\x129\n" +
 	"\aHistory\x12\x13.keelson.v1.History\x1a\x19.keelson.v1.HistoryResult\x128\n" +
@@ -691,7 +797,7 @@ func file_api_service_proto_rawDescGZIP() []byte {
 	return file_api_service_proto_rawDescData
 }
 
-var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_service_proto_goTypes = []any{
 	(*WatchRequest)(nil),        // 0: keelson.v1.WatchRequest
 	(*WatchResponse)(nil),       // 1: keelson.v1.WatchResponse
@@ -699,195 +805,200 @@ var file_api_service_proto_goTypes = []any{
 	(*PopRequest)(nil),          // 3: keelson.v1.PopRequest
 	(*Transaction)(nil),         // 4: keelson.v1.Transaction
 	(*TransactionResult)(nil),   // 5: keelson.v1.TransactionResult
-	(*AwaitRequest)(nil),        // 6: keelson.v1.AwaitRequest
-	(*ControlRequest)(nil),      // 7: keelson.v1.ControlRequest
-	(*Change)(nil),              // 8: keelson.v1.Change
-	(*Condition)(nil),           // 9: keelson.v1.Condition
-	(*Effect)(nil),              // 10: keelson.v1.Effect
-	(*Result)(nil),              // 11: keelson.v1.Result
-	(*Get)(nil),                 // 12: keelson.v1.Get
-	(*Put)(nil),                 // 13: keelson.v1.Put
-	(*Delete)(nil),              // 14: keelson.v1.Delete
-	(*Add)(nil),                 // 15: keelson.v1.Add
-	(*Scan)(nil),                // 16: keelson.v1.Scan
-	(*Append)(nil),              // 17: keelson.v1.Append
-	(*DescribeStream)(nil),      // 18: keelson.v1.DescribeStream
-	(*ListStreams)(nil),         // 19: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 20: keelson.v1.ListGroups
-	(*RetentionChange)(nil),     // 21: keelson.v1.RetentionChange
-	(*SyncGroup)(nil),           // 22: keelson.v1.SyncGroup
-	(*DescribeGroup)(nil),       // 23: keelson.v1.DescribeGroup
-	(*Push)(nil),                // 24: keelson.v1.Push
-	(*Ack)(nil),                 // 25: keelson.v1.Ack
-	(*Extend)(nil),              // 26: keelson.v1.Extend
-	(*Release)(nil),             // 27: keelson.v1.Release
-	(*ListQueues)(nil),          // 28: keelson.v1.ListQueues
-	(*DescribeQueue)(nil),       // 29: keelson.v1.DescribeQueue
-	(*ListDead)(nil),            // 30: keelson.v1.ListDead
-	(*ListLeased)(nil),          // 31: keelson.v1.ListLeased
-	(*Redrive)(nil),             // 32: keelson.v1.Redrive
-	(*EndLease)(nil),            // 33: keelson.v1.EndLease
-	(*Start)(nil),               // 34: keelson.v1.Start
-	(*Signal)(nil),              // 35: keelson.v1.Signal
-	(*DescribeRun)(nil),         // 36: keelson.v1.DescribeRun
-	(*History)(nil),             // 37: keelson.v1.History
-	(*ListRuns)(nil),            // 38: keelson.v1.ListRuns
-	(*CountRuns)(nil),           // 39: keelson.v1.CountRuns
-	(*Fork)(nil),                // 40: keelson.v1.Fork
-	(*Schedule)(nil),            // 41: keelson.v1.Schedule
-	(*ListSchedules)(nil),       // 42: keelson.v1.ListSchedules
-	(*Empty)(nil),               // 43: keelson.v1.Empty
-	(*CreateToken)(nil),         // 44: keelson.v1.CreateToken
-	(*RevokeToken)(nil),         // 45: keelson.v1.RevokeToken
-	(*LimitChange)(nil),         // 46: keelson.v1.LimitChange
-	(*LimitRemoval)(nil),        // 47: keelson.v1.LimitRemoval
-	(*ListLimits)(nil),          // 48: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 49: keelson.v1.ListUsage
-	(*KeyValue)(nil),            // 50: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 51: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 52: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 53: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 54: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 55: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 56: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 57: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 58: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 59: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 60: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 61: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 62: keelson.v1.PushResult
-	(*PopResult)(nil),           // 63: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 64: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 65: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 66: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 67: keelson.v1.ListLeasedResult
-	(*RedriveResult)(nil),       // 68: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 69: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 70: keelson.v1.SignalResult
-	(*RunInfo)(nil),             // 71: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 72: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 73: keelson.v1.ListRunsResult
-	(*CountRunsResult)(nil),     // 74: keelson.v1.CountRunsResult
-	(*ListSchedulesResult)(nil), // 75: keelson.v1.ListSchedulesResult
-	(*Rights)(nil),              // 76: keelson.v1.Rights
-	(*NewToken)(nil),            // 77: keelson.v1.NewToken
-	(*TokenList)(nil),           // 78: keelson.v1.TokenList
-	(*Revocation)(nil),          // 79: keelson.v1.Revocation
-	(*ListLimitsResult)(nil),    // 80: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 81: keelson.v1.ListUsageResult
+	(*UpdateRequest)(nil),       // 6: keelson.v1.UpdateRequest
+	(*AwaitRequest)(nil),        // 7: keelson.v1.AwaitRequest
+	(*ControlRequest)(nil),      // 8: keelson.v1.ControlRequest
+	(*Change)(nil),              // 9: keelson.v1.Change
+	(*Condition)(nil),           // 10: keelson.v1.Condition
+	(*Effect)(nil),              // 11: keelson.v1.Effect
+	(*Result)(nil),              // 12: keelson.v1.Result
+	(*Start)(nil),               // 13: keelson.v1.Start
+	(*Get)(nil),                 // 14: keelson.v1.Get
+	(*Put)(nil),                 // 15: keelson.v1.Put
+	(*Delete)(nil),              // 16: keelson.v1.Delete
+	(*Add)(nil),                 // 17: keelson.v1.Add
+	(*Scan)(nil),                // 18: keelson.v1.Scan
+	(*Append)(nil),              // 19: keelson.v1.Append
+	(*DescribeStream)(nil),      // 20: keelson.v1.DescribeStream
+	(*ListStreams)(nil),         // 21: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 22: keelson.v1.ListGroups
+	(*RetentionChange)(nil),     // 23: keelson.v1.RetentionChange
+	(*SyncGroup)(nil),           // 24: keelson.v1.SyncGroup
+	(*DescribeGroup)(nil),       // 25: keelson.v1.DescribeGroup
+	(*Push)(nil),                // 26: keelson.v1.Push
+	(*Ack)(nil),                 // 27: keelson.v1.Ack
+	(*Extend)(nil),              // 28: keelson.v1.Extend
+	(*Release)(nil),             // 29: keelson.v1.Release
+	(*ListQueues)(nil),          // 30: keelson.v1.ListQueues
+	(*DescribeQueue)(nil),       // 31: keelson.v1.DescribeQueue
+	(*ListDead)(nil),            // 32: keelson.v1.ListDead
+	(*ListLeased)(nil),          // 33: keelson.v1.ListLeased
+	(*Redrive)(nil),             // 34: keelson.v1.Redrive
+	(*EndLease)(nil),            // 35: keelson.v1.EndLease
+	(*Signal)(nil),              // 36: keelson.v1.Signal
+	(*DescribeRun)(nil),         // 37: keelson.v1.DescribeRun
+	(*History)(nil),             // 38: keelson.v1.History
+	(*ListRuns)(nil),            // 39: keelson.v1.ListRuns
+	(*CountRuns)(nil),           // 40: keelson.v1.CountRuns
+	(*Fork)(nil),                // 41: keelson.v1.Fork
+	(*Schedule)(nil),            // 42: keelson.v1.Schedule
+	(*ListSchedules)(nil),       // 43: keelson.v1.ListSchedules
+	(*Empty)(nil),               // 44: keelson.v1.Empty
+	(*CreateToken)(nil),         // 45: keelson.v1.CreateToken
+	(*RevokeToken)(nil),         // 46: keelson.v1.RevokeToken
+	(*LimitChange)(nil),         // 47: keelson.v1.LimitChange
+	(*LimitRemoval)(nil),        // 48: keelson.v1.LimitRemoval
+	(*ListLimits)(nil),          // 49: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 50: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 51: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 52: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 53: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 54: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 55: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 56: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 57: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 58: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 59: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 60: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 61: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 62: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 63: keelson.v1.PushResult
+	(*PopResult)(nil),           // 64: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 65: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 66: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 67: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 68: keelson.v1.ListLeasedResult
+	(*RedriveResult)(nil),       // 69: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 70: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 71: keelson.v1.SignalResult
+	(*UpdateOutcome)(nil),       // 72: keelson.v1.UpdateOutcome
+	(*RunInfo)(nil),             // 73: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 74: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 75: keelson.v1.ListRunsResult
+	(*CountRunsResult)(nil),     // 76: keelson.v1.CountRunsResult
+	(*ListSchedulesResult)(nil), // 77: keelson.v1.ListSchedulesResult
+	(*Rights)(nil),              // 78: keelson.v1.Rights
+	(*NewToken)(nil),            // 79: keelson.v1.NewToken
+	(*TokenList)(nil),           // 80: keelson.v1.TokenList
+	(*Revocation)(nil),          // 81: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 82: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 83: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
-	8,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
-	9,  // 1: keelson.v1.Transaction.conditions:type_name -> keelson.v1.Condition
-	10, // 2: keelson.v1.Transaction.effects:type_name -> keelson.v1.Effect
-	11, // 3: keelson.v1.TransactionResult.results:type_name -> keelson.v1.Result
-	12, // 4: keelson.v1.Keys.Get:input_type -> keelson.v1.Get
-	13, // 5: keelson.v1.Keys.Put:input_type -> keelson.v1.Put
-	14, // 6: keelson.v1.Keys.Delete:input_type -> keelson.v1.Delete
-	15, // 7: keelson.v1.Keys.Add:input_type -> keelson.v1.Add
-	16, // 8: keelson.v1.Keys.Scan:input_type -> keelson.v1.Scan
-	0,  // 9: keelson.v1.Keys.Poll:input_type -> keelson.v1.WatchRequest
-	0,  // 10: keelson.v1.Keys.Watch:input_type -> keelson.v1.WatchRequest
-	17, // 11: keelson.v1.Streams.Append:input_type -> keelson.v1.Append
-	2,  // 12: keelson.v1.Streams.Read:input_type -> keelson.v1.ReadRequest
-	2,  // 13: keelson.v1.Streams.Follow:input_type -> keelson.v1.ReadRequest
-	18, // 14: keelson.v1.Streams.Describe:input_type -> keelson.v1.DescribeStream
-	19, // 15: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
-	20, // 16: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
-	21, // 17: keelson.v1.Streams.Retain:input_type -> keelson.v1.RetentionChange
-	22, // 18: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
-	23, // 19: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
-	24, // 20: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
-	3,  // 21: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
-	25, // 22: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
-	26, // 23: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
-	27, // 24: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
-	28, // 25: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
-	29, // 26: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
-	30, // 27: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
-	31, // 28: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
-	32, // 29: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
-	33, // 30: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
-	4,  // 31: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
-	34, // 32: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
-	35, // 33: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
-	36, // 34: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
-	6,  // 35: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
-	37, // 36: keelson.v1.Workflows.History:input_type -> keelson.v1.History
-	38, // 37: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
-	39, // 38: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
-	7,  // 39: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
-	7,  // 40: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
-	7,  // 41: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
-	7,  // 42: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
-	7,  // 43: keelson.v1.Workflows.StopWaiting:input_type -> keelson.v1.ControlRequest
-	40, // 44: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
-	41, // 45: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
-	42, // 46: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
-	43, // 47: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
-	44, // 48: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
-	43, // 49: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
-	45, // 50: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	46, // 51: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
-	47, // 52: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
-	48, // 53: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	49, // 54: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	50, // 55: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	51, // 56: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	52, // 57: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	53, // 58: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	54, // 59: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 60: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 61: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	55, // 62: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	56, // 63: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	56, // 64: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	57, // 65: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	58, // 66: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	59, // 67: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	43, // 68: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	60, // 69: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	61, // 70: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	62, // 71: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	63, // 72: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	43, // 73: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	43, // 74: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	43, // 75: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	64, // 76: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	65, // 77: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	66, // 78: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	67, // 79: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
-	68, // 80: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	43, // 81: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 82: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	69, // 83: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	70, // 84: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	71, // 85: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	71, // 86: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	72, // 87: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	73, // 88: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	74, // 89: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	43, // 90: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	43, // 91: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	43, // 92: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	43, // 93: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	43, // 94: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
-	43, // 95: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	43, // 96: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	75, // 97: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	76, // 98: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	77, // 99: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	78, // 100: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	79, // 101: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	43, // 102: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	43, // 103: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
-	80, // 104: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	81, // 105: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	55, // [55:106] is the sub-list for method output_type
-	4,  // [4:55] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	9,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
+	10, // 1: keelson.v1.Transaction.conditions:type_name -> keelson.v1.Condition
+	11, // 2: keelson.v1.Transaction.effects:type_name -> keelson.v1.Effect
+	12, // 3: keelson.v1.TransactionResult.results:type_name -> keelson.v1.Result
+	13, // 4: keelson.v1.UpdateRequest.start:type_name -> keelson.v1.Start
+	14, // 5: keelson.v1.Keys.Get:input_type -> keelson.v1.Get
+	15, // 6: keelson.v1.Keys.Put:input_type -> keelson.v1.Put
+	16, // 7: keelson.v1.Keys.Delete:input_type -> keelson.v1.Delete
+	17, // 8: keelson.v1.Keys.Add:input_type -> keelson.v1.Add
+	18, // 9: keelson.v1.Keys.Scan:input_type -> keelson.v1.Scan
+	0,  // 10: keelson.v1.Keys.Poll:input_type -> keelson.v1.WatchRequest
+	0,  // 11: keelson.v1.Keys.Watch:input_type -> keelson.v1.WatchRequest
+	19, // 12: keelson.v1.Streams.Append:input_type -> keelson.v1.Append
+	2,  // 13: keelson.v1.Streams.Read:input_type -> keelson.v1.ReadRequest
+	2,  // 14: keelson.v1.Streams.Follow:input_type -> keelson.v1.ReadRequest
+	20, // 15: keelson.v1.Streams.Describe:input_type -> keelson.v1.DescribeStream
+	21, // 16: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
+	22, // 17: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
+	23, // 18: keelson.v1.Streams.Retain:input_type -> keelson.v1.RetentionChange
+	24, // 19: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
+	25, // 20: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
+	26, // 21: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
+	3,  // 22: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
+	27, // 23: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
+	28, // 24: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
+	29, // 25: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
+	30, // 26: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
+	31, // 27: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
+	32, // 28: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
+	33, // 29: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
+	34, // 30: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
+	35, // 31: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
+	4,  // 32: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
+	13, // 33: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
+	36, // 34: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
+	6,  // 35: keelson.v1.Workflows.Update:input_type -> keelson.v1.UpdateRequest
+	37, // 36: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
+	7,  // 37: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
+	38, // 38: keelson.v1.Workflows.History:input_type -> keelson.v1.History
+	39, // 39: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
+	40, // 40: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
+	8,  // 41: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
+	8,  // 42: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
+	8,  // 43: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
+	8,  // 44: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
+	8,  // 45: keelson.v1.Workflows.StopWaiting:input_type -> keelson.v1.ControlRequest
+	41, // 46: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
+	42, // 47: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
+	43, // 48: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
+	44, // 49: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
+	45, // 50: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
+	44, // 51: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
+	46, // 52: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
+	47, // 53: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
+	48, // 54: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
+	49, // 55: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	50, // 56: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	51, // 57: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	52, // 58: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	53, // 59: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	54, // 60: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	55, // 61: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 62: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 63: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	56, // 64: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	57, // 65: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	57, // 66: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	58, // 67: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	59, // 68: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	60, // 69: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	44, // 70: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	61, // 71: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	62, // 72: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	63, // 73: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	64, // 74: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	44, // 75: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	44, // 76: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	44, // 77: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	65, // 78: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	66, // 79: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	67, // 80: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	68, // 81: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	69, // 82: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	44, // 83: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 84: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	70, // 85: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	71, // 86: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	72, // 87: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
+	73, // 88: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	73, // 89: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	74, // 90: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	75, // 91: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	76, // 92: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	44, // 93: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	44, // 94: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	44, // 95: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	44, // 96: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	44, // 97: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
+	44, // 98: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	44, // 99: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	77, // 100: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	78, // 101: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	79, // 102: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	80, // 103: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	81, // 104: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	44, // 105: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	44, // 106: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
+	82, // 107: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	83, // 108: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	57, // [57:109] is the sub-list for method output_type
+	5,  // [5:57] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_service_proto_init() }
@@ -908,13 +1019,14 @@ func file_api_service_proto_init() {
 		(*ReadRequest_Offset)(nil),
 		(*ReadRequest_TimeMs)(nil),
 	}
+	file_api_service_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_service_proto_rawDesc), len(file_api_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   7,
 		},

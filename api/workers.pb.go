@@ -1106,7 +1106,11 @@ type Event struct {
 	// Only for a call in a branch whose result the history had no room for: this numbers the results that are kept apart, from 1.
 	// Such an event comes without its result, or with only the kind of its failure, in an activation and in a history.
 	// AwaitStep gives it whole.
-	ResultApart   uint32 `protobuf:"varint,54,opt,name=result_apart,json=resultApart,proto3" json:"result_apart,omitempty"`
+	ResultApart uint32 `protobuf:"varint,54,opt,name=result_apart,json=resultApart,proto3" json:"result_apart,omitempty"`
+	// Only for a wait with sources: the one that came first. Unset if its timer or a cancel did.
+	Source *Source `protobuf:"bytes,55,opt,name=source,proto3" json:"source,omitempty"`
+	// Only for a wait that an update ended.
+	UpdateId      string `protobuf:"bytes,56,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1257,20 @@ func (x *Event) GetResultApart() uint32 {
 	return 0
 }
 
+func (x *Event) GetSource() *Source {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Event) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
+	}
+	return ""
+}
+
 // EffectRecord says what one effect of a step did, without its payload.
 type EffectRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1362,7 +1380,9 @@ type Wait struct {
 	UntilMs    *int64                 `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3,oneof" json:"until_ms,omitempty"`
 	ForMs      *int64                 `protobuf:"varint,4,opt,name=for_ms,json=forMs,proto3,oneof" json:"for_ms,omitempty"`
 	// From the record of the step that started the child. It ties the wait to that start, whatever other runs have the id.
-	ChildUid      string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
+	ChildUid string `protobuf:"bytes,50,opt,name=child_uid,json=childUid,proto3" json:"child_uid,omitempty"`
+	// In place of a signal and a child. Of those that have come, the wait takes the one that is first in the log, and leaves the others.
+	Sources       []*Source `protobuf:"bytes,5,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1430,6 +1450,13 @@ func (x *Wait) GetChildUid() string {
 		return x.ChildUid
 	}
 	return ""
+}
+
+func (x *Wait) GetSources() []*Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 // Retry notes a failed attempt, and leaves the step open until the next may begin.
@@ -2299,7 +2326,7 @@ const file_api_workers_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04lastB\a\n" +
 	"\x05stage\"<\n" +
 	"\x0fProbationResult\x12)\n" +
-	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\x9e\x04\n" +
+	"\x10cancel_requested\x18\x01 \x01(\bR\x0fcancelRequested\"\xe7\x04\n" +
 	"\x05Event\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12(\n" +
@@ -2320,7 +2347,9 @@ const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"from_child\x184 \x01(\bR\tfromChild\x12\x16\n" +
 	"\x06signal\x185 \x01(\tR\x06signal\x12!\n" +
-	"\fresult_apart\x186 \x01(\rR\vresultApart\"\xb5\x01\n" +
+	"\fresult_apart\x186 \x01(\rR\vresultApart\x12*\n" +
+	"\x06source\x187 \x01(\v2\x12.keelson.v1.SourceR\x06source\x12\x1b\n" +
+	"\tupdate_id\x188 \x01(\tR\bupdateId\"\xb5\x01\n" +
 	"\fEffectRecord\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2328,14 +2357,15 @@ const file_api_workers_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x03R\x06number\x12#\n" +
 	"\x04jobs\x18\x06 \x03(\v2\x0f.keelson.v1.JobR\x04jobs\x12\x10\n" +
-	"\x03uid\x182 \x01(\tR\x03uid\"\xb1\x01\n" +
+	"\x03uid\x182 \x01(\tR\x03uid\"\xdf\x01\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06signal\x18\x01 \x01(\tR\x06signal\x12 \n" +
 	"\fchild_run_id\x18\x02 \x01(\tR\n" +
 	"childRunId\x12\x1e\n" +
 	"\buntil_ms\x18\x03 \x01(\x03H\x00R\auntilMs\x88\x01\x01\x12\x1a\n" +
 	"\x06for_ms\x18\x04 \x01(\x03H\x01R\x05forMs\x88\x01\x01\x12\x1b\n" +
-	"\tchild_uid\x182 \x01(\tR\bchildUidB\v\n" +
+	"\tchild_uid\x182 \x01(\tR\bchildUid\x12,\n" +
+	"\asources\x18\x05 \x03(\v2\x12.keelson.v1.SourceR\asourcesB\v\n" +
 	"\t_until_msB\t\n" +
 	"\a_for_ms\"V\n" +
 	"\x05Retry\x12\x14\n" +
@@ -2434,9 +2464,10 @@ var file_api_workers_proto_goTypes = []any{
 	(*Place)(nil),                 // 27: keelson.v1.Place
 	(StepKind)(0),                 // 28: keelson.v1.StepKind
 	(*Failure)(nil),               // 29: keelson.v1.Failure
-	(*Job)(nil),                   // 30: keelson.v1.Job
-	(*Error)(nil),                 // 31: keelson.v1.Error
-	(*RunInfo)(nil),               // 32: keelson.v1.RunInfo
+	(*Source)(nil),                // 30: keelson.v1.Source
+	(*Job)(nil),                   // 31: keelson.v1.Job
+	(*Error)(nil),                 // 32: keelson.v1.Error
+	(*RunInfo)(nil),               // 33: keelson.v1.RunInfo
 }
 var file_api_workers_proto_depIdxs = []int32{
 	22, // 0: keelson.v1.Claim.sources:type_name -> keelson.v1.Claim.Source
@@ -2457,23 +2488,25 @@ var file_api_workers_proto_depIdxs = []int32{
 	29, // 15: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
 	13, // 16: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
 	26, // 17: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
-	30, // 18: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
-	12, // 19: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
-	31, // 20: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
-	12, // 21: keelson.v1.StepOutcome.wait_event:type_name -> keelson.v1.Event
-	7,  // 22: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
-	27, // 23: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
-	7,  // 24: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	29, // 25: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
-	7,  // 26: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	29, // 27: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	32, // 28: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	12, // 29: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	30, // 18: keelson.v1.Event.source:type_name -> keelson.v1.Source
+	31, // 19: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
+	30, // 20: keelson.v1.Wait.sources:type_name -> keelson.v1.Source
+	12, // 21: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
+	32, // 22: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
+	12, // 23: keelson.v1.StepOutcome.wait_event:type_name -> keelson.v1.Event
+	7,  // 24: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
+	27, // 25: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
+	7,  // 26: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
+	29, // 27: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
+	7,  // 28: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	29, // 29: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	33, // 30: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	12, // 31: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }

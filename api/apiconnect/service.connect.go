@@ -105,6 +105,8 @@ const (
 	WorkflowsStartProcedure = "/keelson.v1.Workflows/Start"
 	// WorkflowsSignalProcedure is the fully-qualified name of the Workflows's Signal RPC.
 	WorkflowsSignalProcedure = "/keelson.v1.Workflows/Signal"
+	// WorkflowsUpdateProcedure is the fully-qualified name of the Workflows's Update RPC.
+	WorkflowsUpdateProcedure = "/keelson.v1.Workflows/Update"
 	// WorkflowsDescribeProcedure is the fully-qualified name of the Workflows's Describe RPC.
 	WorkflowsDescribeProcedure = "/keelson.v1.Workflows/Describe"
 	// WorkflowsAwaitProcedure is the fully-qualified name of the Workflows's Await RPC.
@@ -1179,6 +1181,9 @@ func (UnimplementedTransactionsHandler) Commit(context.Context, *api.Transaction
 type WorkflowsClient interface {
 	Start(context.Context, *api.Start) (*api.StartResult, error)
 	Signal(context.Context, *api.Signal) (*api.SignalResult, error)
+	// Update sends a run a request, and waits for its answer. If the wait is over first, repeat it with the same update_id.
+	// An update that the run will never answer is an error.
+	Update(context.Context, *api.UpdateRequest) (*api.UpdateOutcome, error)
 	Describe(context.Context, *api.DescribeRun) (*api.RunInfo, error)
 	// Await is Describe, once the run has ended or the wait is over.
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
@@ -1220,6 +1225,12 @@ func NewWorkflowsClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 			httpClient,
 			baseURL+WorkflowsSignalProcedure,
 			connect.WithSchema(workflowsMethods.ByName("Signal")),
+			connect.WithClientOptions(opts...),
+		),
+		update: connect.NewClient[api.UpdateRequest, api.UpdateOutcome](
+			httpClient,
+			baseURL+WorkflowsUpdateProcedure,
+			connect.WithSchema(workflowsMethods.ByName("Update")),
 			connect.WithClientOptions(opts...),
 		),
 		describe: connect.NewClient[api.DescribeRun, api.RunInfo](
@@ -1307,6 +1318,7 @@ func NewWorkflowsClient(httpClient connect.HTTPClient, baseURL string, opts ...c
 type workflowsClient struct {
 	start         *connect.Client[api.Start, api.StartResult]
 	signal        *connect.Client[api.Signal, api.SignalResult]
+	update        *connect.Client[api.UpdateRequest, api.UpdateOutcome]
 	describe      *connect.Client[api.DescribeRun, api.RunInfo]
 	await         *connect.Client[api.AwaitRequest, api.RunInfo]
 	history       *connect.Client[api.History, api.HistoryResult]
@@ -1334,6 +1346,15 @@ func (c *workflowsClient) Start(ctx context.Context, req *api.Start) (*api.Start
 // Signal calls keelson.v1.Workflows.Signal.
 func (c *workflowsClient) Signal(ctx context.Context, req *api.Signal) (*api.SignalResult, error) {
 	response, err := c.signal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Update calls keelson.v1.Workflows.Update.
+func (c *workflowsClient) Update(ctx context.Context, req *api.UpdateRequest) (*api.UpdateOutcome, error) {
+	response, err := c.update.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1461,6 +1482,9 @@ func (c *workflowsClient) ListSchedules(ctx context.Context, req *api.ListSchedu
 type WorkflowsHandler interface {
 	Start(context.Context, *api.Start) (*api.StartResult, error)
 	Signal(context.Context, *api.Signal) (*api.SignalResult, error)
+	// Update sends a run a request, and waits for its answer. If the wait is over first, repeat it with the same update_id.
+	// An update that the run will never answer is an error.
+	Update(context.Context, *api.UpdateRequest) (*api.UpdateOutcome, error)
 	Describe(context.Context, *api.DescribeRun) (*api.RunInfo, error)
 	// Await is Describe, once the run has ended or the wait is over.
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
@@ -1498,6 +1522,12 @@ func NewWorkflowsHandler(svc WorkflowsHandler, opts ...connect.HandlerOption) (s
 		WorkflowsSignalProcedure,
 		svc.Signal,
 		connect.WithSchema(workflowsMethods.ByName("Signal")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workflowsUpdateHandler := connect.NewUnaryHandlerSimple(
+		WorkflowsUpdateProcedure,
+		svc.Update,
+		connect.WithSchema(workflowsMethods.ByName("Update")),
 		connect.WithHandlerOptions(opts...),
 	)
 	workflowsDescribeHandler := connect.NewUnaryHandlerSimple(
@@ -1584,6 +1614,8 @@ func NewWorkflowsHandler(svc WorkflowsHandler, opts ...connect.HandlerOption) (s
 			workflowsStartHandler.ServeHTTP(w, r)
 		case WorkflowsSignalProcedure:
 			workflowsSignalHandler.ServeHTTP(w, r)
+		case WorkflowsUpdateProcedure:
+			workflowsUpdateHandler.ServeHTTP(w, r)
 		case WorkflowsDescribeProcedure:
 			workflowsDescribeHandler.ServeHTTP(w, r)
 		case WorkflowsAwaitProcedure:
@@ -1625,6 +1657,10 @@ func (UnimplementedWorkflowsHandler) Start(context.Context, *api.Start) (*api.St
 
 func (UnimplementedWorkflowsHandler) Signal(context.Context, *api.Signal) (*api.SignalResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.Signal is not implemented"))
+}
+
+func (UnimplementedWorkflowsHandler) Update(context.Context, *api.UpdateRequest) (*api.UpdateOutcome, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.Update is not implemented"))
 }
 
 func (UnimplementedWorkflowsHandler) Describe(context.Context, *api.DescribeRun) (*api.RunInfo, error) {

@@ -24,6 +24,20 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.Step.then_wait": 8,
 	"keelson.v1.Step.then_name": 8,
 	"keelson.v1.Step.stay":      8,
+
+	"keelson.v1.Wait.sources":          8,
+	"keelson.v1.Source.signal":         8,
+	"keelson.v1.Source.child_run_id":   8,
+	"keelson.v1.Source.child_uid":      8,
+	"keelson.v1.STEP_KIND_WIN":         8,
+	"keelson.v1.Signal.update_id":      8,
+	"keelson.v1.Signal.payload_digest": 8,
+
+	"keelson.v1.Effect.answer_update":   8,
+	"keelson.v1.AnswerUpdate.name":      8,
+	"keelson.v1.AnswerUpdate.update_id": 8,
+	"keelson.v1.AnswerUpdate.result":    8,
+	"keelson.v1.AnswerUpdate.failure":   8,
 }
 
 // Shape is what a message may hold. Protocol Buffers pass over a field that they do not know, so one

@@ -8,7 +8,7 @@ import (
 // Browses tells whether a query may read many rows. No step of a run waits for such a one.
 func Browses(q *api.Query) bool {
 	switch q.Kind.(type) {
-	case *api.Query_Get, *api.Query_AwaitStep, *api.Query_DescribeRun, *api.Query_DescribeQueue, *api.Query_DescribeGroup:
+	case *api.Query_Get, *api.Query_AwaitStep, *api.Query_AwaitUpdate, *api.Query_DescribeRun, *api.Query_DescribeQueue, *api.Query_DescribeGroup:
 		return false
 	}
 	return true

@@ -72,6 +72,9 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 	case *api.Query_DescribeRun:
 		reply, wait := workflow.DescribeRun(tx, kind.DescribeRun)
 		return reply, wait, nil
+	case *api.Query_AwaitUpdate:
+		outcome, wait, err := workflow.AwaitUpdate(tx, kind.AwaitUpdate)
+		return &api.Reply{Kind: &api.Reply_Update{Update: outcome}}, wait, err
 	case *api.Query_History:
 		history, err := workflow.History(tx, kind.History)
 		return &api.Reply{Kind: &api.Reply_History{History: history}}, 0, err

@@ -1,7 +1,10 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"math"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
@@ -17,6 +20,18 @@ func (workflows) Start(ctx context.Context, start *api.Start) (*api.StartResult,
 func (workflows) Signal(ctx context.Context, signal *api.Signal) (*api.SignalResult, error) {
 	result, err := apply(ctx, &api.Effect{Kind: &api.Effect_Signal{Signal: signal}})
 	return result.GetSignal(), err
+}
+
+func (workflows) Update(ctx context.Context, r *api.UpdateRequest) (*api.UpdateOutcome, error) {
+	update := &api.Signal{
+		RunId: r.RunId, Uid: r.Uid, Name: r.Name, Payload: r.Payload, Start: r.Start,
+		UpdateId: cmp.Or(r.UpdateId, callerOf(ctx).idempotencyKey, rand.Text()),
+	}
+	if _, err := apply(ctx, &api.Effect{Kind: &api.Effect_Signal{Signal: update}}); err != nil {
+		return nil, err
+	}
+	waitMs := *cmp.Or(r.WaitMs, new(uint32(math.MaxUint32)))
+	return driver.AwaitUpdateOnce(ctx, ask, update, uint32(waitFor(ctx, waitMs).Milliseconds()))
 }
 
 func (workflows) Describe(ctx context.Context, describe *api.DescribeRun) (*api.RunInfo, error) {

@@ -338,11 +338,11 @@ func (r *run) unfollowMessage(id string, child *pb.Child) *pb.Message {
 	return noticeMessage(&pb.Notice{RunId: id, Follower: follower, Kind: &pb.Notice_Unfollow{Unfollow: true}}, nil)
 }
 
-func (r *run) startChild(start *api.Start, origin []byte, compensating bool) {
+func (r *run) startChild(start *api.Start, origin []byte, branch string, compensating bool) {
 	notice, uid := r.childStart(start), uidFor(origin, start.RunId)
 	sharesLimit := r.noteSharedLimit(start)
 	if !start.Detached {
-		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Compensating: compensating}, sharesLimit)
+		notice.Membership = r.addMember(&pb.Member{RunId: start.RunId, Uid: uid, Branch: branch, Compensating: compensating}, sharesLimit)
 	}
 	keepsRoom := len(r.Permits) > 0 && !sharesLimit
 	rooms, awaited := r.roomsFor(start), !start.Detached && !compensating
@@ -394,22 +394,15 @@ func (r *run) heirOf(incarnation []byte) *run {
 	return heir
 }
 
-// childsEnd gives a run's end if it has arrived, and otherwise makes sure that it will.
-func (r *run) childsEnd(id, uid string) *pb.Arrival {
-	if id == "" {
-		return nil
-	}
+// expectEnd makes sure that a run's end will arrive, if it has not.
+func (r *run) expectEnd(id, uid string) {
 	child := r.child(id, uid)
 	if child == nil {
 		r.follow(followNotice(id, nil), uid, nil, nil)
 	}
 	if child.GetEnd() == nil {
 		r.outbox = append(r.outbox, r.needsMessages(child.GetNeeds(), r.Followers...)...)
-		return nil
 	}
-	end := new(pb.Arrival)
-	state.Decode(r.readTape(child.End), end)
-	return end
 }
 
 func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
@@ -431,7 +424,7 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	if !awaits {
 		return
 	}
-	end.TimeMs, child.End = r.tx.Now, new(pb.Tape)
+	end.TimeMs, child.End, child.EndNumber = r.tx.Now, new(pb.Tape), r.tx.Next()
 	r.setTail(child.End, r.tx.Encode(end))
 	r.tx.Save(r.childKey(id, uid), child)
 	if r.ended() {
@@ -439,8 +432,8 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 	}
 	r.fireTimers()
 	for _, o := range slices.Clone(r.Open) {
-		if o.Step.ChildRunId == id && o.Step.ChildUid == uid {
-			r.recordWinner(o, end)
+		if awaitsChild(o.Step, id, uid) && o.UndecidedUntilMs == 0 {
+			r.recordWinner(o, end, &api.Source{ChildRunId: id, ChildUid: uid})
 			r.addNews()
 		}
 	}
@@ -449,7 +442,7 @@ func (r *run) childEnded(id string, follower *pb.Follower, end *pb.Arrival) {
 
 // passCancel cancels a child that was being waited for, if that obeys.
 func (r *run) passCancel(id, uid string) {
-	if id == "" {
+	if id == "" || r.Cancel == nil {
 		return
 	}
 	if child := r.child(id, uid); child != nil && child.End == nil {

@@ -89,11 +89,16 @@ func (r *run) cancel(why *api.Failure) {
 	r.fireTimers()
 	r.Cancel, r.WakeAtMs = why, 0
 	r.stopChildren(api.Failure_KIND_CANCELED, why.Message)
+	r.endCanceledSteps()
+}
+
+// endCanceledSteps fails the open steps that a cancel, or the winner of a race, has just stopped.
+func (r *run) endCanceledSteps() {
 	for _, o := range slices.Clone(r.Open) {
 		// An attempt that may be under way must still be able to record what it did.
-		if !o.Compensating && !o.Step.Remote && pending(o) {
+		if why := r.cancelOf(o.Step.Place.Branch, o.Compensating); why != nil && !o.Step.Remote && pending(o) {
 			r.passCancel(o.Step.ChildRunId, o.Step.ChildUid)
-			r.recordWinner(o, &pb.Arrival{Failure: why})
+			r.recordWinner(o, &pb.Arrival{Failure: why}, nil)
 		}
 	}
 	r.addNews()

@@ -32,7 +32,7 @@ func (r *run) noteOutcome(event *api.Event) {
 		return
 	}
 	open := r.openAt(event.Place).GetStep()
-	slept := open.GetKind() == api.StepKind_STEP_KIND_WAIT && open.Signal == "" && open.ChildRunId == "" &&
+	slept := open.GetKind() == api.StepKind_STEP_KIND_WAIT && open.Signal == "" && open.ChildRunId == "" && len(open.Sources) == 0 &&
 		event.Failure.GetKind() == api.Failure_KIND_TIMEOUT
 	if !slept && event.Kind != api.StepKind_STEP_KIND_JOIN {
 		r.MayHaveDiverged = true

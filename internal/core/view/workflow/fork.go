@@ -97,8 +97,7 @@ func (r *run) eventsToFork(from uint32) ([]*api.Event, *api.Error) {
 	}
 	// The history does not say which step a compensation undid. If it was one of those copied, the
 	// fork would count on effects that are gone, and might undo them a second time.
-	compensates := (*api.Event).GetCompensating
-	if slices.ContainsFunc(events, compensates) || inherits && (r.Undoing || slices.ContainsFunc(all, compensates)) {
+	if undoesRun(events) || inherits && (r.Undoing || undoesRun(all)) {
 		return nil, api.Errorf(api.Code_CODE_WRONG_STATUS, "run %q has begun its compensations, "+
 			"which a fork must neither copy nor repeat: fork it from before its first step with effects", r.id)
 	}

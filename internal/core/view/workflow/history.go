@@ -47,6 +47,7 @@ func (r *run) record(event *api.Event) {
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return samePlace(o.Step.Place, place) })
 	if len(r.Branches) > 0 {
 		inner := innerPrefix(place)
+		r.Winners = withoutJoined(r.Winners, place)
 		r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) })
 		r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, inner) })
 	}
@@ -111,7 +112,7 @@ func historyLimits(step *api.Step) (steps, bytes int) {
 		return steps + api.CompensationSteps, bytes
 	case step.Compensating:
 		return steps + api.CompensationSteps, bytes - api.CompensationBytes
-	case step.Failure != nil, kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_JOIN:
+	case step.Failure != nil, kind == api.StepKind_STEP_KIND_VALUE, kind == api.StepKind_STEP_KIND_JOIN, kind == api.StepKind_STEP_KIND_WIN:
 		return steps, bytes - api.CompensationBytes
 	case kind == api.StepKind_STEP_KIND_CALL: // It may have been made already. Its worker refuses the next: see isFull.
 		return api.MaxHistorySteps + api.ReserveHistorySteps/2, api.MaxHistoryBytes + api.ReserveHistoryBytes/2
@@ -173,7 +174,7 @@ func (r *run) checkLimits(step *api.Step, isOpen bool) *api.Error {
 	if eventBytes(step) > r.room(step) && !r.overflows(step) {
 		return errHistoryFull(step)
 	}
-	return nil
+	return r.checkSources(step)
 }
 
 func errHistoryFull(step *api.Step) *api.Error {

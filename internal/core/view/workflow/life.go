@@ -112,7 +112,8 @@ func (r *run) conclude() {
 		r.Ending, r.Wanted = nil, true
 		return
 	}
-	r.Open, r.Branches, r.RefusedPlaces = nil, nil, nil
+	r.Open, r.Branches, r.Winners, r.RefusedPlaces = nil, nil, nil, nil
+	r.closeMailbox(&r.TakenUpdates)
 	if !r.endDecided() {
 		r.forgetChildren()
 		r.continueAsNew()
@@ -133,7 +134,7 @@ func (r *run) conclude() {
 	r.beginNext()
 }
 
-// continueAsNew keeps all that others have said to the run: unread signals, their keys, and a cancel.
+// continueAsNew keeps all that others have said to the run: unread signals and updates, their keys, and a cancel.
 // It drops the trace, which might otherwise never end.
 func (r *run) continueAsNew() {
 	r.rememberBeginning()

@@ -66,7 +66,7 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 	}
 	m := *field
 	arrival := state.Borrow[pb.Arrival](tx)
-	*arrival = pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key}
+	*arrival = pb.Arrival{TimeMs: tx.Now, Result: s.Payload, Trace: tx.Trace, Key: s.Key, UpdateId: s.UpdateId}
 	if tx.Uncertain() {
 		arrival.UncertainUpToMs, arrival.AgingMs = tx.UncertainUpTo(), tx.Aging()
 		arrival.NearLogTime = tx.HasSmallLag()
@@ -78,20 +78,23 @@ func (r *run) putSignal(s *api.Signal) uint64 {
 		tx.Create(signalStartKey(tx, m.Number, number, r.slot), start)
 	}
 	m.Unread++
+	if s.UpdateId != "" {
+		m.Updates++
+	}
 	m.UnreadBytes += uint64(len(s.Payload) + len(s.Start.GetInput()))
 	r.rememberKey(m.Keys, s.Name, s.Key)
 	return number
 }
 
-// oldestSignal finds the first unread signal of a name. Its Arrival is nil if there is none.
-func (r *run) oldestSignal(name string) (oldest unreadSignal) {
+// olderSignal gives the first unread signal of a name, without its Arrival, if that is older than the oldest so far.
+func (r *run) olderSignal(name string, oldest unreadSignal) unreadSignal {
 	for _, m := range r.mailboxes() {
 		if m == nil || name == "" {
 			continue
 		}
 		for _, key := range keysIn(r.tx, r.tx.Key(signals).Uint(m.Number).Name(name), 1) {
-			if _, number := parseSignalKey(key); oldest.Arrival == nil || number < oldest.number {
-				oldest = r.loadSignal(m, name, number)
+			if _, number := parseSignalKey(key); oldest.mailbox == nil || number < oldest.number {
+				oldest = unreadSignal{nil, m, name, number}
 			}
 		}
 	}
@@ -112,8 +115,14 @@ func (r *run) removeSignal(s unreadSignal) {
 	tx.Delete(signalKey(tx, m.Number, s.name, s.number, r.slot))
 	m.Unread--
 	m.UnreadBytes -= uint64(len(s.Result))
+	if s.UpdateId != "" {
+		m.Updates--
+	}
 	field := &r.Signals
-	if m == r.SignalsWithStart {
+	switch m {
+	case r.TakenUpdates:
+		field = &r.TakenUpdates
+	case r.SignalsWithStart:
 		field = &r.SignalsWithStart
 		key, start := signalStartKey(tx, m.Number, s.number, r.slot), new(pb.PendingStart)
 		tx.Load(key, start)
@@ -147,8 +156,10 @@ func (r *run) giveUpOnFirstSignal() {
 	s := r.loadSignal(r.SignalsWithStart, start.Signal, number)
 	r.removeSignal(s)
 	r.forgetKey(s.name, s.Key)
-	r.UndeliveredSignals++
-	unreadToDeadLetter(r.tx, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.Status}, s.name, s.Arrival)
+	if s.UpdateId == "" {
+		r.UndeliveredSignals++
+	}
+	giveUp(r.tx, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.Status}, s.name, s.Arrival)
 }
 
 // closeMailbox takes a mailbox from the run. Its signals become dead letters as deadlines are handled, which is
@@ -159,7 +170,7 @@ func (r *run) closeMailbox(field **pb.Mailbox) {
 		return
 	}
 	*field = nil
-	r.UndeliveredSignals += m.Unread
+	r.UndeliveredSignals += m.Unread - m.Updates
 	r.eraseTape(m.Keys)
 	key := r.tx.Key(ClosedMailboxes).Uint(m.Number).In(r.slot)
 	r.tx.Create(key, &pb.ClosedMailbox{RunId: r.id, Status: r.Ending.GetStatus()})
@@ -176,7 +187,7 @@ func drainMailbox(tx *state.Tx, row state.Key) int {
 		name, number := parseSignalKey(key)
 		signal, start := new(pb.Arrival), signalStartKey(tx, mailbox, number, row.Slot())
 		tx.Load(key, signal)
-		unreadToDeadLetter(tx, closed, name, signal)
+		giveUp(tx, closed, name, signal)
 		tx.Delete(key)
 		if _, ok := tx.Get(start); ok {
 			tx.Delete(start)
@@ -190,13 +201,21 @@ func drainMailbox(tx *state.Tx, row state.Key) int {
 	return rows + 1
 }
 
-func unreadToDeadLetter(tx *state.Tx, closed *pb.ClosedMailbox, name string, signal *pb.Arrival) {
+// giveUp makes a dead letter of a signal that no run will read. An update's caller is told instead.
+func giveUp(tx *state.Tx, closed *pb.ClosedMailbox, name string, signal *pb.Arrival) {
+	if signal.UpdateId != "" {
+		abandonUpdate(tx, closed, name, signal.UpdateId)
+		return
+	}
 	reason := api.Undelivered_REASON_NEVER_STARTED
 	why := fmt.Sprintf("the signal %q came before run %q, which did not start within the retention of runs", name, closed.RunId)
 	if closed.Status.Ended() {
 		reason = api.Undelivered_REASON_UNREAD
-		status := strings.ToLower(strings.TrimPrefix(closed.Status.String(), "RUN_STATUS_"))
-		why = fmt.Sprintf("run %q ended as %s without reading the signal %q", closed.RunId, status, name)
+		why = fmt.Sprintf("run %q ended as %s without reading the signal %q", closed.RunId, statusName(closed.Status), name)
 	}
 	undeliveredSignal(tx, &api.Signal{RunId: closed.RunId, Name: name, Key: signal.Key, Payload: signal.Result}, reason, why)
+}
+
+func statusName(status api.RunStatus) string {
+	return strings.ToLower(strings.TrimPrefix(status.String(), "RUN_STATUS_"))
 }

@@ -44,9 +44,8 @@ func (r *run) waitsForRival() bool {
 		s := r.scope()
 		return s != nil && s.SharesLimit
 	}
-	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool {
-		return o.Step.ChildRunId != "" && !r.child(o.Step.ChildRunId, o.Step.ChildUid).GetNeedsNoRoom()
-	})
+	isRival := func(s *api.Source) bool { return !r.child(s.ChildRunId, s.ChildUid).GetNeedsNoRoom() }
+	return slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return slices.ContainsFunc(awaitedChildren(o.Step), isRival) })
 }
 
 // noteSharedLimit tells whether a child that is being started needs room under one of the run's limits.

@@ -99,8 +99,10 @@ func (r *run) noteRivalBelow(awaited bool) {
 // awaitedRooms are those of the children that the run waits for.
 func (r *run) awaitedRooms() (rooms *pb.Rooms) {
 	for _, o := range r.Open {
-		if o.Step.ChildRunId != "" && r.tx.Limited() {
-			rooms, _ = withRooms(rooms, r.child(o.Step.ChildRunId, o.Step.ChildUid).GetNeeds())
+		for _, s := range awaitedChildren(o.Step) {
+			if r.tx.Limited() {
+				rooms, _ = withRooms(rooms, r.child(s.ChildRunId, s.ChildUid).GetNeeds())
+			}
 		}
 	}
 	return rooms
@@ -116,7 +118,7 @@ func (r *run) takeNeeds(notice *pb.Notice, rooms *pb.Rooms) (further []*pb.Messa
 	if child.Needs, rooms = withRooms(child.Needs, rooms); rooms == nil {
 		return nil
 	}
-	if slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return o.Step.ChildRunId == id && o.Step.ChildUid == uid }) {
+	if slices.ContainsFunc(r.Open, func(o *pb.Open) bool { return awaitsChild(o.Step, id, uid) }) {
 		further = r.needsMessages(rooms, r.Followers...)
 	}
 	isRival := r.holdsAnyOf(rooms)

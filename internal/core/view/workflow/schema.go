@@ -30,5 +30,6 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	members:         {Name: "scope-members", Parts: "nuu", Value: new(pb.Member)},
 	heirs:           {Name: "heirs", Parts: "nn"},
 	Vacancies:       {Name: "vacancy-retries", Parts: "nuu"},
+	Updates:         {Name: "updates", Parts: "nnnn", Value: new(pb.Update)},
 	OldSignalKeys:   {Name: "old-signal-keys", Parts: "nuuu", Value: new(pb.OldSignalKey)},
 })

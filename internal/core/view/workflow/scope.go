@@ -79,6 +79,9 @@ func (r *run) addMember(member *pb.Member, sharesLimit bool) *pb.Membership {
 	s := loadScope(r.tx, r.slot, r.Scope)
 	s.RunId = r.id
 	s.Members++
+	if member.Branch != "" {
+		member.Incarnation = r.Incarnation
+	}
 	if !member.Compensating {
 		s.Awaited++
 		s.SharesLimit = s.SharesLimit || sharesLimit
@@ -113,13 +116,26 @@ func (s *scope) orders(more *pb.MoreOrders) (messages []*pb.Message) {
 	_, more.From = tx.Batch(more.From, s.members().Uint(more.End), func(key state.Key) {
 		member := new(pb.Member)
 		tx.Load(key, member)
-		if member.Order == more.Order || more.Order == api.Failure_KIND_CANCELED && (member.Compensating || member.Order != 0) {
+		switch {
+		case more.Winner != nil && (member.Lost || !isLoser(member, more)):
 			return
+		case more.Winner != nil:
+			member.Lost, member.Order = true, cmp.Or(member.Order, more.Order)
+			s.Losers++
+		case member.Order == more.Order || more.Order == api.Failure_KIND_CANCELED && (member.Compensating || member.Order != 0):
+			return
+		default:
+			member.Order = more.Order
 		}
-		member.Order = more.Order
 		tx.Save(key, member)
 		messages = append(messages, s.orderMessage(key, member))
 	})
+	if more.Winner != nil {
+		if more.From == nil {
+			s.dropLoser()
+		}
+		s.save()
+	}
 	if more.From != nil {
 		messages = append(messages, noticeMessage(&pb.Notice{Membership: s.membership(0), Kind: &pb.Notice_MoreOrders{MoreOrders: more}}, nil))
 	}
@@ -130,6 +146,9 @@ func (s *scope) orderMessage(key state.Key, member *pb.Member) *pb.Message {
 	parts := key.Parts()
 	parts.Uint()
 	order := &pb.Notice_Order{Order: failure(member.Order, s.Reason)}
+	if member.Lost && member.Order == api.Failure_KIND_CANCELED {
+		order.Order = lostRace
+	}
 	return noticeMessage(&pb.Notice{RunId: member.RunId, Uid: member.Uid, Membership: s.membership(parts.Uint()), Kind: order}, nil)
 }
 
@@ -231,13 +250,28 @@ func takeLeft(tx *state.Tx, m *pb.Membership) (further []*pb.Message) {
 	}
 	if s.Awaited == 0 {
 		further = s.endMembership()
-		if r := load(tx, s.RunId); r.AwaitsChildren && r.Scope == s.number {
-			r.AwaitsChildren = false
-			r.save()
-		}
+		s.wakeRun()
+	}
+	if member.Lost {
+		s.dropLoser()
 	}
 	s.save()
 	return further
+}
+
+// dropLoser finds none if a sweep has outlasted the scope's row.
+func (s *scope) dropLoser() {
+	if s.Losers = max(s.Losers, 1) - 1; s.Losers == 0 && s.RunId != "" {
+		s.wakeRun()
+	}
+}
+
+// wakeRun has the run try again the compensation that was put off. That may be put off once more, for other children.
+func (s *scope) wakeRun() {
+	if r := load(s.tx, s.RunId); r.AwaitsChildren && r.Scope == s.number {
+		r.AwaitsChildren = false
+		r.save()
+	}
 }
 
 func (s *scope) endMembership() (messages []*pb.Message) {
@@ -259,9 +293,13 @@ func (r *run) takeOverScope(source *run) {
 
 // yieldIfChildrenGoOn looks at a step that is about to be taken. A compensation shows that the run has failed, and must not
 // overtake what its children may still do. So they are canceled, and the run is replayed once they have ended. The step has
-// had no effect so far, since a compensating call is opened before its code starts.
+// had no effect so far, since a compensating call is opened before its code starts. That of a race's loser waits only for the losers' children.
 func (r *run) yieldIfChildrenGoOn(step *api.Step) (yielded bool) {
-	if !step.Compensating || r.StoppedWaiting || !r.scope().hasAwaited() {
+	if !step.Compensating || r.StoppedWaiting {
+		return false
+	}
+	s, lost := r.scope(), undoesOnlyItself(r.Winners, step.Place.Branch)
+	if !s.hasAwaited() || lost && s.Losers == 0 {
 		return false
 	}
 	r.release(true)
@@ -269,7 +307,9 @@ func (r *run) yieldIfChildrenGoOn(step *api.Step) (yielded bool) {
 	// Like an unrecorded call, the failure has effects that no event shows. Newer code must not take another path past it.
 	r.Unsettled = r.Unsettled || r.Cancel == nil
 	r.unblock()
-	r.cancelChildrenOfFailure()
+	if !lost {
+		r.cancelChildrenOfFailure()
+	}
 	r.save()
 	return true
 }

@@ -44,8 +44,8 @@ func Signal(tx *state.Tx, s *api.Signal) (*api.SignalResult, *api.Error) {
 
 // signal saves the run if it accepts the signal, and otherwise changes nothing.
 func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
-	if r.isDuplicate(s.Name, s.Key) {
-		return new(api.SignalResult), nil
+	if duplicate, err := r.judgeRepeat(s); duplicate || err != nil {
+		return new(api.SignalResult), err
 	}
 	if err := r.checkSignal(s); err != nil {
 		return nil, err
@@ -54,6 +54,9 @@ func (r *run) signal(s *api.Signal) (*api.SignalResult, *api.Error) {
 	result.Accepted, result.Started = true, s.Start != nil && (!r.started() || r.ended())
 	if result.Started {
 		r.begin(r.pendingStart(s.Start))
+	}
+	if s.UpdateId != "" {
+		r.acceptUpdate(s)
 	}
 	r.fireTimers()
 	if !r.endWait(s) {
@@ -77,8 +80,12 @@ func (r *run) checkSignal(s *api.Signal) *api.Error {
 				"use another id", r.id, workflow)
 		}
 	} else if latest.endDecided() || s.Uid != "" && s.Uid != latest.uid() {
-		return api.Errorf(api.Code_CODE_RUN_ENDED, "run %q has ended without reading the signal %q: "+
-			"to reach a run in any case, send the signal with a start", r.id, s.Name)
+		what := "signal"
+		if s.UpdateId != "" {
+			what = "update"
+		}
+		return api.Errorf(api.Code_CODE_RUN_ENDED, "run %q has ended without reading the %s %q: "+
+			"to reach a run in any case, send the %[2]s with a start", r.id, what, s.Name)
 	}
 	return nil
 }
@@ -96,16 +103,16 @@ func (r *run) nextReader() string {
 // It passes over a wait whose deadline may really be over, which decideWait will look at.
 func (r *run) endWait(s *api.Signal) (read bool) {
 	for _, o := range r.Open {
-		if o.Step.Signal == s.Name && r.goesByWallClocks(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
+		if awaitsSignal(o.Step, s.Name) && r.goesByWallClocks(o) && r.tx.UncertainUpTo() >= o.Step.WakeAtMs {
 			o.UndecidedUntilMs = r.tx.Now + uncertainPauseMs
 		}
 	}
 	for !read {
-		i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return o.Step.Signal == s.Name && o.UndecidedUntilMs == 0 })
+		i := slices.IndexFunc(r.Open, func(o *pb.Open) bool { return awaitsSignal(o.Step, s.Name) && o.UndecidedUntilMs == 0 })
 		if i < 0 {
 			return false
 		}
-		_, read = r.recordSignal(r.Open[i], &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key})
+		_, read = r.recordSignal(r.Open[i], s.Name, &pb.Arrival{Result: s.Payload, Trace: r.tx.Trace, Key: s.Key, UpdateId: s.UpdateId})
 		r.addNews()
 	}
 	return true
@@ -113,17 +120,22 @@ func (r *run) endWait(s *api.Signal) (read bool) {
 
 // recordSignal ends a wait with a signal. If the history has no room, the signal stays unread, and the wait is withdrawn,
 // or in a compensation fails.
-func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, read bool) {
+func (r *run) recordSignal(o *pb.Open, name string, signal *pb.Arrival) (event *api.Event, read bool) {
 	if !o.Compensating && !r.fits(o, signal) {
 		r.withdraw(o)
 		return nil, false
 	}
 	event = r.winningEvent(o, signal)
 	if read = event.Failure == nil; read {
-		r.rememberKey(r.SignalKeys, o.Step.Signal, signal.Key)
-		event.SignalKey = signal.Key
-		if o.Step.Signal != o.Step.Name {
-			event.Signal = o.Step.Signal
+		r.rememberKey(r.SignalKeys, name, signal.Key)
+		event.SignalKey, event.UpdateId = signal.Key, signal.UpdateId
+		if len(o.Step.Sources) > 0 {
+			event.Source = &api.Source{Signal: name}
+		} else if name != o.Step.Name {
+			event.Signal = name
+		}
+		if signal.UpdateId != "" {
+			r.takeUpdate(name, signal.UpdateId)
 		}
 		if o.Relative {
 			event.DeadlineMs = max(o.Step.WakeAtMs, o.Doubt.GetLogMs())
@@ -136,7 +148,7 @@ func (r *run) recordSignal(o *pb.Open, signal *pb.Arrival) (event *api.Event, re
 	return event, read
 }
 
-// setAside makes a dead letter of the signal that ended the step before this one, and records that.
+// setAside makes a dead letter of the signal that ended the step before this one, and records that. An update is refused instead.
 // The wait's event stays as it is, since no place is written twice.
 func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 	wait := r.eventAt(&api.Place{Branch: step.Place.Branch, Number: step.Place.Number - 1})
@@ -150,16 +162,21 @@ func (r *run) setAside(step *api.Step) (*api.StepOutcome, *api.Error) {
 }
 
 // signalOf names the signal that has ended a wait.
-func signalOf(wait *api.Event) string { return cmp.Or(wait.Signal, wait.Name) }
+func signalOf(wait *api.Event) string { return cmp.Or(wait.Source.GetSignal(), wait.Signal, wait.Name) }
 
 func (r *run) recordSetAside(wait *api.Event, step *api.Step, reason api.Undelivered_Reason) *api.Event {
+	event := newEvent(r.tx, step)
+	if wait.UpdateId != "" {
+		r.settleUpdate(signalOf(wait), wait.UpdateId, unanswered(&api.Error{Code: api.Code_CODE_INVALID, Message: step.Failure.Message}))
+		r.record(event)
+		return event
+	}
 	if reason != api.Undelivered_REASON_IN_DOUBT {
 		r.forgetKey(signalOf(wait), wait.SignalKey)
 	}
 	r.UndeliveredSignals++
 	signal := &api.Signal{RunId: r.id, Name: signalOf(wait), Key: wait.SignalKey, Payload: wait.Result}
 	undeliveredSignal(r.tx, signal, reason, step.Failure.Message) // as it is, since a codec may have encoded it
-	event := newEvent(r.tx, step)
 	r.record(event)
 	return event
 }
@@ -191,7 +208,7 @@ func (r *run) setAsideUnusedSignals(copied int) {
 }
 
 func isSignal(e *api.Event) bool {
-	return e.Kind == api.StepKind_STEP_KIND_WAIT && e.Failure == nil && !e.FromChild
+	return e.Kind == api.StepKind_STEP_KIND_WAIT && e.Failure == nil && !e.FromChild && e.UpdateId == ""
 }
 
 // isUnusedSignal is true of a signal after which no step has begun, unless a fork has copied it from a source that answers for it.

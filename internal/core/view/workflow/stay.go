@@ -9,7 +9,7 @@ import "keelson.dev/keelson/api"
 // only then does it lend that child its permits.
 func (r *run) noteStay(step *api.Step) {
 	o := r.openAt(step.Place)
-	if o.GetStep().GetKind() == api.StepKind_STEP_KIND_WAIT && o.Step.ChildRunId == "" && step.Place.Branch == "" {
+	if o.GetStep().GetKind() == api.StepKind_STEP_KIND_WAIT && awaitedChildren(o.Step) == nil && step.Place.Branch == "" {
 		o.StayEpoch, r.Unsettled = r.Epoch, false
 	}
 }

@@ -94,10 +94,10 @@ func (r *run) answerOutOfPlace(step *api.Step) (*api.StepOutcome, *api.Error) {
 func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *api.Error) {
 	tx, step := r.tx, cmd.Step
 	var event *api.Event
-	switch {
-	case r.Cancel != nil && cancelStops(step):
+	switch cancel := r.cancelOf(step.Place.Branch, step.Compensating); {
+	case cancel != nil && cancelStops(step):
 		event = newEvent(tx, step)
-		event.Result, event.Failure = nil, r.Cancel
+		event.Result, event.Failure = nil, cancel
 		r.passCancel(step.Wait.GetChildRunId(), step.Wait.GetChildUid())
 		r.record(event)
 	case onlyOpens(step):
@@ -119,6 +119,8 @@ func (r *run) takeStep(cmd *api.Command, execute Executor) (*api.StepOutcome, *a
 		event = r.wait(step)
 	case step.Kind == api.StepKind_STEP_KIND_SET_ASIDE:
 		return r.setAside(step)
+	case step.Kind == api.StepKind_STEP_KIND_WIN && step.Failure == nil:
+		event = r.win(step)
 	case r.overflows(step):
 		r.storeApart(step.Result, step.Failure)
 		event = r.recordApart(newEvent(tx, step))
@@ -153,9 +155,9 @@ func repeats(step *api.Step, open *api.OpenStep) bool {
 func cancelStops(step *api.Step) bool {
 	switch step.Kind {
 	case api.StepKind_STEP_KIND_COMMIT, api.StepKind_STEP_KIND_WAIT, api.StepKind_STEP_KIND_CHILD:
-		return !step.Compensating
+		return true
 	}
-	return step.Retry != nil && !step.Compensating
+	return step.Retry != nil
 }
 
 func (r *run) openAt(place *api.Place) *pb.Open {
@@ -186,7 +188,7 @@ func (r *run) open(step *api.Step) *pb.Open {
 	o.Probe = 0
 	o.Doubtful = false
 	o.Request, o.Recovered, o.LostUnder = 0, 0, 0
-	r.Undoing = r.Undoing || step.Compensating
+	r.Undoing = r.Undoing || step.Compensating && !undoesOnlyItself(r.Winners, step.Place.Branch)
 	return o
 }
 
@@ -325,6 +327,7 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 		return
 	}
 	// Saving may end this incarnation.
+	r.answerUpdates(sent)
 	label := stepLabel(event.Name, event.Place)
 	sentMarks := marksOf(label, fromOutbox, sent)
 	origin, startedBefore := r.sentOrigin(label, event.Place, sentMarks)
@@ -332,14 +335,16 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 	r.keepMarks(sentMarks)
 	r.tx.Trace, r.tx.Repetition = r.Trace, r.repetition(event.Kind, event.Place)
 	if event.Kind == api.StepKind_STEP_KIND_CHILD {
-		r.startChild(sent[0].GetStart(), OriginOf(origin, startedBefore, sent, 0), event.Compensating)
+		r.startChild(sent[0].GetStart(), OriginOf(origin, startedBefore, sent, 0), event.Place.Branch, event.Compensating)
 		r.save()
 		return
 	}
 	r.save()
 	origin = slices.Concat(origin, []byte{sentMark}) // The step's own effects have had the bare one.
 	for i, effect := range sent {
-		sendEffect(r.tx, effect, OriginOf(origin, startedBefore, sent, i), execute)
+		if effect.GetAnswerUpdate() == nil {
+			sendEffect(r.tx, effect, OriginOf(origin, startedBefore, sent, i), execute)
+		}
 	}
 }
 

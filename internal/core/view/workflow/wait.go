@@ -17,14 +17,15 @@ var timedOut = &pb.Arrival{Failure: failure(api.Failure_KIND_TIMEOUT, "timed out
 func (r *run) wait(step *api.Step) *api.Event {
 	o, wait := r.open(step), step.Wait
 	deadline, doubt := r.deadline(wait)
-	if kept := r.keptTimeout(step.Place); kept != nil && wait.Signal != "" && wait.UntilMs != nil {
+	o.Step.Signal, o.Step.Sources = wait.Signal, wait.Sources
+	forSignal := awaitsAnySignal(o.Step)
+	if kept := r.keptTimeout(step.Place); kept != nil && forSignal && wait.UntilMs != nil {
 		deadline, doubt = min(deadline, r.tx.Proven(kept)), kept
 	}
-	o.Step.Signal = wait.Signal
 	o.Step.ChildRunId, o.Step.ChildUid = wait.ChildRunId, wait.ChildUid
 	o.Step.WakeAtMs = deadline
 	o.Doubt = doubt
-	o.Relative = wait.Signal != "" && wait.ForMs != nil
+	o.Relative = forSignal && wait.ForMs != nil
 	if o.Relative {
 		o.BeganInTerm = r.tx.Term()
 	}
@@ -33,32 +34,39 @@ func (r *run) wait(step *api.Step) *api.Event {
 	}
 
 	inTime := func(a *pb.Arrival) bool { return a != nil && (deadline == 0 || a.TimeMs < deadline) }
-	signal := r.oldestSignal(wait.Signal)
-	end := r.childsEnd(wait.ChildRunId, wait.ChildUid)
+	for _, child := range awaitedChildren(o.Step) {
+		r.expectEnd(child.ChildRunId, child.ChildUid)
+	}
+	signal, end := r.firstArrival(o.Step)
 	switch {
 	case r.goesByWallClocks(o) && signal.GetUncertainUpToMs() != 0:
 		if event := r.decideWait(o); event != nil || o.UndecidedUntilMs != 0 {
 			return event
 		}
-		return r.recordWinner(o, timedOut)
-	case inTime(signal.Arrival) && (end == nil || signal.TimeMs <= end.TimeMs):
-		event, read := r.recordSignal(o, signal.Arrival)
-		if read {
-			r.removeSignal(signal)
-		}
-		return event
-	case inTime(end):
-		return r.recordWinner(o, end)
+		return r.recordWinner(o, timedOut, nil)
+	case inTime(signal.Arrival):
+		return r.readSignal(o, signal)
+	case inTime(end.Arrival):
+		return r.recordWinner(o, end.Arrival, end.source)
 	case deadline != 0 && deadline <= r.tx.Now:
-		return r.recordWinner(o, timedOut)
+		return r.recordWinner(o, timedOut, nil)
 	}
 	return nil
+}
+
+// readSignal ends a wait with a signal from a mailbox, if the history has room.
+func (r *run) readSignal(o *pb.Open, signal unreadSignal) *api.Event {
+	event, read := r.recordSignal(o, signal.name, signal.Arrival)
+	if read {
+		r.removeSignal(signal)
+	}
+	return event
 }
 
 // goesByWallClocks tells whether an open step waits for a signal until a deadline of which only wall clocks can say that it has not
 // come. That is a time of day, or a time-out that began under another leader, since the steady clock may have missed an outage.
 func (r *run) goesByWallClocks(o *pb.Open) bool {
-	if o.Step.Signal == "" || o.Step.ChildRunId != "" || o.Step.WakeAtMs == 0 {
+	if !awaitsAnySignal(o.Step) || o.Step.ChildRunId != "" || o.Step.WakeAtMs == 0 {
 		return false
 	}
 	if o.Relative {
@@ -71,16 +79,15 @@ func (r *run) goesByWallClocks(o *pb.Open) bool {
 // surely in time. Otherwise the wait is undecided until the clocks agree, since a fast clock looks just like a slow one until then.
 // It gives the event if the signal has won. A wait that is not left undecided has no signal, or its deadline has come.
 func (r *run) decideWait(o *pb.Open) *api.Event {
-	tx, signal, deadline := r.tx, r.oldestSignal(o.Step.Signal), max(o.Step.WakeAtMs, r.tx.Proven(o.Doubt))
+	tx, deadline := r.tx, max(o.Step.WakeAtMs, r.tx.Proven(o.Doubt))
+	signal, end := r.firstArrival(o.Step)
 	o.UndecidedUntilMs = 0
 	switch {
+	case end.Arrival != nil && end.TimeMs < deadline: // Another wait has taken the signal that came before it.
+		return r.recordWinner(o, end.Arrival, end.source)
 	case signal.Arrival == nil:
 	case arrivedBy(tx, signal.Arrival) < deadline:
-		event, read := r.recordSignal(o, signal.Arrival)
-		if read {
-			r.removeSignal(signal)
-		}
-		return event
+		return r.readSignal(o, signal)
 	case tx.Uncertain() && signal.TimeMs < deadline:
 		o.UndecidedUntilMs = tx.Now + uncertainPauseMs
 	case deadline > tx.Now:
@@ -162,14 +169,17 @@ func (r *run) fits(o *pb.Open, outcome *pb.Arrival) bool {
 }
 
 // recordWinner records an open step's outcome. One that does not fit is kept apart as a call's is, or else becomes a failure which
-// says so. A signal goes through recordSignal.
-func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
+// says so. A signal goes through recordSignal. child is nil unless the outcome is that one's end.
+func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival, child *api.Source) *api.Event {
+	if len(o.Step.Sources) == 0 {
+		child = nil
+	}
 	if r.overflows(&api.Step{
 		Place: o.Step.Place, Name: o.Step.Name, Kind: api.StepKind_STEP_KIND_CALL, Compensating: o.Compensating,
 		Result: outcome.Result, Failure: outcome.Failure,
 	}) {
 		event := r.eventOf(o, outcome)
-		event.FromChild = event.Failure == nil
+		event.FromChild, event.Source = event.Failure == nil, child
 		if r.lastApart != outcome { // Hundreds of branches may wait for one child, and share its end.
 			r.lastApart = outcome
 			r.storeApart(outcome.Result, outcome.Failure)
@@ -177,7 +187,7 @@ func (r *run) recordWinner(o *pb.Open, outcome *pb.Arrival) *api.Event {
 		return r.recordApart(event)
 	}
 	event := r.winningEvent(o, outcome)
-	event.FromChild = event.Failure == nil
+	event.FromChild, event.Source = event.Failure == nil, child
 	r.record(event)
 	return event
 }
@@ -225,7 +235,7 @@ func (r *run) fireTimers() {
 			continue
 		}
 		if o.Step.Kind == api.StepKind_STEP_KIND_WAIT {
-			r.recordWinner(o, timedOut)
+			r.recordWinner(o, timedOut, nil)
 		} else {
 			o.Step.WakeAtMs = 0
 		}

@@ -42,10 +42,10 @@ var bugs = []bug{
 		{"internal/core/view/workflow/lease.go", " || r.Epoch != hold.Epoch", ""},
 	}},
 	{"compensation-overtakes-child", []edit{
-		{"internal/core/view/workflow/scope.go", "if !step.Compensating || r.StoppedWaiting ||", "if true ||"},
+		{"internal/core/view/workflow/scope.go", "if !step.Compensating || r.StoppedWaiting {", "if true {"},
 	}},
 	{"unread-signals-vanish", []edit{
-		{"internal/core/view/workflow/mailbox.go", "unreadToDeadLetter(tx, closed, name, signal)", "_ = name"},
+		{"internal/core/view/workflow/mailbox.go", "giveUp(tx, closed, name, signal)", "_ = name"},
 	}},
 	{"signals-are-not-handed-over", []edit{
 		{"internal/core/view/workflow/life.go", "r.giveUpOnFirstSignal()", "r.closeMailbox(&r.SignalsWithStart)"},

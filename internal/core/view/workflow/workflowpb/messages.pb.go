@@ -902,7 +902,10 @@ type MoreOrders struct {
 	// The key to go on from.
 	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	// Members from this number on have joined since.
-	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	End uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	// If set, the order is only for the members that the losers of this race have started, under this incarnation.
+	Winner        *Winner `protobuf:"bytes,4,opt,name=winner,proto3" json:"winner,omitempty"`
+	Incarnation   []byte  `protobuf:"bytes,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,6 +959,20 @@ func (x *MoreOrders) GetEnd() uint64 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *MoreOrders) GetWinner() *Winner {
+	if x != nil {
+		return x.Winner
+	}
+	return nil
+}
+
+func (x *MoreOrders) GetIncarnation() []byte {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
 }
 
 // CycleSearch goes from a run to its followers, and on to theirs, to find out whether they follow each other in a circle.
@@ -1259,12 +1276,14 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
 	"repetition\x18F \x01(\v2\x18.keelson.view.RepetitionR\n" +
 	"repetitionB\x06\n" +
-	"\x04kind\"b\n" +
+	"\x04kind\"\xbb\x01\n" +
 	"\n" +
 	"MoreOrders\x12.\n" +
 	"\x05order\x18\x01 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\x04R\x03end\"\xa9\x01\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\x125\n" +
+	"\x06winner\x18\x04 \x01(\v2\x1d.keelson.view.workflow.WinnerR\x06winner\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\fR\vincarnation\"\xa9\x01\n" +
 	"\vCycleSearch\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x12\n" +
 	"\x04hops\x18\x02 \x01(\x04R\x04hops\x121\n" +
@@ -1323,6 +1342,7 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Membership)(nil),        // 23: keelson.view.workflow.Membership
 	(*viewpb.Permit)(nil),     // 24: keelson.view.Permit
 	(api.Failure_Kind)(0),     // 25: keelson.v1.Failure.Kind
+	(*Winner)(nil),            // 26: keelson.view.workflow.Winner
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1355,17 +1375,18 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32
 	10, // 27: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
 	12, // 28: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
 	25, // 29: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	7,  // 30: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	7,  // 31: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	18, // 32: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	13, // 33: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 34: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	17, // 35: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	26, // 30: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
+	7,  // 31: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	7,  // 32: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	18, // 33: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	13, // 34: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 35: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	17, // 36: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }

@@ -182,7 +182,11 @@ type Run struct {
 	// It has started a child that needs room under one of its own limits.
 	SharesLimit bool `protobuf:"varint,260,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
 	// With that: it has given up its permits to wait for children, and needs them again before it is claimed.
-	StandsAside   bool `protobuf:"varint,261,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
+	StandsAside bool `protobuf:"varint,261,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
+	// The updates that it has taken and not answered, without their payloads. See update.go.
+	TakenUpdates *Mailbox `protobuf:"bytes,270,opt,name=taken_updates,json=takenUpdates,proto3" json:"taken_updates,omitempty"`
+	// One for each race that is decided and not joined. See race.go.
+	Winners       []*Winner `protobuf:"bytes,271,rep,name=winners,proto3" json:"winners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +837,169 @@ func (x *Run) GetStandsAside() bool {
 	return false
 }
 
+func (x *Run) GetTakenUpdates() *Mailbox {
+	if x != nil {
+		return x.TakenUpdates
+	}
+	return nil
+}
+
+func (x *Run) GetWinners() []*Winner {
+	if x != nil {
+		return x.Winners
+	}
+	return nil
+}
+
+// Winner is the branch that has won a race.
+type Winner struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Branch string                 `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	// The race lies within a compensation.
+	Compensating  bool `protobuf:"varint,2,opt,name=compensating,proto3" json:"compensating,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Winner) Reset() {
+	*x = Winner{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Winner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Winner) ProtoMessage() {}
+
+func (x *Winner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Winner.ProtoReflect.Descriptor instead.
+func (*Winner) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Winner) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+func (x *Winner) GetCompensating() bool {
+	if x != nil {
+		return x.Compensating
+	}
+	return false
+}
+
+// Update is the place for an update's answer.
+type Update struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Outcome       *api.UpdateOutcome     `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	PayloadHash   []byte                 `protobuf:"bytes,2,opt,name=payload_hash,json=payloadHash,proto3" json:"payload_hash,omitempty"`
+	PayloadDigest []byte                 `protobuf:"bytes,3,opt,name=payload_digest,json=payloadDigest,proto3" json:"payload_digest,omitempty"`
+	// While it is taken: its mailbox, and its number in that.
+	Mailbox uint64 `protobuf:"varint,4,opt,name=mailbox,proto3" json:"mailbox,omitempty"`
+	Number  uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// Once it has its outcome: since when, and when it is on an agenda. Both are on the aging clock.
+	SinceMs       int64 `protobuf:"varint,6,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	ScheduledMs   int64 `protobuf:"varint,7,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Update) Reset() {
+	*x = Update{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Update) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Update) ProtoMessage() {}
+
+func (x *Update) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Update.ProtoReflect.Descriptor instead.
+func (*Update) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Update) GetOutcome() *api.UpdateOutcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Update) GetPayloadHash() []byte {
+	if x != nil {
+		return x.PayloadHash
+	}
+	return nil
+}
+
+func (x *Update) GetPayloadDigest() []byte {
+	if x != nil {
+		return x.PayloadDigest
+	}
+	return nil
+}
+
+func (x *Update) GetMailbox() uint64 {
+	if x != nil {
+		return x.Mailbox
+	}
+	return 0
+}
+
+func (x *Update) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Update) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Update) GetScheduledMs() int64 {
+	if x != nil {
+		return x.ScheduledMs
+	}
+	return 0
+}
+
 type RefusedPlace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Place *api.Place             `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
@@ -846,7 +1013,7 @@ type RefusedPlace struct {
 
 func (x *RefusedPlace) Reset() {
 	*x = RefusedPlace{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1025,7 @@ func (x *RefusedPlace) String() string {
 func (*RefusedPlace) ProtoMessage() {}
 
 func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[1]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1038,7 @@ func (x *RefusedPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefusedPlace.ProtoReflect.Descriptor instead.
 func (*RefusedPlace) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RefusedPlace) GetPlace() *api.Place {
@@ -909,7 +1076,7 @@ type KeptTimeout struct {
 
 func (x *KeptTimeout) Reset() {
 	*x = KeptTimeout{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1088,7 @@ func (x *KeptTimeout) String() string {
 func (*KeptTimeout) ProtoMessage() {}
 
 func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[2]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1101,7 @@ func (x *KeptTimeout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptTimeout.ProtoReflect.Descriptor instead.
 func (*KeptTimeout) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeptTimeout) GetBranch() string {
@@ -980,7 +1147,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1159,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[3]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1172,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Losses) GetLeases() uint32 {
@@ -1071,14 +1238,16 @@ type Mailbox struct {
 	Unread      uint32                 `protobuf:"varint,2,opt,name=unread,proto3" json:"unread,omitempty"`
 	UnreadBytes uint64                 `protobuf:"varint,3,opt,name=unread_bytes,json=unreadBytes,proto3" json:"unread_bytes,omitempty"`
 	// Hashes of the keys of the signals that have been put in it.
-	Keys          *Tape `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Keys *Tape `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	// How many of the unread are updates.
+	Updates       uint32 `protobuf:"varint,5,opt,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mailbox) Reset() {
 	*x = Mailbox{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1259,7 @@ func (x *Mailbox) String() string {
 func (*Mailbox) ProtoMessage() {}
 
 func (x *Mailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[4]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1272,7 @@ func (x *Mailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mailbox.ProtoReflect.Descriptor instead.
 func (*Mailbox) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Mailbox) GetNumber() uint64 {
@@ -1134,6 +1303,13 @@ func (x *Mailbox) GetKeys() *Tape {
 	return nil
 }
 
+func (x *Mailbox) GetUpdates() uint32 {
+	if x != nil {
+		return x.Updates
+	}
+	return 0
+}
+
 // OldSignalKey is a signal's key that has left its tape. Its times are on the aging clock.
 type OldSignalKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1145,7 +1321,7 @@ type OldSignalKey struct {
 
 func (x *OldSignalKey) Reset() {
 	*x = OldSignalKey{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1333,7 @@ func (x *OldSignalKey) String() string {
 func (*OldSignalKey) ProtoMessage() {}
 
 func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[5]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1346,7 @@ func (x *OldSignalKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldSignalKey.ProtoReflect.Descriptor instead.
 func (*OldSignalKey) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OldSignalKey) GetSinceMs() int64 {
@@ -1191,7 +1367,7 @@ func (x *OldSignalKey) GetScheduledMs() int64 {
 type ClosedMailbox struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	RunId string                 `protobuf:"bytes,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	// UNSPECIFIED if the run never started.
+	// UNSPECIFIED if the run never started, or has continued as new.
 	Status        api.RunStatus `protobuf:"varint,2,opt,name=status,proto3,enum=keelson.v1.RunStatus" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1199,7 +1375,7 @@ type ClosedMailbox struct {
 
 func (x *ClosedMailbox) Reset() {
 	*x = ClosedMailbox{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1387,7 @@ func (x *ClosedMailbox) String() string {
 func (*ClosedMailbox) ProtoMessage() {}
 
 func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[6]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1400,7 @@ func (x *ClosedMailbox) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedMailbox.ProtoReflect.Descriptor instead.
 func (*ClosedMailbox) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClosedMailbox) GetRunId() string {
@@ -1264,7 +1440,7 @@ type PendingStart struct {
 
 func (x *PendingStart) Reset() {
 	*x = PendingStart{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1452,7 @@ func (x *PendingStart) String() string {
 func (*PendingStart) ProtoMessage() {}
 
 func (x *PendingStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[7]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1465,7 @@ func (x *PendingStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingStart.ProtoReflect.Descriptor instead.
 func (*PendingStart) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingStart) GetStart() *api.Start {
@@ -1377,7 +1553,7 @@ type Tape struct {
 
 func (x *Tape) Reset() {
 	*x = Tape{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1565,7 @@ func (x *Tape) String() string {
 func (*Tape) ProtoMessage() {}
 
 func (x *Tape) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[8]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1578,7 @@ func (x *Tape) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tape.ProtoReflect.Descriptor instead.
 func (*Tape) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tape) GetTail() []byte {
@@ -1450,7 +1626,7 @@ type Branch struct {
 
 func (x *Branch) Reset() {
 	*x = Branch{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1638,7 @@ func (x *Branch) String() string {
 func (*Branch) ProtoMessage() {}
 
 func (x *Branch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[9]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1651,7 @@ func (x *Branch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Branch.ProtoReflect.Descriptor instead.
 func (*Branch) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Branch) GetName() string {
@@ -1534,7 +1710,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1722,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[10]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1735,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Open) GetStep() *api.OpenStep {
@@ -1702,7 +1878,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1890,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[11]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1903,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ending) GetStatus() api.RunStatus {
@@ -1766,7 +1942,8 @@ type Arrival struct {
 	Failure *api.Failure           `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
 	Trace   *api.Trace             `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	// A signal's key.
-	Key string `protobuf:"bytes,50,opt,name=key,proto3" json:"key,omitempty"`
+	Key      string `protobuf:"bytes,50,opt,name=key,proto3" json:"key,omitempty"`
+	UpdateId string `protobuf:"bytes,51,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
 	// If log time may have been far behind then: the latest that the true time can have been, and the aging clock.
 	UncertainUpToMs int64 `protobuf:"varint,60,opt,name=uncertain_up_to_ms,json=uncertainUpToMs,proto3" json:"uncertain_up_to_ms,omitempty"`
 	AgingMs         int64 `protobuf:"varint,61,opt,name=aging_ms,json=agingMs,proto3" json:"aging_ms,omitempty"`
@@ -1778,7 +1955,7 @@ type Arrival struct {
 
 func (x *Arrival) Reset() {
 	*x = Arrival{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1967,7 @@ func (x *Arrival) String() string {
 func (*Arrival) ProtoMessage() {}
 
 func (x *Arrival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[12]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1980,7 @@ func (x *Arrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrival.ProtoReflect.Descriptor instead.
 func (*Arrival) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Arrival) GetTimeMs() int64 {
@@ -1837,6 +2014,13 @@ func (x *Arrival) GetTrace() *api.Trace {
 func (x *Arrival) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *Arrival) GetUpdateId() string {
+	if x != nil {
+		return x.UpdateId
 	}
 	return ""
 }
@@ -1875,14 +2059,16 @@ type Child struct {
 	// What the child needs, or a run that it has waited for.
 	Needs *Rooms `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`
 	// With needs_no_room: the run's compensations wait for the child.
-	Awaited       bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// The partition's counter when the end came, which orders it among signals and other ends. 0 if that was before format 8.
+	EndNumber     uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Child) Reset() {
 	*x = Child{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2080,7 @@ func (x *Child) String() string {
 func (*Child) ProtoMessage() {}
 
 func (x *Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[13]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2093,7 @@ func (x *Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Child.ProtoReflect.Descriptor instead.
 func (*Child) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Child) GetTicket() uint64 {
@@ -1952,6 +2138,13 @@ func (x *Child) GetAwaited() bool {
 	return false
 }
 
+func (x *Child) GetEndNumber() uint64 {
+	if x != nil {
+		return x.EndNumber
+	}
+	return 0
+}
+
 // Rooms are what runs need under limits on concurrency.
 type Rooms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1964,7 +2157,7 @@ type Rooms struct {
 
 func (x *Rooms) Reset() {
 	*x = Rooms{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2169,7 @@ func (x *Rooms) String() string {
 func (*Rooms) ProtoMessage() {}
 
 func (x *Rooms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[14]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2182,7 @@ func (x *Rooms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rooms.ProtoReflect.Descriptor instead.
 func (*Rooms) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rooms) GetRooms() []*Room {
@@ -2017,7 +2210,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2222,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[15]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2235,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Room) GetWorkflow() string {
@@ -2072,14 +2265,16 @@ type Scope struct {
 	// That of a run which has failed or was stopped. It ends when no member is awaited any more.
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// It has had an awaited member that needs room under one of the run's own limits.
-	SharesLimit   bool `protobuf:"varint,6,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
+	SharesLimit bool `protobuf:"varint,6,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
+	// The members that have lost a race, and the sweeps that are looking for more of those.
+	Losers        uint32 `protobuf:"varint,7,opt,name=losers,proto3" json:"losers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scope) Reset() {
 	*x = Scope{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2286,7 @@ func (x *Scope) String() string {
 func (*Scope) ProtoMessage() {}
 
 func (x *Scope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[16]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2299,7 @@ func (x *Scope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scope.ProtoReflect.Descriptor instead.
 func (*Scope) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Scope) GetRunId() string {
@@ -2149,6 +2344,13 @@ func (x *Scope) GetSharesLimit() bool {
 	return false
 }
 
+func (x *Scope) GetLosers() uint32 {
+	if x != nil {
+		return x.Losers
+	}
+	return 0
+}
+
 // Member is a child in a Scope.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2157,14 +2359,19 @@ type Member struct {
 	// A compensation has started it.
 	Compensating bool `protobuf:"varint,3,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	// KIND_CANCELED or KIND_TERMINATED, once it has been sent such an order.
-	Order         api.Failure_Kind `protobuf:"varint,4,opt,name=order,proto3,enum=keelson.v1.Failure_Kind" json:"order,omitempty"`
+	Order api.Failure_Kind `protobuf:"varint,4,opt,name=order,proto3,enum=keelson.v1.Failure_Kind" json:"order,omitempty"`
+	// If a branch has started it: that branch, and the run's incarnation then.
+	Branch      string `protobuf:"bytes,5,opt,name=branch,proto3" json:"branch,omitempty"`
+	Incarnation []byte `protobuf:"bytes,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That branch has lost a race.
+	Lost          bool `protobuf:"varint,7,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2383,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[17]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2396,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetRunId() string {
@@ -2220,6 +2427,27 @@ func (x *Member) GetOrder() api.Failure_Kind {
 	return api.Failure_Kind(0)
 }
 
+func (x *Member) GetBranch() string {
+	if x != nil {
+		return x.Branch
+	}
+	return ""
+}
+
+func (x *Member) GetIncarnation() []byte {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
+}
+
+func (x *Member) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 // Membership names a Member row.
 type Membership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2232,7 +2460,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2472,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[18]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2485,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Membership) GetSlot() uint32 {
@@ -2305,7 +2533,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2545,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[19]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2558,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Follower) GetRunId() string {
@@ -2417,7 +2645,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2657,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[20]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2670,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lease) GetWorker() string {
@@ -2519,7 +2747,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2759,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[21]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2772,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cursor) GetWorkflow() string {
@@ -2579,7 +2807,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2819,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[22]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2832,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Schedule) GetSchedule() *api.Schedule {
@@ -2663,7 +2891,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2903,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[23]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2916,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -2726,7 +2954,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2966,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[24]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2979,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -2779,7 +3007,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3\x1b\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3\x1c\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -2880,9 +3108,22 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"startMarks\x12\x19\n" +
 	"\afilling\x18\xe6\x01 \x01(\bR\afilling\x12\"\n" +
 	"\fshares_limit\x18\x84\x02 \x01(\bR\vsharesLimit\x12\"\n" +
-	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAsideB\x10\n" +
+	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAside\x12D\n" +
+	"\rtaken_updates\x18\x8e\x02 \x01(\v2\x1e.keelson.view.workflow.MailboxR\ftakenUpdates\x128\n" +
+	"\awinners\x18\x8f\x02 \x03(\v2\x1d.keelson.view.workflow.WinnerR\awinnersB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
-	"\x0e_input_versionJ\x04\b}\x10~\"k\n" +
+	"\x0e_input_versionJ\x04\b}\x10~\"D\n" +
+	"\x06Winner\x12\x16\n" +
+	"\x06branch\x18\x01 \x01(\tR\x06branch\x12\"\n" +
+	"\fcompensating\x18\x02 \x01(\bR\fcompensating\"\xf7\x01\n" +
+	"\x06Update\x123\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x19.keelson.v1.UpdateOutcomeR\aoutcome\x12!\n" +
+	"\fpayload_hash\x18\x02 \x01(\fR\vpayloadHash\x12%\n" +
+	"\x0epayload_digest\x18\x03 \x01(\fR\rpayloadDigest\x12\x18\n" +
+	"\amailbox\x18\x04 \x01(\x04R\amailbox\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x19\n" +
+	"\bsince_ms\x18\x06 \x01(\x03R\asinceMs\x12!\n" +
+	"\fscheduled_ms\x18\a \x01(\x03R\vscheduledMs\"k\n" +
 	"\fRefusedPlace\x12'\n" +
 	"\x05place\x18\x01 \x01(\v2\x11.keelson.v1.PlaceR\x05place\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x04R\trecovered\x12\x14\n" +
@@ -2899,12 +3140,13 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\bsurvived\x18\x05 \x01(\bR\bsurvived\x12\x12\n" +
 	"\x04step\x18\x06 \x01(\tR\x04step\x12!\n" +
 	"\flast_attempt\x18\a \x01(\bR\vlastAttempt\x123\n" +
-	"\vinterrupted\x18\x14 \x03(\v2\x11.keelson.v1.PlaceR\vinterrupted\"\x8d\x01\n" +
+	"\vinterrupted\x18\x14 \x03(\v2\x11.keelson.v1.PlaceR\vinterrupted\"\xa7\x01\n" +
 	"\aMailbox\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\rR\x06unread\x12!\n" +
 	"\funread_bytes\x18\x03 \x01(\x04R\vunreadBytes\x12/\n" +
-	"\x04keys\x18\x04 \x01(\v2\x1b.keelson.view.workflow.TapeR\x04keys\"L\n" +
+	"\x04keys\x18\x04 \x01(\v2\x1b.keelson.view.workflow.TapeR\x04keys\x12\x18\n" +
+	"\aupdates\x18\x05 \x01(\rR\aupdates\"L\n" +
 	"\fOldSignalKey\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\"U\n" +
@@ -2962,29 +3204,32 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12+\n" +
-	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\x90\x02\n" +
+	"\x11has_compensations\x18\x04 \x01(\bR\x10hasCompensations\"\xad\x02\n" +
 	"\aArrival\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12-\n" +
 	"\afailure\x18\x03 \x01(\v2\x13.keelson.v1.FailureR\afailure\x12'\n" +
 	"\x05trace\x18\x04 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x12\x10\n" +
-	"\x03key\x182 \x01(\tR\x03key\x12+\n" +
+	"\x03key\x182 \x01(\tR\x03key\x12\x1b\n" +
+	"\tupdate_id\x183 \x01(\tR\bupdateId\x12+\n" +
 	"\x12uncertain_up_to_ms\x18< \x01(\x03R\x0funcertainUpToMs\x12\x19\n" +
 	"\baging_ms\x18= \x01(\x03R\aagingMs\x12\"\n" +
-	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\xd2\x01\n" +
+	"\rnear_log_time\x18> \x01(\bR\vnearLogTime\"\xf1\x01\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x04R\x06ticket\x12-\n" +
 	"\x03end\x18\x02 \x01(\v2\x1b.keelson.view.workflow.TapeR\x03end\x12\x10\n" +
 	"\x03uid\x18\x03 \x01(\tR\x03uid\x12\"\n" +
 	"\rneeds_no_room\x18\x04 \x01(\bR\vneedsNoRoom\x122\n" +
 	"\x05needs\x18\x05 \x01(\v2\x1c.keelson.view.workflow.RoomsR\x05needs\x12\x18\n" +
-	"\aawaited\x18\x06 \x01(\bR\aawaited\"]\n" +
+	"\aawaited\x18\x06 \x01(\bR\aawaited\x12\x1d\n" +
+	"\n" +
+	"end_number\x18\a \x01(\x04R\tendNumber\"]\n" +
 	"\x05Rooms\x121\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x1b.keelson.view.workflow.RoomR\x05rooms\x12!\n" +
 	"\fonly_started\x18\x02 \x01(\bR\vonlyStarted\"4\n" +
 	"\x04Room\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\xd0\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xe8\x01\n" +
 	"\x05Scope\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\rR\amembers\x12\x18\n" +
@@ -2993,12 +3238,16 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2!.keelson.view.workflow.MembershipR\n" +
 	"membership\x12!\n" +
-	"\fshares_limit\x18\x06 \x01(\bR\vsharesLimit\"\x85\x01\n" +
+	"\fshares_limit\x18\x06 \x01(\bR\vsharesLimit\x12\x16\n" +
+	"\x06losers\x18\a \x01(\rR\x06losers\"\xd3\x01\n" +
 	"\x06Member\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\x12\"\n" +
 	"\fcompensating\x18\x03 \x01(\bR\fcompensating\x12.\n" +
-	"\x05order\x18\x04 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\"N\n" +
+	"\x05order\x18\x04 \x01(\x0e2\x18.keelson.v1.Failure.KindR\x05order\x12\x16\n" +
+	"\x06branch\x18\x05 \x01(\tR\x06branch\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\fR\vincarnation\x12\x12\n" +
+	"\x04lost\x18\a \x01(\bR\x04lost\"N\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x14\n" +
@@ -3058,104 +3307,110 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),                   // 0: keelson.view.workflow.Run
-	(*RefusedPlace)(nil),          // 1: keelson.view.workflow.RefusedPlace
-	(*KeptTimeout)(nil),           // 2: keelson.view.workflow.KeptTimeout
-	(*Losses)(nil),                // 3: keelson.view.workflow.Losses
-	(*Mailbox)(nil),               // 4: keelson.view.workflow.Mailbox
-	(*OldSignalKey)(nil),          // 5: keelson.view.workflow.OldSignalKey
-	(*ClosedMailbox)(nil),         // 6: keelson.view.workflow.ClosedMailbox
-	(*PendingStart)(nil),          // 7: keelson.view.workflow.PendingStart
-	(*Tape)(nil),                  // 8: keelson.view.workflow.Tape
-	(*Branch)(nil),                // 9: keelson.view.workflow.Branch
-	(*Open)(nil),                  // 10: keelson.view.workflow.Open
-	(*Ending)(nil),                // 11: keelson.view.workflow.Ending
-	(*Arrival)(nil),               // 12: keelson.view.workflow.Arrival
-	(*Child)(nil),                 // 13: keelson.view.workflow.Child
-	(*Rooms)(nil),                 // 14: keelson.view.workflow.Rooms
-	(*Room)(nil),                  // 15: keelson.view.workflow.Room
-	(*Scope)(nil),                 // 16: keelson.view.workflow.Scope
-	(*Member)(nil),                // 17: keelson.view.workflow.Member
-	(*Membership)(nil),            // 18: keelson.view.workflow.Membership
-	(*Follower)(nil),              // 19: keelson.view.workflow.Follower
-	(*Lease)(nil),                 // 20: keelson.view.workflow.Lease
-	(*Cursor)(nil),                // 21: keelson.view.workflow.Cursor
-	(*Schedule)(nil),              // 22: keelson.view.workflow.Schedule
-	(*Recheck)(nil),               // 23: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 24: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 25: keelson.view.Doubt
-	(*api.Failure)(nil),           // 26: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 27: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 28: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 29: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 30: keelson.view.Loss
-	(*api.Place)(nil),             // 31: keelson.v1.Place
-	(api.RunStatus)(0),            // 32: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 33: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 34: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 35: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 36: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 37: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 38: keelson.v1.Schedule
-	(*api.ReleaseRunsResult)(nil), // 39: keelson.v1.ReleaseRunsResult
+	(*Winner)(nil),                // 1: keelson.view.workflow.Winner
+	(*Update)(nil),                // 2: keelson.view.workflow.Update
+	(*RefusedPlace)(nil),          // 3: keelson.view.workflow.RefusedPlace
+	(*KeptTimeout)(nil),           // 4: keelson.view.workflow.KeptTimeout
+	(*Losses)(nil),                // 5: keelson.view.workflow.Losses
+	(*Mailbox)(nil),               // 6: keelson.view.workflow.Mailbox
+	(*OldSignalKey)(nil),          // 7: keelson.view.workflow.OldSignalKey
+	(*ClosedMailbox)(nil),         // 8: keelson.view.workflow.ClosedMailbox
+	(*PendingStart)(nil),          // 9: keelson.view.workflow.PendingStart
+	(*Tape)(nil),                  // 10: keelson.view.workflow.Tape
+	(*Branch)(nil),                // 11: keelson.view.workflow.Branch
+	(*Open)(nil),                  // 12: keelson.view.workflow.Open
+	(*Ending)(nil),                // 13: keelson.view.workflow.Ending
+	(*Arrival)(nil),               // 14: keelson.view.workflow.Arrival
+	(*Child)(nil),                 // 15: keelson.view.workflow.Child
+	(*Rooms)(nil),                 // 16: keelson.view.workflow.Rooms
+	(*Room)(nil),                  // 17: keelson.view.workflow.Room
+	(*Scope)(nil),                 // 18: keelson.view.workflow.Scope
+	(*Member)(nil),                // 19: keelson.view.workflow.Member
+	(*Membership)(nil),            // 20: keelson.view.workflow.Membership
+	(*Follower)(nil),              // 21: keelson.view.workflow.Follower
+	(*Lease)(nil),                 // 22: keelson.view.workflow.Lease
+	(*Cursor)(nil),                // 23: keelson.view.workflow.Cursor
+	(*Schedule)(nil),              // 24: keelson.view.workflow.Schedule
+	(*Recheck)(nil),               // 25: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 26: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 27: keelson.view.Doubt
+	(*api.Failure)(nil),           // 28: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 29: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 30: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 31: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 32: keelson.view.Loss
+	(*api.UpdateOutcome)(nil),     // 33: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 34: keelson.v1.Place
+	(api.RunStatus)(0),            // 35: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 36: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 37: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 38: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 39: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 40: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 41: keelson.v1.Schedule
+	(*api.ReleaseRunsResult)(nil), // 42: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
-	8,  // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
-	8,  // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
-	10, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
-	8,  // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
-	4,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
-	4,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
-	9,  // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
-	19, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	25, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
-	2,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	26, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	26, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
-	11, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	27, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	28, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	29, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
-	7,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
-	3,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	30, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
-	8,  // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
-	1,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
-	18, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
-	8,  // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
-	31, // 23: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	25, // 24: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	31, // 25: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
-	8,  // 26: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	32, // 27: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	33, // 28: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	29, // 29: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
-	19, // 30: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	34, // 31: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
-	0,  // 32: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
-	18, // 33: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	35, // 34: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	36, // 35: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	25, // 36: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	32, // 37: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	26, // 38: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	26, // 39: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	29, // 40: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
-	8,  // 41: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
-	14, // 42: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
-	15, // 43: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
-	18, // 44: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	37, // 45: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
-	21, // 46: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	38, // 47: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	39, // 48: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	10, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
+	10, // 1: keelson.view.workflow.Run.history:type_name -> keelson.view.workflow.Tape
+	12, // 2: keelson.view.workflow.Run.open:type_name -> keelson.view.workflow.Open
+	10, // 3: keelson.view.workflow.Run.signal_keys:type_name -> keelson.view.workflow.Tape
+	6,  // 4: keelson.view.workflow.Run.signals:type_name -> keelson.view.workflow.Mailbox
+	6,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
+	11, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
+	21, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
+	27, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	4,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
+	28, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	28, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	13, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
+	29, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	30, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	31, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	9,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
+	5,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
+	32, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	10, // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
+	3,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
+	20, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
+	10, // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
+	6,  // 23: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
+	1,  // 24: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
+	33, // 25: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	34, // 26: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	27, // 27: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	34, // 28: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	10, // 29: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
+	35, // 30: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	36, // 31: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	31, // 32: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	21, // 33: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
+	37, // 34: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	0,  // 35: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
+	20, // 36: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
+	38, // 37: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	39, // 38: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	27, // 39: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	35, // 40: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	28, // 41: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	28, // 42: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	31, // 43: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	10, // 44: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
+	16, // 45: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
+	17, // 46: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
+	20, // 47: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
+	40, // 48: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	23, // 49: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
+	41, // 50: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	42, // 51: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -3170,7 +3425,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,8 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Error } from "./errors_pb.js";
+import { file_api_errors } from "./errors_pb.js";
 import type { Limit } from "./fairness_pb.js";
 import { file_api_fairness } from "./fairness_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -12,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/runs.proto.
  */
 export const file_api_runs: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAki2gEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDBIQCghkZXRhY2hlZBgJIAEoCCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSKJAQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0IjEKDFNpZ25hbFJlc3VsdBIQCghhY2NlcHRlZBgBIAEoCBIPCgdzdGFydGVkGAIgASgIIuwBCgdDb250cm9sEg4KBnJ1bl9pZBgBIAEoCRIqCgZhY3Rpb24YAiABKA4yGi5rZWVsc29uLnYxLkNvbnRyb2wuQWN0aW9uEg4KBnJlYXNvbhgDIAEoCRILCgN1aWQYMiABKAkihwEKBkFjdGlvbhIWChJBQ1RJT05fVU5TUEVDSUZJRUQQABIRCg1BQ1RJT05fQ0FOQ0VMEAESFAoQQUNUSU9OX1RFUk1JTkFURRACEhAKDEFDVElPTl9QQVVTRRADEhEKDUFDVElPTl9SRVNVTUUQBBIXChNBQ1RJT05fU1RPUF9XQUlUSU5HEAUiTgoLUmVsZWFzZVJ1bnMSEAoId29ya2Zsb3cYASABKAkSLQoGY292ZXJzGAIgAygLMh0ua2VlbHNvbi52MS5SZWxlYXNlUnVuc1Jlc3VsdCI0ChFSZWxlYXNlUnVuc1Jlc3VsdBIQCghzbG90X2VuZBgBIAEoDRINCgV1cF90bxgCIAEoBCI9CgRGb3JrEg4KBnJ1bl9pZBgBIAEoCRISCgpuZXdfcnVuX2lkGAIgASgJEhEKCWZyb21fc3RlcBgDIAEoDSJHCghTY2hlZHVsZRIMCgRuYW1lGAEgASgJEgwKBGNyb24YAiABKAkSEAoId29ya2Zsb3cYAyABKAkSDQoFaW5wdXQYBCABKAwiLQoNTGlzdFNjaGVkdWxlcxINCgVhZnRlchgBIAEoCRINCgVsaW1pdBgCIAEoDSKxAQoTTGlzdFNjaGVkdWxlc1Jlc3VsdBI4CglzY2hlZHVsZXMYASADKAsyJS5rZWVsc29uLnYxLkxpc3RTY2hlZHVsZXNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRpDCgVFbnRyeRImCghzY2hlZHVsZRgBIAEoCzIULmtlZWxzb24udjEuU2NoZWR1bGUSEgoKbmV4dF9hdF9tcxgCIAEoAyKIAgoIT3BlblN0ZXASIAoFcGxhY2UYASABKAsyES5rZWVsc29uLnYxLlBsYWNlEgwKBG5hbWUYAiABKAkSIgoEa2luZBgDIAEoDjIULmtlZWxzb24udjEuU3RlcEtpbmQSDgoGc2lnbmFsGAQgASgJEhQKDGNoaWxkX3J1bl9pZBgFIAEoCRISCgp3YWtlX2F0X21zGAYgASgDEhAKCGF0dGVtcHRzGAcgASgNEhIKCmxhc3RfZXJyb3IYCCABKAkSDgoGcmVtb3RlGAkgASgIEg8KB3ZlcnNpb24YRiABKA0SEQoJY2hpbGRfdWlkGDIgASgJEhQKDGNvbXBlbnNhdGluZxhuIAEoCCLaBQoHUnVuSW5mbxIOCgZydW5faWQYASABKAkSEAoId29ya2Zsb3cYAiABKAkSJQoGc3RhdHVzGAMgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxITCgtlbmRlZF9hdF9tcxgFIAEoAxIOCgZyZXN1bHQYBiABKAwSJAoHZmFpbHVyZRgHIAEoCzITLmtlZWxzb24udjEuRmFpbHVyZRIoCgpvcGVuX3N0ZXBzGAggAygLMhQua2VlbHNvbi52MS5PcGVuU3RlcBISCgp3YWtlX2F0X21zGAkgASgDEg0KBXN0ZXBzGAogASgNEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYCyABKAgSDgoGd29ya2VyGAwgASgJEg4KBnNlcnZlZBgNIAEoCBIVCg1wYXJlbnRfcnVuX2lkGA4gASgJEhIKCmdlbmVyYXRpb24YDyABKA0SIAoFdHJhY2UYFCABKAsyES5rZWVsc29uLnYxLlRyYWNlEhQKDGZhaXJuZXNzX2tleRgQIAEoCRIiCgdoZWxkX2J5GBEgASgLMhEua2VlbHNvbi52MS5MaW1pdBIWCg51bnJlYWRfc2lnbmFscxgSIAMoCRIPCgd2ZXJzaW9uGEYgASgNEhUKDW5lZWRzX3ZlcnNpb24YRyABKA0SEQoJdW5zZXR0bGVkGEggASgIEhMKC2xvc3RfbGVhc2VzGDwgASgNEgsKA3VpZBgyIAEoCRIUCgxwcmV2aW91c191aWQYMyABKAkSGwoTdW5kZWxpdmVyZWRfc2lnbmFscxg0IAEoDRIXCg9yZXBlYXRlZF9zdGFydHMYNSABKA0SHAoTdW5maW5pc2hlZF9jaGlsZHJlbhjIASABKA0SHQoUdW5maW5pc2hlZF9jaGlsZF9pZHMYyQEgAygJEhgKD2F3YWl0c19jaGlsZHJlbhjKASABKAgiKgoLRGVzY3JpYmVSdW4SDgoGcnVuX2lkGAEgASgJEgsKA3VpZBgCIAEoCSLKAQoITGlzdFJ1bnMSEAoId29ya2Zsb3cYASABKAkSJQoGc3RhdHVzGAIgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSGAoQY3JlYXRlZF9hZnRlcl9tcxgDIAEoAxIZChFjcmVhdGVkX2JlZm9yZV9tcxgEIAEoAxIMCgRwYWdlGAUgASgMEg0KBWxpbWl0GAYgASgNEg8KB2ZhaWxpbmcYByABKAgSDQoFc3R1Y2sYCCABKAgSEwoLaWRfY29udGFpbnMYFCABKAkiWgoOTGlzdFJ1bnNSZXN1bHQSIQoEcnVucxgBIAMoCzITLmtlZWxzb24udjEuUnVuSW5mbxIRCgluZXh0X3BhZ2UYAiABKAwSEgoKcmVhY2hlZF9tcxgDIAEoAyIpCglDb3VudFJ1bnMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0ihgIKD0NvdW50UnVuc1Jlc3VsdBI0Cgl3b3JrZmxvd3MYASADKAsyIS5rZWVsc29uLnYxLkNvdW50UnVuc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGp8BCgVFbnRyeRIQCgh3b3JrZmxvdxgBIAEoCRINCgVyZWFkeRgCIAEoBBIPCgdydW5uaW5nGAMgASgEEg8KB3dhaXRpbmcYBCABKAQSDgoGcGF1c2VkGAUgASgEEg8KB2ZhaWxpbmcYBiABKAQSDgoGc2VydmVkGAcgASgIEg0KBXN0dWNrGAggASgEEhMKC292ZXJjb3VudGVkGAkgASgIKukBCglSdW5TdGF0dXMSGgoWUlVOX1NUQVRVU19VTlNQRUNJRklFRBAAEhQKEFJVTl9TVEFUVVNfUkVBRFkQARIWChJSVU5fU1RBVFVTX1JVTk5JTkcQAhIWChJSVU5fU1RBVFVTX1dBSVRJTkcQAxIVChFSVU5fU1RBVFVTX1BBVVNFRBAEEhgKFFJVTl9TVEFUVVNfQ09NUExFVEVEEAUSFQoRUlVOX1NUQVRVU19GQUlMRUQQBhIXChNSVU5fU1RBVFVTX0NBTkNFTEVEEAcSGQoVUlVOX1NUQVRVU19URVJNSU5BVEVEEAgqugEKCFN0ZXBLaW5kEhkKFVNURVBfS0lORF9VTlNQRUNJRklFRBAAEhQKEFNURVBfS0lORF9DT01NSVQQARISCg5TVEVQX0tJTkRfQ0FMTBACEhIKDlNURVBfS0lORF9XQUlUEAMSEwoPU1RFUF9LSU5EX1ZBTFVFEAQSEwoPU1RFUF9LSU5EX0NISUxEEAYSEgoOU1RFUF9LSU5EX0pPSU4QBxIXChNTVEVQX0tJTkRfU0VUX0FTSURFEAoqjQEKCElkUG9saWN5EhkKFUlEX1BPTElDWV9VTlNQRUNJRklFRBAAEhoKFklEX1BPTElDWV9VU0VfRVhJU1RJTkcQARISCg5JRF9QT0xJQ1lfRkFJTBACEhUKEUlEX1BPTElDWV9SRVBMQUNFEAMSHwobSURfUE9MSUNZX1JFUExBQ0VfSUZfRkFJTEVEEARCGVoXa2VlbHNvbi5kZXYva2VlbHNvbi9hcGliBnByb3RvMw", [file_api_fairness]);
+  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAki2gEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDBIQCghkZXRhY2hlZBgJIAEoCCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSK0AQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0EhEKCXVwZGF0ZV9pZBgIIAEoCRIWCg5wYXlsb2FkX2RpZ2VzdBgJIAEoDCIxCgxTaWduYWxSZXN1bHQSEAoIYWNjZXB0ZWQYASABKAgSDwoHc3RhcnRlZBgCIAEoCCJlCgxBbnN3ZXJVcGRhdGUSDAoEbmFtZRgBIAEoCRIRCgl1cGRhdGVfaWQYAiABKAkSDgoGcmVzdWx0GAMgASgMEiQKB2ZhaWx1cmUYBCABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUiPgoLQXdhaXRVcGRhdGUSDgoGcnVuX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSEQoJdXBkYXRlX2lkGAMgASgJIrUCCg1VcGRhdGVPdXRjb21lEjAKBnN0YXR1cxgBIAEoDjIgLmtlZWxzb24udjEuVXBkYXRlT3V0Y29tZS5TdGF0dXMSEQoJdXBkYXRlX2lkGAIgASgJEg4KBnJlc3VsdBgDIAEoDBIkCgdmYWlsdXJlGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEiAKBWVycm9yGAUgASgLMhEua2VlbHNvbi52MS5FcnJvciKGAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhEKDVNUQVRVU19VTlJFQUQQARIQCgxTVEFUVVNfVEFLRU4QAhITCg9TVEFUVVNfQU5TV0VSRUQQAxITCg9TVEFUVVNfUkVKRUNURUQQBBIVChFTVEFUVVNfVU5BTlNXRVJFRBAFIkEKBlNvdXJjZRIOCgZzaWduYWwYASABKAkSFAoMY2hpbGRfcnVuX2lkGAIgASgJEhEKCWNoaWxkX3VpZBgDIAEoCSLsAQoHQ29udHJvbBIOCgZydW5faWQYASABKAkSKgoGYWN0aW9uGAIgASgOMhoua2VlbHNvbi52MS5Db250cm9sLkFjdGlvbhIOCgZyZWFzb24YAyABKAkSCwoDdWlkGDIgASgJIocBCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASEQoNQUNUSU9OX0NBTkNFTBABEhQKEEFDVElPTl9URVJNSU5BVEUQAhIQCgxBQ1RJT05fUEFVU0UQAxIRCg1BQ1RJT05fUkVTVU1FEAQSFwoTQUNUSU9OX1NUT1BfV0FJVElORxAFIk4KC1JlbGVhc2VSdW5zEhAKCHdvcmtmbG93GAEgASgJEi0KBmNvdmVycxgCIAMoCzIdLmtlZWxzb24udjEuUmVsZWFzZVJ1bnNSZXN1bHQiNAoRUmVsZWFzZVJ1bnNSZXN1bHQSEAoIc2xvdF9lbmQYASABKA0SDQoFdXBfdG8YAiABKAQiPQoERm9yaxIOCgZydW5faWQYASABKAkSEgoKbmV3X3J1bl9pZBgCIAEoCRIRCglmcm9tX3N0ZXAYAyABKA0iRwoIU2NoZWR1bGUSDAoEbmFtZRgBIAEoCRIMCgRjcm9uGAIgASgJEhAKCHdvcmtmbG93GAMgASgJEg0KBWlucHV0GAQgASgMIi0KDUxpc3RTY2hlZHVsZXMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0isQEKE0xpc3RTY2hlZHVsZXNSZXN1bHQSOAoJc2NoZWR1bGVzGAEgAygLMiUua2VlbHNvbi52MS5MaXN0U2NoZWR1bGVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkaQwoFRW50cnkSJgoIc2NoZWR1bGUYASABKAsyFC5rZWVsc29uLnYxLlNjaGVkdWxlEhIKCm5leHRfYXRfbXMYAiABKAMirQIKCE9wZW5TdGVwEiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg4KBnNpZ25hbBgEIAEoCRIUCgxjaGlsZF9ydW5faWQYBSABKAkSEgoKd2FrZV9hdF9tcxgGIAEoAxIQCghhdHRlbXB0cxgHIAEoDRISCgpsYXN0X2Vycm9yGAggASgJEg4KBnJlbW90ZRgJIAEoCBIPCgd2ZXJzaW9uGEYgASgNEhEKCWNoaWxkX3VpZBgyIAEoCRIUCgxjb21wZW5zYXRpbmcYbiABKAgSIwoHc291cmNlcxh4IAMoCzISLmtlZWxzb24udjEuU291cmNlIvcFCgdSdW5JbmZvEg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIlCgZzdGF0dXMYAyABKA4yFS5rZWVsc29uLnYxLlJ1blN0YXR1cxIVCg1jcmVhdGVkX2F0X21zGAQgASgDEhMKC2VuZGVkX2F0X21zGAUgASgDEg4KBnJlc3VsdBgGIAEoDBIkCgdmYWlsdXJlGAcgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEigKCm9wZW5fc3RlcHMYCCADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhIKCndha2VfYXRfbXMYCSABKAMSDQoFc3RlcHMYCiABKA0SGAoQY2FuY2VsX3JlcXVlc3RlZBgLIAEoCBIOCgZ3b3JrZXIYDCABKAkSDgoGc2VydmVkGA0gASgIEhUKDXBhcmVudF9ydW5faWQYDiABKAkSEgoKZ2VuZXJhdGlvbhgPIAEoDRIgCgV0cmFjZRgUIAEoCzIRLmtlZWxzb24udjEuVHJhY2USFAoMZmFpcm5lc3Nfa2V5GBAgASgJEiIKB2hlbGRfYnkYESABKAsyES5rZWVsc29uLnYxLkxpbWl0EhYKDnVucmVhZF9zaWduYWxzGBIgAygJEg8KB3ZlcnNpb24YRiABKA0SFQoNbmVlZHNfdmVyc2lvbhhHIAEoDRIRCgl1bnNldHRsZWQYSCABKAgSEwoLbG9zdF9sZWFzZXMYPCABKA0SCwoDdWlkGDIgASgJEhQKDHByZXZpb3VzX3VpZBgzIAEoCRIbChN1bmRlbGl2ZXJlZF9zaWduYWxzGDQgASgNEhcKD3JlcGVhdGVkX3N0YXJ0cxg1IAEoDRIcChN1bmZpbmlzaGVkX2NoaWxkcmVuGMgBIAEoDRIdChR1bmZpbmlzaGVkX2NoaWxkX2lkcxjJASADKAkSGAoPYXdhaXRzX2NoaWxkcmVuGMoBIAEoCBIbChJ1bmFuc3dlcmVkX3VwZGF0ZXMY0gEgASgNIioKC0Rlc2NyaWJlUnVuEg4KBnJ1bl9pZBgBIAEoCRILCgN1aWQYAiABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKs0BCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhMKD1NURVBfS0lORF9DSElMRBAGEhIKDlNURVBfS0lORF9KT0lOEAcSFwoTU1RFUF9LSU5EX1NFVF9BU0lERRAKEhEKDVNURVBfS0lORF9XSU4QCyqNAQoISWRQb2xpY3kSGQoVSURfUE9MSUNZX1VOU1BFQ0lGSUVEEAASGgoWSURfUE9MSUNZX1VTRV9FWElTVElORxABEhIKDklEX1BPTElDWV9GQUlMEAISFQoRSURfUE9MSUNZX1JFUExBQ0UQAxIfChtJRF9QT0xJQ1lfUkVQTEFDRV9JRl9GQUlMRUQQBEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_errors, file_api_fairness]);
 
 /**
  * Place is where a step stands in its run. Each place is written once.
@@ -334,6 +336,21 @@ export type Signal = Message<"keelson.v1.Signal"> & {
    * @generated from field: keelson.v1.Start start = 7;
    */
   start?: Start | undefined;
+
+  /**
+   * Makes this an update: a signal with a place for its answer, which AwaitUpdate reads. It never becomes a dead letter. It takes
+   * neither a key nor before_start, and is a duplicate if one with this name and id is under way, or has an outcome and may have applied.
+   *
+   * @generated from field: string update_id = 8;
+   */
+  updateId: string;
+
+  /**
+   * Only for an update: as Start.input_digest. A duplicate with another payload is refused as IDEMPOTENCY_MISMATCH.
+   *
+   * @generated from field: bytes payload_digest = 9;
+   */
+  payloadDigest: Uint8Array;
 };
 
 /**
@@ -370,6 +387,194 @@ export const SignalResultSchema: GenMessage<SignalResult> = /*@__PURE__*/
   messageDesc(file_api_runs, 7);
 
 /**
+ * AnswerUpdate gives an update its outcome. Only a step of the run that has taken the update can send it, and only the first counts.
+ *
+ * @generated from message keelson.v1.AnswerUpdate
+ */
+export type AnswerUpdate = Message<"keelson.v1.AnswerUpdate"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string update_id = 2;
+   */
+  updateId: string;
+
+  /**
+   * @generated from field: bytes result = 3;
+   */
+  result: Uint8Array;
+
+  /**
+   * Set if the run rejects the update.
+   *
+   * @generated from field: keelson.v1.Failure failure = 4;
+   */
+  failure?: Failure | undefined;
+};
+
+/**
+ * Describes the message keelson.v1.AnswerUpdate.
+ * Use `create(AnswerUpdateSchema)` to create a new message.
+ */
+export const AnswerUpdateSchema: GenMessage<AnswerUpdate> = /*@__PURE__*/
+  messageDesc(file_api_runs, 8);
+
+/**
+ * AwaitUpdate can wait until an update has its outcome. That is kept for the retention of idempotency keys.
+ *
+ * @generated from message keelson.v1.AwaitUpdate
+ */
+export type AwaitUpdate = Message<"keelson.v1.AwaitUpdate"> & {
+  /**
+   * @generated from field: string run_id = 1;
+   */
+  runId: string;
+
+  /**
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string update_id = 3;
+   */
+  updateId: string;
+};
+
+/**
+ * Describes the message keelson.v1.AwaitUpdate.
+ * Use `create(AwaitUpdateSchema)` to create a new message.
+ */
+export const AwaitUpdateSchema: GenMessage<AwaitUpdate> = /*@__PURE__*/
+  messageDesc(file_api_runs, 9);
+
+/**
+ * @generated from message keelson.v1.UpdateOutcome
+ */
+export type UpdateOutcome = Message<"keelson.v1.UpdateOutcome"> & {
+  /**
+   * @generated from field: keelson.v1.UpdateOutcome.Status status = 1;
+   */
+  status: UpdateOutcome_Status;
+
+  /**
+   * @generated from field: string update_id = 2;
+   */
+  updateId: string;
+
+  /**
+   * With ANSWERED.
+   *
+   * @generated from field: bytes result = 3;
+   */
+  result: Uint8Array;
+
+  /**
+   * With REJECTED.
+   *
+   * @generated from field: keelson.v1.Failure failure = 4;
+   */
+  failure?: Failure | undefined;
+
+  /**
+   * With UNANSWERED: RUN_ENDED, whose outcome is unknown if the run had taken the update, or INVALID if its code could not decode it.
+   *
+   * @generated from field: keelson.v1.Error error = 5;
+   */
+  error?: Error | undefined;
+};
+
+/**
+ * Describes the message keelson.v1.UpdateOutcome.
+ * Use `create(UpdateOutcomeSchema)` to create a new message.
+ */
+export const UpdateOutcomeSchema: GenMessage<UpdateOutcome> = /*@__PURE__*/
+  messageDesc(file_api_runs, 10);
+
+/**
+ * @generated from enum keelson.v1.UpdateOutcome.Status
+ */
+export enum UpdateOutcome_Status {
+  /**
+   * @generated from enum value: STATUS_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The run has not waited for it yet.
+   *
+   * @generated from enum value: STATUS_UNREAD = 1;
+   */
+  UNREAD = 1,
+
+  /**
+   * The run has it, and has not answered yet.
+   *
+   * @generated from enum value: STATUS_TAKEN = 2;
+   */
+  TAKEN = 2,
+
+  /**
+   * This and the next two are final.
+   *
+   * @generated from enum value: STATUS_ANSWERED = 3;
+   */
+  ANSWERED = 3,
+
+  /**
+   * @generated from enum value: STATUS_REJECTED = 4;
+   */
+  REJECTED = 4,
+
+  /**
+   * The run will never answer.
+   *
+   * @generated from enum value: STATUS_UNANSWERED = 5;
+   */
+  UNANSWERED = 5,
+}
+
+/**
+ * Describes the enum keelson.v1.UpdateOutcome.Status.
+ */
+export const UpdateOutcome_StatusSchema: GenEnum<UpdateOutcome_Status> = /*@__PURE__*/
+  enumDesc(file_api_runs, 10, 0);
+
+/**
+ * Source is one of the things that a wait is for: signals and updates of one name, or else a child's end.
+ *
+ * @generated from message keelson.v1.Source
+ */
+export type Source = Message<"keelson.v1.Source"> & {
+  /**
+   * @generated from field: string signal = 1;
+   */
+  signal: string;
+
+  /**
+   * @generated from field: string child_run_id = 2;
+   */
+  childRunId: string;
+
+  /**
+   * As in a Wait.
+   *
+   * @generated from field: string child_uid = 3;
+   */
+  childUid: string;
+};
+
+/**
+ * Describes the message keelson.v1.Source.
+ * Use `create(SourceSchema)` to create a new message.
+ */
+export const SourceSchema: GenMessage<Source> = /*@__PURE__*/
+  messageDesc(file_api_runs, 11);
+
+/**
  * @generated from message keelson.v1.Control
  */
 export type Control = Message<"keelson.v1.Control"> & {
@@ -401,7 +606,7 @@ export type Control = Message<"keelson.v1.Control"> & {
  * Use `create(ControlSchema)` to create a new message.
  */
 export const ControlSchema: GenMessage<Control> = /*@__PURE__*/
-  messageDesc(file_api_runs, 8);
+  messageDesc(file_api_runs, 12);
 
 /**
  * @generated from enum keelson.v1.Control.Action
@@ -448,7 +653,7 @@ export enum Control_Action {
  * Describes the enum keelson.v1.Control.Action.
  */
 export const Control_ActionSchema: GenEnum<Control_Action> = /*@__PURE__*/
-  enumDesc(file_api_runs, 8, 0);
+  enumDesc(file_api_runs, 12, 0);
 
 /**
  * ReleaseRuns says that no more runs are to be paused because a restore, a recovery or a vouch up to now has put their
@@ -478,7 +683,7 @@ export type ReleaseRuns = Message<"keelson.v1.ReleaseRuns"> & {
  * Use `create(ReleaseRunsSchema)` to create a new message.
  */
 export const ReleaseRunsSchema: GenMessage<ReleaseRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 9);
+  messageDesc(file_api_runs, 13);
 
 /**
  * @generated from message keelson.v1.ReleaseRunsResult
@@ -504,7 +709,7 @@ export type ReleaseRunsResult = Message<"keelson.v1.ReleaseRunsResult"> & {
  * Use `create(ReleaseRunsResultSchema)` to create a new message.
  */
 export const ReleaseRunsResultSchema: GenMessage<ReleaseRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 10);
+  messageDesc(file_api_runs, 14);
 
 /**
  * Fork starts a new run with a stopped run's input and its history before one step of the main line.
@@ -536,7 +741,7 @@ export type Fork = Message<"keelson.v1.Fork"> & {
  * Use `create(ForkSchema)` to create a new message.
  */
 export const ForkSchema: GenMessage<Fork> = /*@__PURE__*/
-  messageDesc(file_api_runs, 11);
+  messageDesc(file_api_runs, 15);
 
 /**
  * Schedule starts a run at each time that a cron expression names, in UTC. It replaces any
@@ -571,7 +776,7 @@ export type Schedule = Message<"keelson.v1.Schedule"> & {
  * Use `create(ScheduleSchema)` to create a new message.
  */
 export const ScheduleSchema: GenMessage<Schedule> = /*@__PURE__*/
-  messageDesc(file_api_runs, 12);
+  messageDesc(file_api_runs, 16);
 
 /**
  * @generated from message keelson.v1.ListSchedules
@@ -595,7 +800,7 @@ export type ListSchedules = Message<"keelson.v1.ListSchedules"> & {
  * Use `create(ListSchedulesSchema)` to create a new message.
  */
 export const ListSchedulesSchema: GenMessage<ListSchedules> = /*@__PURE__*/
-  messageDesc(file_api_runs, 13);
+  messageDesc(file_api_runs, 17);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult
@@ -624,7 +829,7 @@ export type ListSchedulesResult = Message<"keelson.v1.ListSchedulesResult"> & {
  * Use `create(ListSchedulesResultSchema)` to create a new message.
  */
 export const ListSchedulesResultSchema: GenMessage<ListSchedulesResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 14);
+  messageDesc(file_api_runs, 18);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult.Entry
@@ -646,7 +851,7 @@ export type ListSchedulesResult_Entry = Message<"keelson.v1.ListSchedulesResult.
  * Use `create(ListSchedulesResult_EntrySchema)` to create a new message.
  */
 export const ListSchedulesResult_EntrySchema: GenMessage<ListSchedulesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 14, 0);
+  messageDesc(file_api_runs, 18, 0);
 
 /**
  * OpenStep is a step that has begun and has no outcome yet.
@@ -725,6 +930,13 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
    * @generated from field: bool compensating = 110;
    */
   compensating: boolean;
+
+  /**
+   * As in its Wait.
+   *
+   * @generated from field: repeated keelson.v1.Source sources = 120;
+   */
+  sources: Source[];
 };
 
 /**
@@ -732,7 +944,7 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
  * Use `create(OpenStepSchema)` to create a new message.
  */
 export const OpenStepSchema: GenMessage<OpenStep> = /*@__PURE__*/
-  messageDesc(file_api_runs, 15);
+  messageDesc(file_api_runs, 19);
 
 /**
  * @generated from message keelson.v1.RunInfo
@@ -841,7 +1053,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
   heldBy?: Limit | undefined;
 
   /**
-   * The names of the first few signals that it has been sent and has not waited for. Lists leave them out.
+   * The names of the first few signals and updates that it has been sent and has not waited for. Lists leave them out.
    *
    * @generated from field: repeated string unread_signals = 18;
    */
@@ -923,6 +1135,13 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
    * @generated from field: bool awaits_children = 202;
    */
   awaitsChildren: boolean;
+
+  /**
+   * How many updates it has taken and not answered.
+   *
+   * @generated from field: uint32 unanswered_updates = 210;
+   */
+  unansweredUpdates: number;
 };
 
 /**
@@ -930,7 +1149,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
  * Use `create(RunInfoSchema)` to create a new message.
  */
 export const RunInfoSchema: GenMessage<RunInfo> = /*@__PURE__*/
-  messageDesc(file_api_runs, 16);
+  messageDesc(file_api_runs, 20);
 
 /**
  * DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
@@ -957,7 +1176,7 @@ export type DescribeRun = Message<"keelson.v1.DescribeRun"> & {
  * Use `create(DescribeRunSchema)` to create a new message.
  */
 export const DescribeRunSchema: GenMessage<DescribeRun> = /*@__PURE__*/
-  messageDesc(file_api_runs, 17);
+  messageDesc(file_api_runs, 21);
 
 /**
  * ListRuns lists one slot range's runs, newest first. An answer may be short, or empty, and still have a next page.
@@ -1022,7 +1241,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
  * Use `create(ListRunsSchema)` to create a new message.
  */
 export const ListRunsSchema: GenMessage<ListRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 18);
+  messageDesc(file_api_runs, 22);
 
 /**
  * @generated from message keelson.v1.ListRunsResult
@@ -1053,7 +1272,7 @@ export type ListRunsResult = Message<"keelson.v1.ListRunsResult"> & {
  * Use `create(ListRunsResultSchema)` to create a new message.
  */
 export const ListRunsResultSchema: GenMessage<ListRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 19);
+  messageDesc(file_api_runs, 23);
 
 /**
  * CountRuns lists by name the workflows that have runs in one partition which have not ended.
@@ -1079,7 +1298,7 @@ export type CountRuns = Message<"keelson.v1.CountRuns"> & {
  * Use `create(CountRunsSchema)` to create a new message.
  */
 export const CountRunsSchema: GenMessage<CountRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 20);
+  messageDesc(file_api_runs, 24);
 
 /**
  * @generated from message keelson.v1.CountRunsResult
@@ -1108,7 +1327,7 @@ export type CountRunsResult = Message<"keelson.v1.CountRunsResult"> & {
  * Use `create(CountRunsResultSchema)` to create a new message.
  */
 export const CountRunsResultSchema: GenMessage<CountRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 21);
+  messageDesc(file_api_runs, 25);
 
 /**
  * @generated from message keelson.v1.CountRunsResult.Entry
@@ -1173,7 +1392,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
  * Use `create(CountRunsResult_EntrySchema)` to create a new message.
  */
 export const CountRunsResult_EntrySchema: GenMessage<CountRunsResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 21, 0);
+  messageDesc(file_api_runs, 25, 0);
 
 /**
  * @generated from enum keelson.v1.RunStatus
@@ -1261,7 +1480,7 @@ export enum StepKind {
   CALL = 2,
 
   /**
-   * A signal, a timer or a child's end, whichever comes first.
+   * Signals, updates, children's ends or a timer, whichever comes first.
    *
    * @generated from enum value: STEP_KIND_WAIT = 3;
    */
@@ -1295,6 +1514,14 @@ export enum StepKind {
    * @generated from enum value: STEP_KIND_SET_ASIDE = 10;
    */
   SET_ASIDE = 10,
+
+  /**
+   * The last step of a branch in a race. The first to be recorded cancels the other branches of its parallel step, and the children that
+   * they have started. Each later one fails as canceled, and only its branch's compensations follow it.
+   *
+   * @generated from enum value: STEP_KIND_WIN = 11;
+   */
+  WIN = 11,
 }
 
 /**
