@@ -23,7 +23,7 @@ import (
 var (
 	// ErrTimeout means that the timer came before the signal.
 	ErrTimeout = ownError("timeout", "the wait timed out")
-	// ErrCanceled means that the run was canceled. Return it, and the run's compensations are done.
+	// ErrCanceled means that the run was canceled, or that the branch has lost a [Race]. Return it, and the compensations are done.
 	ErrCanceled = ownError("canceled", "the run was canceled")
 	// ErrTerminated means that the run was ended from outside, without running any more code.
 	ErrTerminated = ownError("terminated", "the run was terminated")

@@ -18,14 +18,16 @@ const (
 	StepCommit StepKind = "commit"
 	// StepCall is a [Call].
 	StepCall StepKind = "call"
-	// StepWait is a sleep, or a wait for a signal or a child.
+	// StepWait is a sleep, a [Select], or a wait for a signal, an update or a child.
 	StepWait StepKind = "wait"
 	// StepValue is a [Run.Now] or a [Run.Rand].
 	StepValue StepKind = "value"
 	// StepChild is a [Workflow.StartChild].
 	StepChild StepKind = "child"
-	// StepJoin is the end of a [Parallel].
+	// StepJoin is the end of a [Parallel] or a [Race].
 	StepJoin StepKind = "join"
+	// StepWin is the end of a branch of a [Race]. It has failed if the branch has lost.
+	StepWin StepKind = "win"
 	// StepSetAside follows a wait whose signal did not decode, or was still unused when its run was terminated, and sends that to [Undelivered].
 	StepSetAside StepKind = "set_aside"
 )

@@ -47,10 +47,12 @@ type RunInfo struct {
 	Err error
 	// OpenSteps are what it waits for.
 	OpenSteps []OpenStep
-	// UnreadSignals names the first few that it has been sent and has not waited for. [Client.Runs] leaves them out.
+	// UnreadSignals names the first few signals and updates that it has been sent and has not waited for. [Client.Runs] leaves them out.
 	UnreadSignals []string
 	// UndeliveredSignals counts those of its signals that have gone to [Undelivered].
 	UndeliveredSignals int
+	// UnansweredUpdates counts the updates that it has taken and not answered.
+	UnansweredUpdates int
 	// RepeatedStarts counts the jobs, schedules and starts from an outbox that asked for this same run after it had started.
 	RepeatedStarts int
 	// WakeAt is when a delayed start, or the back-off of a blocked run, is over.
@@ -87,6 +89,8 @@ type OpenStep struct {
 	Kind        StepKind
 	// Signal or ChildID is what it waits for, if anything but the time.
 	Signal, ChildID string
+	// Signals and ChildIDs take their place in a [Select]. Updates count as signals.
+	Signals, ChildIDs []string
 	// WakeAt is when its timer fires, or its next attempt may begin.
 	WakeAt time.Time
 	// Attempts counts those that have failed.
@@ -104,18 +108,26 @@ func (s sealer) runInfoOf(r *api.RunInfo) RunInfo {
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
 		Version: r.Version, NeedsVersion: r.NeedsVersion,
-		LostLeases:         int(r.LostLeases),
+		LostLeases: int(r.LostLeases), UnansweredUpdates: int(r.UnansweredUpdates),
 		UnfinishedChildren: int(r.UnfinishedChildren), UnfinishedChildIDs: r.UnfinishedChildIds, AwaitsChildren: r.AwaitsChildren,
 	}
 	if r.HeldBy != nil {
 		info.HeldBy = new(limitInfoOf(r.HeldBy))
 	}
 	for _, step := range r.OpenSteps {
-		info.OpenSteps = append(info.OpenSteps, OpenStep{
+		open := OpenStep{
 			Place: worker.PlaceName(step.Place), Name: step.Name, Kind: stepKindOf(step.Kind),
 			Signal: step.Signal, ChildID: step.ChildRunId, WakeAt: timeOf(step.WakeAtMs),
 			Attempts: int(step.Attempts), LastError: s.showText(step.LastError), Remote: step.Remote,
-		})
+		}
+		for _, source := range step.Sources {
+			if source.Signal != "" {
+				open.Signals = append(open.Signals, source.Signal)
+			} else {
+				open.ChildIDs = append(open.ChildIDs, source.ChildRunId)
+			}
+		}
+		info.OpenSteps = append(info.OpenSteps, open)
 	}
 	return info
 }

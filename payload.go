@@ -181,7 +181,16 @@ func (s sealer) sealWrite(w write) (err error) {
 		e.Release.Error = s.sealText(e.Release.Error)
 	case *api.Effect_Start:
 		err = s.sealStart(e.Start.RunId, e.Start)
+	case *api.Effect_AnswerUpdate:
+		if answer := e.AnswerUpdate; answer.Failure != nil {
+			err = s.sealFailure(answer.Failure)
+		} else {
+			answer.Result, err = s.seal(answer.Result)
+		}
 	case *api.Effect_Signal:
+		if e.Signal.UpdateId != "" {
+			e.Signal.PayloadDigest = s.inputDigest(e.Signal.RunId+"\x00"+e.Signal.UpdateId, e.Signal.Payload)
+		}
 		e.Signal.Payload, err = s.seal(e.Signal.Payload)
 		err = cmp.Or(err, s.sealStart(e.Signal.RunId, e.Signal.Start))
 	case *api.Effect_Schedule:

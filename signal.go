@@ -3,13 +3,13 @@ package keelson
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/client/codec"
 	"keelson.dev/keelson/internal/client/worker"
 )
 
@@ -69,12 +69,10 @@ func (sig Signal[T]) send(runID string, payload T, options []SignalOptions) writ
 
 // Wait is a step that ends with the run's next signal of this kind, or with [ErrTimeout]. Exactly
 // one of the two is recorded, and a signal that loses is kept for the next Wait. A signal
-// whose payload is not a T goes to [Undelivered], and the wait goes on.
+// whose payload is not a T goes to [Undelivered], and the wait goes on. To wait for other things too, use [Select].
 func (sig Signal[T]) Wait(run *Run, timeout time.Duration) (T, error) {
-	wait := &api.Wait{Signal: sig.name}
-	if timeout != Forever {
-		wait.ForMs = new(worker.TimerMillis(timeout))
-	}
+	wait := waitFor(timeout)
+	wait.Signal = sig.name
 	return sig.wait(run, wait)
 }
 
@@ -84,14 +82,14 @@ func (sig Signal[T]) WaitUntil(run *Run, deadline time.Time) (T, error) {
 	return sig.wait(run, &api.Wait{Signal: sig.name, UntilMs: deadlineMs(deadline)})
 }
 
-func (sig Signal[T]) wait(run *Run, wait *api.Wait) (payload T, err error) {
-	event := run.branch.WaitForSignal(wait, func(data []byte) *api.Failure {
-		decoded, err := codec.DecodeForRun[T](run.open(data))
-		if err != nil {
-			return run.sealFailure(err)
-		}
-		payload = decoded
-		return nil
-	})
+func (sig Signal[T]) wait(run *Run, wait *api.Wait) (T, error) {
+	payload, event := waitForSignal(run, sig.name, wait, func(event worker.Outcome) (T, error) { return sig.decode(run, event) })
 	return payload, run.openFailure(event.Failure)
+}
+
+func (sig Signal[T]) decode(run *Run, event worker.Outcome) (payload T, err error) {
+	if event.UpdateID != "" {
+		return payload, errors.New("the run takes " + sig.name + " as a signal, and it was sent as an update")
+	}
+	return decodePayload[T](run, event)
 }

@@ -69,10 +69,15 @@ func (wf Workflow[In, Out]) HandleQueue(w *Worker, jobs Queue[In], fn func(run *
 	})
 }
 
-func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
+// blockIfMisuse does not return if the code has returned an error that only other code can mend.
+func (r *Run) blockIfMisuse(err error) {
 	if errors.Is(err, errMisuse) || errors.Is(err, ErrCodec) {
 		r.branch.Bug(err.Error())
 	}
+}
+
+func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
+	r.blockIfMisuse(err)
 	next, again := continuationOf(err)
 	if again {
 		if next.workflow != workflow {
@@ -106,7 +111,7 @@ func (r *Run) finish(workflow string, result []byte, err error) *api.Finish {
 }
 
 // ContinueAsNew makes the error that a run of this workflow returns to begin again with a new input
-// and an empty history. The run keeps its id and its unread signals, drops its compensations without
+// and an empty history. The run keeps its id and its unread signals and updates, drops its compensations without
 // doing them, and gets new idempotency keys. If the run has compensations, and is canceled before the new beginning,
 // it does them and ends as canceled instead. Any other cancel stops the first step after the new beginning.
 func (wf Workflow[In, Out]) ContinueAsNew(input In) error {

@@ -1,5 +1,7 @@
 package api
 
+import "fmt"
+
 // IsFinal tells whether the update's outcome will never change again.
 func (u *UpdateOutcome) IsFinal() bool { return u.GetStatus() >= UpdateOutcome_STATUS_ANSWERED }
 
@@ -27,4 +29,12 @@ func (k *checker) sources(w *Wait) {
 		k.uid(source.GetChildUid())
 		k.require((source.GetSignal() == "") != (source.GetChildRunId() == ""), "each source of a wait names either a signal or a child")
 	}
+}
+
+// Describe puts the source into words.
+func (s *Source) Describe() string {
+	if s.GetSignal() != "" {
+		return fmt.Sprintf("%q", s.Signal)
+	}
+	return fmt.Sprintf("the child %q", s.GetChildRunId())
 }

@@ -51,11 +51,11 @@ func replaces(listed *keelson.RunInfo, uid string) bool {
 	return uid != "" && listed.UID != uid && !slices.ContainsFunc(listed.OpenSteps, func(s keelson.OpenStep) bool { return s.Remote })
 }
 
-// skip moves the clock from timer to timer, until a time has come or a run has ended.
+// skip moves the clock from timer to timer, until a time has come or a wait for a run is over.
 //
 // A reading takes several requests, and work can move from a queue to a run between them. So the node
 // is at rest only if two readings in a row are the same.
-func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) error {
+func (e *Env) skip(ctx context.Context, until time.Time, runID string, over func(reading) bool) error {
 	if time.Until(until) > maxSkip {
 		return fmt.Errorf("keelsontest: the clock cannot skip to %v, which is over 290 years away", until)
 	}
@@ -70,7 +70,7 @@ func (e *Env) skip(ctx context.Context, until time.Time, runID, uid string) erro
 			}
 			return err
 		}
-		if run := seen.find(runID); run != nil && (!run.EndedAt.IsZero() || replaces(run, uid)) {
+		if over(seen) {
 			return nil
 		}
 		if err := seen.stuck(); err != nil {

@@ -46,17 +46,17 @@ type Options struct {
 // A run is replayed from its history after each of its first 100 steps, or for parallel steps after their join. So code that would go wrong
 // after a worker's restart, as by using a variable that a step's code has set, goes wrong in the test. No step is repeated for that.
 //
-// The clock runs at its usual pace, and skips only while the test is blocked in Sleep, or in a
+// The clock runs at its usual pace, and skips only while the test is blocked in Sleep, in an update's Ask, or in a
 // workflow's Execute or Await. It then jumps to the next timer whenever all runs are waiting. So no
 // timer gets ahead of a signal that the test has yet to send. Jobs' leases and limits' rates always count real time.
 //
-// Execute and Await fail, where a real cluster would let them wait for a fix, if any run panics,
+// Execute, Await and Ask fail, where a real cluster would let them wait for a fix, if any run panics,
 // fills or stops matching its history, or has failed at one step a thousand times. They also fail, and say
 // what the run waits for, once nothing has moved for ten seconds and no timer is set.
 type Env struct {
 	// Client is connected to the node.
 	Client *keelson.Client
-	// Worker starts at the first Sleep, Execute or Await, so give it its workflows before that.
+	// Worker starts at the first Sleep, Execute, Await or Ask, so give it its workflows before that.
 	Worker *keelson.Worker
 
 	t             testing.TB
@@ -84,7 +84,7 @@ func New(t testing.TB, options ...Options) *Env {
 	if err != nil {
 		t.Fatalf("keelsontest: start a node: %v", err)
 	}
-	harness := &worker.Harness{Handling: env.handling, BeforeAwait: env.skipToEnd, CrashAtEveryStep: opts.CrashAtEveryStep}
+	harness := &worker.Harness{Handling: env.handling, BeforeAwait: env.skipToEnd, BeforeAnswer: env.skipToAnswer, CrashAtEveryStep: opts.CrashAtEveryStep}
 	ctx := worker.WithHarness(t.Context(), harness)
 	env.Client, err = keelson.Connect(ctx, keelson.Options{Addr: addr, Namespace: api.DefaultNamespace})
 	if err != nil {
@@ -182,12 +182,19 @@ func (e *Env) Now() time.Time { return e.clock.now() }
 func (e *Env) Sleep(d time.Duration) {
 	e.t.Helper()
 	for _, pass := range []time.Duration{0, d} { // timers that are about to be set count from now
-		if err := e.skip(e.t.Context(), e.Now().Add(pass), "", ""); err != nil {
+		if err := e.skip(e.t.Context(), e.Now().Add(pass), "", func(reading) bool { return false }); err != nil {
 			e.t.Fatal(err)
 		}
 	}
 }
 
 func (e *Env) skipToEnd(ctx context.Context, runID, uid string) error {
-	return e.skip(ctx, time.Time{}, runID, uid)
+	return e.skip(ctx, time.Time{}, runID, func(seen reading) bool {
+		run := seen.find(runID)
+		return run != nil && (!run.EndedAt.IsZero() || replaces(run, uid))
+	})
+}
+
+func (e *Env) skipToAnswer(ctx context.Context, runID string, over func() bool) error {
+	return e.skip(ctx, time.Time{}, runID, func(reading) bool { return over() })
 }

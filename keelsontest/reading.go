@@ -117,6 +117,8 @@ func (r reading) whyNotEnded(runID string) string {
 		return fmt.Sprintf("waits for the signal %q", run.OpenSteps[0].Signal)
 	case len(run.OpenSteps) > 0 && run.OpenSteps[0].ChildID != "":
 		return fmt.Sprintf("waits for its child %q", run.OpenSteps[0].ChildID)
+	case len(run.OpenSteps) > 0 && len(run.OpenSteps[0].Signals)+len(run.OpenSteps[0].ChildIDs) > 0:
+		return fmt.Sprintf("waits for the first of %q", slices.Concat(run.OpenSteps[0].Signals, run.OpenSteps[0].ChildIDs))
 	default:
 		return "is " + string(run.Status)
 	}

@@ -94,9 +94,9 @@ func (s *step) attemptUntilRecorded(attempt func(conflict *api.Error) steps.Acti
 			s.conflicts++
 		}
 		s.leaveIfStopping()
-		switch {
-		case s.Canceled() && !s.compensating:
-			return s.send(s.failed(canceledFailure()))
+		switch cancel := s.cancellation(); {
+		case cancel != nil:
+			return s.send(s.failed(cancel))
 		case s.run.worker.executions.hasTooManyAbandoned(s.name):
 			return s.submit(s.postponed(s.name, "the worker has too many attempts whose code has outlasted its time-out and not returned"), false)
 		}
@@ -125,7 +125,7 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 			mayBegin = s.awaitClearance() // The observer is the user's code, and may have taken long.
 		}
 		if !mayBegin {
-			return Attempt{Failure: canceledFailure(), Permanent: true}
+			return Attempt{Failure: s.cancellation(), Permanent: true}
 		}
 		if attempt = s.execute(policy, code); !attempt.Late {
 			break
@@ -151,13 +151,9 @@ func (s *step) awaitClearance() bool {
 			return true
 		}
 		if !s.checkWithHome() {
-			return !s.Canceled() || s.compensating
+			return s.cancellation() == nil
 		}
 	}
-}
-
-func canceledFailure() *api.Failure {
-	return NewFailure(api.Failure_KIND_CANCELED, "the run was canceled")
 }
 
 // execute calls the step's code. It returns only if that returns or panics on a stale read, and has not been abandoned.
@@ -167,7 +163,7 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 	}
 	e := &execution{step: s, policy: policy}
 	e.parent, e.began, e.timeout, e.unlisted = s.beginAttempt(), time.Now(), policy.Timeout, !hasStrays.Load()
-	e.within, e.timerCanWait = &s.run.scope, policy.Timeout >= surelyWatchedAfter
+	e.within, e.timerCanWait = s.callScope(), policy.Timeout >= surelyWatchedAfter
 	if !s.run.worker.executions.add(e) {
 		s.standDown()
 	}
@@ -190,6 +186,8 @@ func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 		cmd.Conditions = attempt.Conditions
 		cmd.Effects = attempt.Effects
 		cmd.Step.Sent = attempt.Sent
+	case s.race.isLost() && !attempt.Permanent: // The loss may be what has failed it.
+		cmd.Step.Failure = s.cancellation()
 	case attempt.Permanent || policy.isLast(s.failures):
 		cmd.Step.Failure, cmd.Conditions = attempt.Failure, attempt.Conditions
 	default:

@@ -44,6 +44,8 @@ type Branch struct {
 	heard time.Time
 	// arms has this branch and its siblings. It is nil for the main line.
 	arms *arms
+	// race is the innermost whose loss would stop this branch, or nil.
+	race *race
 	gone atomic.Bool
 	// busy is the step in progress, or free, or ended.
 	busy   identity
@@ -86,7 +88,10 @@ func (b *Branch) InputVersion() *uint32 { return b.run.InputVersion }
 func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
 
 // BeginCompensating makes all further steps compensations, which a cancel does not stop.
-func (b *Branch) BeginCompensating() { b.compensating = true }
+func (b *Branch) BeginCompensating() { b.compensating, b.race = true, nil }
+
+// Compensating tells whether the branch's steps are compensations.
+func (b *Branch) Compensating() bool { return b.compensating }
 
 // Mismatch blocks the run, because its code does not fit its history. It does not return.
 func (b *Branch) Mismatch(what string) {

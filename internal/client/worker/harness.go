@@ -12,6 +12,8 @@ type Harness struct {
 	Handling func(workflow, queue string)
 	// BeforeAwait is called before a client waits for a run's end. Its error ends the wait.
 	BeforeAwait func(ctx context.Context, runID, uid string) error
+	// BeforeAnswer is the same for the outcome of an update. over tells whether that has come.
+	BeforeAnswer func(ctx context.Context, runID string, over func() bool) error
 	// CrashAtEveryStep drops each run once after each step's code, and once after its record.
 	//
 	// keelsontest.Options.CrashAtEveryStep says what it gains, why it is off and when to turn it on. See journal/design/worker.md.

@@ -37,7 +37,7 @@ type sharedJobs struct {
 }
 
 func mayEndLeases(kind api.StepKind) bool {
-	return kind != api.StepKind_STEP_KIND_WAIT && kind != api.StepKind_STEP_KIND_VALUE && kind != api.StepKind_STEP_KIND_JOIN
+	return kind != api.StepKind_STEP_KIND_WAIT && kind != api.StepKind_STEP_KIND_VALUE && kind != api.StepKind_STEP_KIND_JOIN && kind != api.StepKind_STEP_KIND_WIN
 }
 
 // jobsForArms is for a parallel step whose arms have not begun to replay.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"strconv"
 	"sync"
 
@@ -10,6 +11,11 @@ import (
 // Parallel runs n branches at once, and records a join when all have returned. If the run has no room for
 // them, none begins, and the join is recorded with a failure.
 func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) Outcome {
+	return b.parallel(name, n, b.race, code)
+}
+
+// parallel gives the arms a race, which is either new or the one that this branch lies in.
+func (b *Branch) parallel(name string, n int, race *race, code func(i int, arm *Branch)) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_JOIN, name)
 	return b.occupy(s, func() *api.Event {
 		begun := b.passedBefore()
@@ -22,7 +28,7 @@ func (b *Branch) Parallel(name string, n int, code func(i int, arm *Branch)) Out
 			defer b.run.countBranches(-n)
 		}
 		if join.GetFailure() == nil {
-			b.fork(s, n, code)
+			b.fork(s, n, race, code)
 		}
 		if event := b.replay(s); event != nil {
 			return event
@@ -89,8 +95,12 @@ func (a *arms) done(r *run) {
 }
 
 // fork runs the arms of a parallel step, each in a goroutine, and waits for all of them.
-func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
+func (b *Branch) fork(s *step, n int, race *race, code func(i int, arm *Branch)) {
 	r := b.run
+	if race != b.race {
+		race.begin(s, n)
+		defer race.calls.End(context.Canceled)
+	}
 	joined := b.joined || b.track.next() != nil
 	r.mu.Lock()
 	r.live += max(n-1, 0)
@@ -103,7 +113,7 @@ func (b *Branch) fork(s *step, n int, code func(i int, arm *Branch)) {
 		path := armPath(&s.place, i)
 		arm := &Branch{
 			run: r, path: path, track: r.history.track(path), joined: joined, compensating: b.compensating, lastMs: b.lastMs, used: b.used,
-			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped,
+			answeredBySite: b.answeredBySite, heard: b.heard, advanced: b.advanced, arms: siblings, keyScope: s.keyScopeOf(i), popped: popped, race: race,
 		}
 		all[i] = arm
 		go func() {

@@ -73,6 +73,8 @@ type Outcome struct {
 	Failure            *api.Failure
 	Effects            []*api.EffectRecord
 	TimeMs, DeadlineMs int64
+	Source             *api.Source
+	UpdateID           string
 
 	branch string
 	number uint32
@@ -81,7 +83,8 @@ type Outcome struct {
 func outcomeOf(event *api.Event) Outcome {
 	return Outcome{
 		Kind: event.Kind, Name: event.Name, Result: event.Result, Failure: event.Failure, Effects: event.Effects,
-		TimeMs: event.TimeMs, DeadlineMs: event.DeadlineMs, branch: event.Place.GetBranch(), number: event.Place.GetNumber(),
+		TimeMs: event.TimeMs, DeadlineMs: event.DeadlineMs, Source: event.Source, UpdateID: event.UpdateId,
+		branch: event.Place.GetBranch(), number: event.Place.GetNumber(),
 	}
 }
 

@@ -1,29 +1,31 @@
 package worker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"keelson.dev/keelson/api"
 )
 
-// WaitForSignal waits until decode accepts a signal's payload, or the wait fails. A payload that decode refuses is the
+// WaitForSignal waits until decode accepts a signal or an update, or the wait ends otherwise. A payload that decode refuses is the
 // sender's mistake, and must not end the run. So a further step sets it aside, and another wait follows with the
 // same deadline.
 //
 // At a replay the history decides which signals were set aside, since other code may have judged them.
-func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.Failure) Outcome {
+func (b *Branch) WaitForSignal(name string, wait *api.Wait, decode func(signal Outcome) *api.Failure) Outcome {
 	for {
-		event := b.Wait(wait.Signal, wait)
-		if event.Failure != nil {
+		event := b.Wait(name, wait)
+		if event.Failure != nil || event.Source.GetChildRunId() != "" {
 			return event
 		}
 		var failure *api.Failure
 		if next := b.track.next(); next == nil || next.GetKind() != api.StepKind_STEP_KIND_SET_ASIDE {
-			if failure = decode(event.Result); failure == nil {
+			if failure = decode(event); failure == nil {
 				return event
 			}
-			misfit := fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s", wait.Signal, event.Place(), failure.Message)
+			misfit := fmt.Sprintf("the signal %q that it has read at step %s does not fit the code: %s",
+				cmp.Or(event.Source.GetSignal(), name), event.Place(), failure.Message)
 			if b.passedBefore() {
 				b.Mismatch(misfit)
 			}
@@ -33,9 +35,9 @@ func (b *Branch) WaitForSignal(wait *api.Wait, decode func(payload []byte) *api.
 					misfit, r.NewestVersion))
 			}
 		}
-		b.setAside(wait.Signal, failure)
+		b.setAside(name, failure)
 		if event.DeadlineMs != 0 {
-			wait = &api.Wait{Signal: wait.Signal, UntilMs: new(event.DeadlineMs)}
+			wait = &api.Wait{Signal: wait.Signal, Sources: wait.Sources, UntilMs: new(event.DeadlineMs)}
 		}
 	}
 }

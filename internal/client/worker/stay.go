@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,7 +55,7 @@ func (s *step) cacheTimeFor(step *api.Step) cacheTime {
 	if brief := s.cacheTimeOver(ms); brief.length > 0 || !s.mayStay(wait) {
 		return brief
 	}
-	if left := stayTime - time.Since(s.run.firstReads.claimed); left > 0 && (wait.Signal != "" || ms < left.Milliseconds()) {
+	if left := stayTime - time.Since(s.run.firstReads.claimed); left > 0 && (wait.Signal != "" || len(wait.Sources) > 0 || ms < left.Milliseconds()) {
 		return cacheTime{length: left, stays: true}
 	}
 	return cacheTime{}
@@ -89,6 +90,7 @@ func (s *step) cacheTimeOver(ms int64) cacheTime {
 func (s *step) mayStay(wait *api.Wait) bool {
 	r := s.run
 	return (s.used.steps >= longHistorySteps || s.used.bytes >= longHistoryBytes) && s.path == "" && wait.ChildRunId == "" &&
+		!slices.ContainsFunc(wait.Sources, func(s *api.Source) bool { return s.ChildRunId != "" }) &&
 		r.worker.Harness == nil && r.worker.Driver.HasFormat(waitShortcutsSince) && !isClosed(r.lease.split) && r.Version == r.worker.versionOf(r.Workflow)
 }
 

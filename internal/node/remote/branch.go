@@ -186,11 +186,11 @@ func (b *branch) take(step *api.RemoteStep) {
 	case kind == api.StepKind_STEP_KIND_JOIN:
 		outcome = b.parallel(step)
 	case kind == api.StepKind_STEP_KIND_WAIT && step.Wait.GetSignal() != "":
-		outcome = b.WaitForSignal(step.Wait, func(payload []byte) *api.Failure {
+		outcome = b.WaitForSignal(step.Wait.Signal, step.Wait, func(signal worker.Outcome) *api.Failure {
 			if step.Replayed {
 				return nil
 			}
-			return b.offer(&worker.Outcome{Result: payload})
+			return b.offer(&signal)
 		})
 		answered = answered || outcome.Failure == nil
 	case kind == api.StepKind_STEP_KIND_WAIT && step.Wait != nil:
