@@ -222,8 +222,8 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	}
 	c.excusesLink = false
 	d.notePath(lane, c, a, reply)
-	// A refusal that does not come from the log knows nothing of earlier copies.
-	if reply.Error != nil && a.index == 0 && c.maybeApplied {
+	// A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way.
+	if reply.Error != nil && (a.index == 0 || reply.Error.BacklogFull) && c.maybeApplied {
 		reply.Error.OutcomeUnknown = true
 	}
 	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
@@ -233,14 +233,14 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 		d.effectsHeard.Add(1)
 	}
 	// A node that is cut off can still answer stale reads, and is soon overloaded if it leads.
-	// So neither proves anything.
+	// So neither proves anything, unless the leader says that it commits.
 	switch code := reply.Error.GetCode(); {
 	case reply.Error.GetClocksDisagree():
 	case code == api.Code_CODE_UNAVAILABLE && c.wire.Direct:
 		c.link.noteRefusal()
 	case code == api.Code_CODE_UNAVAILABLE:
 		c.link.noteOutcome(lane, false)
-	case code != api.Code_CODE_OVERLOADED && !c.wire.Stale:
+	case code != api.Code_CODE_OVERLOADED && !c.wire.Stale, reply.Error.GetLeaderCommits():
 		c.link.noteOutcome(lane, true)
 	}
 	return reply

@@ -34,6 +34,8 @@ type scriptedNodes struct {
 	calls []arrival
 	// lastTag is that of the latest call.
 	lastTag uint64
+	// instead, if set, is given each call in place of the usual answer.
+	instead func(*transport.Conn, *api.Call)
 }
 
 // arrival is a call, as the node that took it saw it.
@@ -108,6 +110,8 @@ func (n *scriptedNodes) answer(conn *transport.Conn, node uint32, call *api.Call
 	partition := n.layout.Owner(call.Slot).Id
 	switch leader := n.leaders[partition]; {
 	case n.mute[node]:
+	case n.instead != nil:
+		n.instead(conn, call)
 	case call.Direct && leader != node:
 		_ = conn.Send(&api.Answer{Tag: call.Tag, Reply: api.Errorf(api.Code_CODE_UNAVAILABLE, "not the leader").Encoded()})
 	default:

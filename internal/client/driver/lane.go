@@ -20,6 +20,8 @@ const (
 	laneBytes           = 16 << 20
 	requestBytes        = 2 << 10
 	waitingRequestBytes = 1 << 10
+	// New work counts for more, since a saturated leader holds it only briefly before it refuses it.
+	intakeRequestBytes = 8 << 10
 	// A long wait that finds no room looks for its news without waiting, after pollAfter. If there are many of
 	// those, each takes longer, so that they make about pollsPerSecond in all.
 	pollAfter      = time.Second
@@ -49,6 +51,9 @@ type lane struct {
 	prompt   int                  // answers since the last sweep, other than to long waits
 	pending  map[uint64]*call     // by tag
 	sessions map[string]*sessions // by namespace
+	// served is the oldest attempt that the log has answered since the last sweep, and servedOn its link.
+	served   uint64
+	servedOn *link
 }
 
 // newLane sets no bound on the waits of a driver that is shared. Its owner bounds its clients' requests,
@@ -62,7 +67,7 @@ func newLane(partition uint32, sessionPrefix []byte, shared bool) *lane {
 	}
 	for i := range l.rooms {
 		size := int64(laneBytes)
-		if shared && purpose(i).waits() {
+		if shared && (purpose(i).waits() || purpose(i) == forIntake) {
 			size = math.MaxInt64
 		}
 		l.rooms[i] = room{semaphore.NewWeighted(size)}
@@ -92,6 +97,9 @@ func (l *lane) endAttempt(tag uint64, a answer) {
 	if c != nil && a.leader != 0 && (c.wait == 0 || !c.swept) {
 		l.prompt++
 	}
+	if c != nil && a.index != 0 && c.wait == 0 && (l.servedOn == nil || tag < l.served) {
+		l.served, l.servedOn = tag, c.link
+	}
 	l.mu.Unlock()
 	if c != nil {
 		c.ended <- c.admit(a)
@@ -116,6 +124,8 @@ func (l *lane) abortAttempts(match func(*call) bool) {
 func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 	l.mu.Lock()
 	prompt, l.prompt = l.prompt, 0
+	served, servedOn := l.served, l.servedOn
+	l.servedOn = nil
 	l.sweeps += sweeps
 	now := l.sweeps
 	for namespace, all := range l.sessions {
@@ -128,7 +138,9 @@ func (l *lane) sweep(sweeps int64) (prompt int, urgent bool) {
 		c.link.pending = true
 		c.link.excused = c.link.excused || c.excusesLink
 		c.link.awaited = c.link.awaited || c.wait == 0 && !c.wire.Stale
-		if c.swept && !c.link.arriving {
+		// An attempt behind one that has just been served stands in a line that moves. A copy would only lengthen that.
+		inLine := c.link == servedOn && c.wire.Tag > served
+		if c.swept && !c.link.arriving && !inLine {
 			c.sweepsLeft -= sweeps
 		}
 		c.swept = true
@@ -150,6 +162,7 @@ type purpose int
 
 const (
 	forAnswer  purpose = iota // whatever else does not wait
+	forIntake                 // pushes and starts, which a saturated leader paces
 	forLease                  // a worker's claims and renewals
 	forHolder                 // what keeps or ends the lease of a job or of a group's member
 	forStep                   // a worker's waits for its open steps
@@ -159,7 +172,7 @@ const (
 	purposes
 )
 
-func (p purpose) waits() bool { return p != forAnswer && p != forHolder }
+func (p purpose) waits() bool { return p != forAnswer && p != forIntake && p != forHolder }
 
 // onlyTendsLeases tells whether a command does nothing but keep or end the leases of jobs or of a group's member.
 // In line behind the holder's own writes, it could come after they have run out.
@@ -184,6 +197,8 @@ func purposeOf(cmd *api.Command, q *api.Query) purpose {
 		return forLease
 	case onlyTendsLeases(cmd):
 		return forHolder
+	case cmd.OnlyAddsWork():
+		return forIntake
 	case cmd.GetWaitMs() == 0 && q.GetWaitMs() == 0:
 		return forAnswer
 	case q.GetAwaitStep() != nil:
@@ -209,6 +224,9 @@ func (r room) Acquire(ctx context.Context, weight int64) error {
 
 // roomFor gives the semaphore that a request must acquire, and how much of it.
 func (l *lane) roomFor(p purpose, size int) (_ room, weight int64) {
+	if p == forIntake {
+		return l.rooms[p], int64(size + intakeRequestBytes)
+	}
 	if !p.waits() {
 		return l.rooms[p], int64(size + requestBytes)
 	}

@@ -62,7 +62,7 @@ func (p *Partition) Backlog() *Backlog {
 		return nil
 	}
 	defer p.failOnBadRead()
-	b := &Backlog{Queued: l.queue.len, Parked: l.polls.len() + p.reads.parked.len()}
+	b := &Backlog{Queued: l.queue.len + l.intake.held.len, Parked: l.polls.len() + p.reads.parked.len()}
 	b.Deadlines, b.Chores = p.views.Overdue()
 	for _, line := range l.queue.order {
 		b.QueuedFor = max(b.QueuedFor, now-line.requests[0].since)

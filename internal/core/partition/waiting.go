@@ -118,7 +118,7 @@ func (p *Partition) QueuedBytes() int {
 	if p.leader == nil {
 		return 0
 	}
-	return p.leader.queue.memory()
+	return p.leader.queue.memory() + p.leader.intake.held.memory()
 }
 
 // LimitQueue is LimitWaiting for QueuedBytes.

@@ -65,6 +65,8 @@ export class Connection implements Owner {
   readonly #attempts = new YoungMap<number, Attempt>();
   readonly #sweeper = setInterval(() => this.#sweep(), SWEEP_MS);
   #lastTag = 0;
+  /** For each partition, the oldest attempt that its log has answered since the last sweep. */
+  readonly #served = new Map<number, { tag: number; link: Link }>();
   /** The node that gave each partition's last answer, or the one that has failed it since. A wrong belief only costs time. */
   readonly #leaders = new Map<number, { node: number; failed: boolean }>();
   /** For how long each failing partition has not worked. */
@@ -170,6 +172,9 @@ export class Connection implements Owner {
     const { call } = attempt;
     const reply = fromBinary(ReplySchema, answer.reply);
     this.#end(tag, attempt, { answer, reply });
+    if (answer.index && call.waitMs === 0 && tag < (this.#served.get(call.partition)?.tag ?? Infinity)) {
+      this.#served.set(call.partition, { tag, link });
+    }
     const code = reply.error?.code;
     if (code === Code.UNAVAILABLE && !reply.error?.clocksDisagree) {
       this.#noteFailure(call, link);
@@ -177,8 +182,9 @@ export class Connection implements Owner {
       if (call.direct) [link.troubleMs, link.refused] = [undefined, true];
       return;
     }
-    // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything.
-    if (code !== Code.OVERLOADED && call.kind !== "stale query") {
+    // A node that is cut off can still answer stale reads, and is soon overloaded if it leads. So neither proves anything, unless the
+    // leader says that it commits.
+    if ((code !== Code.OVERLOADED && call.kind !== "stale query") || reply.error?.leaderCommits) {
       this.#links.noteSuccess(link);
       if (this.#troubleMs.size > 0 && !link.isForLeases) this.#troubleMs.delete(call.partition);
     }
@@ -243,11 +249,15 @@ export class Connection implements Owner {
       if (call.excusesLink && !link.unsent.has(tag)) excused.add(link);
       // A node that is cut off takes seconds to refuse, so waiting counts.
       if (call.waitMs === 0 && call.kind !== "stale query") link.troubleMs ??= 0;
+      // An attempt behind one that has just been served stands in a line that moves. A copy would only lengthen that.
+      const served = this.#served.get(call.partition);
+      if (served?.link === link && served.tag < tag) continue;
       if (link.unsent.has(tag) || (attempt.ageMs += SWEEP_MS) < call.waitMs + call.patienceMs + SWEEP_MS) continue;
       this.#end(tag, attempt, "timed out");
       this.#noteFailure(call, link);
     }
     this.#arriving.clear();
+    this.#served.clear();
     let stuck = false;
     for (const [partition, ms] of this.#troubleMs) {
       this.#troubleMs.set(partition, ms + SWEEP_MS);

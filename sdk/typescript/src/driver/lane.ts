@@ -38,6 +38,8 @@ export class Lane {
   readonly room = new Room(LANE_BYTES);
   /** For what keeps or ends the lease of a job or of a group's member, which could run out in line behind the holder's own writes. */
   readonly holdersRoom = new Room(LANE_BYTES);
+  /** For pushes and starts, which a saturated leader paces. */
+  readonly intakeRoom = new Room(LANE_BYTES);
   /** For requests that wait at the leader, so that they never keep out the writes that they wait for, nor the consumers that would make those. */
   readonly waitingRooms = { jobs: new Room(LANE_BYTES), records: new Room(LANE_BYTES), news: new Room(LANE_BYTES) };
   /** The highest log index in any answer. */

@@ -29,6 +29,13 @@ function onlyTendsLeases({ effects, conditions }: Partial<Writes>): boolean {
   return !!effects?.length && !conditions?.length && effects.every(({ kind }) => HOLDERS_EFFECTS.includes(kind.case));
 }
 
+/** New work counts for more in its room, since a saturated leader holds it only briefly before it refuses it. */
+const INTAKE_REQUEST_BYTES = 8 << 10;
+
+function onlyAddsWork({ effects, conditions }: Partial<Writes>): boolean {
+  return !!effects?.length && !conditions?.length && effects.every(({ kind }) => kind.case === "push" || kind.case === "start");
+}
+
 /**
  * One request, through all of its attempts. Its owner passes the outcome of each `attempt` to `judge`, until that gives a reply or
  * either throws, and then calls `end`. That loop is the owner's because a further async function would cost two promises a request.
@@ -45,6 +52,7 @@ export class Request implements Sendable {
   suspect = 0;
   /** Some copy of a command may have been applied without our hearing of it. */
   doubt = false;
+  readonly #weight: number;
   readonly #room?: Room;
   #entered = false;
   #endWait?: () => void;
@@ -68,7 +76,9 @@ export class Request implements Sendable {
     this.slot = slot;
     this.waitMs = waitMs;
     const awaited = isCommand(kind) || asked?.case === "describeQueue" ? "jobs" : asked?.case === "read" ? "records" : "news";
-    this.#room = byWorker ? undefined : waitMs ? lane.waitingRooms[awaited] : onlyTendsLeases(message) ? lane.holdersRoom : lane.room;
+    const promptRoom = onlyTendsLeases(message) ? lane.holdersRoom : onlyAddsWork(message) ? lane.intakeRoom : lane.room;
+    this.#room = byWorker ? undefined : waitMs ? lane.waitingRooms[awaited] : promptRoom;
+    this.#weight = body.length + (promptRoom === lane.intakeRoom ? INTAKE_REQUEST_BYTES : REQUEST_BYTES);
     if (!byWorker && !waitMs) this.#endWait = enclosing.getStore()?.beginWait?.();
   }
 
@@ -81,7 +91,7 @@ export class Request implements Sendable {
       return (this.#pause ??= new Backoff()).wait(signal).then(() => this.attempt());
     }
     if (this.#room && !this.#entered) {
-      const entering = this.#room.enter(this.body.length + REQUEST_BYTES, signal);
+      const entering = this.#room.enter(this.#weight, signal);
       if (entering !== true) return this.#attemptAfter(entering);
       this.#entered = true;
     }
@@ -108,12 +118,12 @@ export class Request implements Sendable {
     const refusal = (this.#refusal = reply.error);
     this.driver.learn(answer, reply);
     if (!refusal) return reply;
-    // A refusal that does not come from the log knows nothing of earlier copies.
-    refusal.outcomeUnknown ||= this.doubt && answer.index === 0n;
+    // A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way.
+    refusal.outcomeUnknown ||= this.doubt && (answer.index === 0n || refusal.backlogFull);
     // A leader can hear of a raise later than its client.
     const mayPass = isRetryable(refusal.code) || (refusal.needsFormat > 0 && this.driver.hasFormat(refusal.needsFormat));
     // A query has to be made anew for another partition.
-    if (!mayPass || (refusal.code === Code.MOVED && !writes)) throw new KeelsonError(refusal);
+    if (!mayPass || refusal.backlogFull || (refusal.code === Code.MOVED && !writes)) throw new KeelsonError(refusal);
     this.doubt ||= writes && refusal.outcomeUnknown;
     this.#mustPause = !(this.direct && this.mainOnly); // The main link has not been tried yet.
     return undefined;
@@ -121,7 +131,7 @@ export class Request implements Sendable {
 
   /** Gives the request's room to others. It does nothing the second time. */
   end(): void {
-    if (this.#entered) this.#room!.leave(this.body.length + REQUEST_BYTES);
+    if (this.#entered) this.#room!.leave(this.#weight);
     this.#entered = false;
     this.#endWait?.();
     this.#endWait = undefined;

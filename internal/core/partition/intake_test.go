@@ -1,0 +1,84 @@
+package partition_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson/api"
+)
+
+// slowEntry lets one entry take far longer than the desk's quickest.
+func (d *desk) slowEntry() {
+	d.now += 30 * time.Millisecond
+	d.runWork()
+	d.advance()
+}
+
+func popMany(limit uint32) *api.Command {
+	cmd := pop(time.Minute / 2)
+	cmd.Effects[0].GetPop().Limit, cmd.Effects[0].GetPop().LeaseMs = limit, 3_600_000
+	return cmd
+}
+
+// offer pushes until the backlog is deep and for as long again, and tells how many of the later rounds' pushes were taken or refused.
+func (d *desk) offer(beside, endRound func()) (taken, refused int) {
+	const rounds, perRound = 40, 200
+	d.glance = time.Microsecond // The quickest entry must take some time.
+	d.do(push().Effects[0])
+	var tags []uint64
+	for round := range rounds {
+		for range perRound {
+			if tag := d.send(push()); round >= rounds/2 {
+				tags = append(tags, tag)
+			}
+		}
+		beside()
+		endRound()
+	}
+	for _, tag := range tags {
+		if d.overloaded(tag) {
+			want(d.t, "the leader says that it commits", d.refusal(tag).LeaderCommits, true)
+			refused++
+		} else if d.reply(tag) != nil {
+			taken++
+		}
+	}
+	d.commit()
+	want(d.t, "a push is left unanswered", slices.ContainsFunc(tags, func(tag uint64) bool { return d.answers[tag] == nil }), false)
+	return taken, refused
+}
+
+func TestASaturatedPartitionTakesNewWorkOnlyAsFastAsTheOldGoes(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	var others []uint64
+	taken, refused := d.offer(func() {
+		elsewhere := only(&api.Effect{Kind: &api.Effect_Push{Push: &api.Push{Queue: "other"}}})
+		signal := only(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "r", Name: "s", BeforeStart: true}}})
+		others = append(others, d.send(popMany(40)), d.send(elsewhere), d.send(signal), d.send(d.from(2, push())))
+	}, d.slowEntry)
+	if taken < 200 || taken > 1500 || refused == 0 {
+		t.Errorf("of 4,000 pushes, beside pops of 800 jobs, %d were taken and %d refused", taken, refused)
+	}
+	want(t, "a pop, a signal, another queue or a modest client is refused", slices.ContainsFunc(others, d.overloaded), false)
+}
+
+func TestABacklogGrowsFreelyUnlessItsTakersWaitForThePartition(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	taken, _ := d.offer(func() { d.send(popMany(1)) }, d.commit)
+	want(t, "pushes taken by a partition that keeps up", taken, 4000)
+
+	d = newDesk(t)
+	_, refused := d.offer(func() {}, d.slowEntry)
+	want(t, "pushes refused while nobody pops", refused, 0)
+}
+
+func TestALeaderThatCommitsNothingDoesNotSayThatItDoes(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.jam()
+	d.now += 2 * time.Second
+	want(t, "the leader says that it commits", d.refusal(d.send(push())).LeaderCommits, false)
+}
