@@ -66,7 +66,7 @@ func init() {
 		{files, "import (\n", "\t\"internal/stringslite\"\n"},
 		{files, "\t\"time\"\n)\n", fmt.Sprintf(`
 func (f *File) readFault() error {
-	if n := *syscall.Dials[%d]; n > 0 && int64(runtime_rand()>>1)%%n == 0 && stringslite.Index(f.name, "/partition-") >= 0 {
+	if n := *syscall.Dials[%d]; n > 0 && int64(runtime_rand()>>1)%%n == 0 && (stringslite.Index(f.name, "/partition-") >= 0 || stringslite.Index(f.name, "/log/") >= 0) {
 		return syscall.EIO
 	}
 	return nil

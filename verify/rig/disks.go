@@ -61,6 +61,10 @@ func corrupt(h *hand, op *record.Op) error {
 // flipBits damages some file of a stopped node's replicas, and names it.
 func (h *hand) flipBits(n *node) (string, error) {
 	files, _ := filepath.Glob(filepath.Join(n.disk, "partition-*", "*", "*", "*")) // the pattern is sound
+	// The node's log has few of the files, and matters to all replicas, so it gets a fixed share.
+	if shared, _ := filepath.Glob(filepath.Join(n.disk, "log", "*")); shared != nil && h.IntN(3) == 0 {
+		files = shared
+	}
 	for _, i := range h.Perm(len(files)) {
 		content, err := os.ReadFile(files[i])
 		// A log's file may be mostly room that is yet to be used.

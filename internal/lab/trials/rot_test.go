@@ -1,8 +1,10 @@
 package trials
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -62,18 +64,27 @@ func (t *trial) modified(path string) (at time.Time) {
 	return at
 }
 
-// rot flips an early bit in some files of a running node's replica.
+// rot flips an early bit in some files of a running node's replica. In the log that is one
+// of the first cold key, since a segment may begin with a record that counts no more.
 func (t *trial) rot(n *cluster.Node, pattern string) {
 	t.Helper()
-	for _, path := range t.files(n, pattern) {
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		t.check(err)
-		b := make([]byte, 1)
-		_, unread := file.ReadAt(b, 20)
-		b[0] ^= 1
-		_, unwritten := file.WriteAt(b, 20)
-		t.check(unread, unwritten, file.Close())
-	}
+	t.await("there is something to damage", func() (flipped bool) {
+		for _, path := range t.files(n, pattern) {
+			file, err := os.OpenFile(path, os.O_RDWR, 0)
+			t.check(err)
+			data, err := io.ReadAll(file)
+			at := 20
+			if t.check(err); filepath.Ext(path) == ".segment" {
+				at = bytes.Index(data, []byte("cold0"))
+			}
+			if at >= 0 {
+				_, err = file.WriteAt([]byte{data[at] ^ 1}, int64(at))
+				flipped = true
+			}
+			t.check(err, file.Close())
+		}
+		return flipped
+	})
 }
 
 func (t *trial) awaitRebuilt(n *cluster.Node, before *api.ReplicaStatus) {

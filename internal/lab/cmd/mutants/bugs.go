@@ -144,6 +144,15 @@ var bugs = []bug{
 	{"restart-trusts-the-cache", []edit{
 		{"internal/storage/raftlog/recover.go", "return d.head.SyncData()", "return nil"},
 	}},
+	{"restart-ignores-the-shared-log", []edit{
+		{"internal/storage/raftlog/shared.go", "found := *a", "a = &account{after: at}; found := *a"},
+	}},
+	{"shared-log-carries-nothing", []edit{
+		{"internal/storage/raftlog/shared.go", "if a.at <= base {", "if a.at == 0 {"},
+	}},
+	{"lost-shared-log-counts-as-empty", []edit{
+		{"internal/storage/raftlog/shared.go", "own.revision(), own.sequel", "own.revision(), sequel{}"},
+	}},
 	{"bad-sector-is-no-damage", []edit{
 		{"internal/node/hosting/sectors.go", "if !b.before[name] ||", "if true ||"},
 	}},
@@ -254,6 +263,8 @@ type pointedTest struct{ pkg, name string }
 
 // pointedTests must catch the bugs that no seed is known to, or only one in hundreds.
 var pointedTests = map[string]pointedTest{
+	"shared-log-carries-nothing":      {"./internal/storage/raftlog", "TestStuckGroupDoesNotPinTheSharedLog"},
+	"lost-shared-log-counts-as-empty": {"./internal/storage/raftlog", "TestDamageToTheSharedLogTouchesAllThatUseItAndNoOther"},
 	"child-is-founded-twice":          {simulator, "TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone"},
 	"compensation-overtakes-child":    {simulator, "TestNoCompensationOvertakesAChildThoughALeaderDies"},
 	"roll-of-the-old-table":           {simulator, "TestAnOldDiskFromBeforeAMoveBreaksNoPromise"},

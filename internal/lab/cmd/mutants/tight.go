@@ -35,6 +35,8 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/core/view/state/lookout.go", "lookoutRows", "2"},
 	{"internal/core/view/state/split.go", "sweepRows", "2"},
 	{"internal/core/view/workflow/tape.go", "tailBytes", "128"},
+	{"internal/storage/raftlog/sharing.go", "maxSharedWriteBytes", "2 << 10"},
+	{"internal/storage/raftlog/sharing.go", "aloneWrites", "4"},
 	{"internal/storage/store/overlay.go", "overlayShare", "32"},
 	{"internal/storage/store/layer.go", "smallLayer", "16"},
 	{"internal/core/replica/config.go", "defaultExtraLogBytes", "256 << 10"},
