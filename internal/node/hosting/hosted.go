@@ -22,6 +22,7 @@ import (
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/node/fitness"
 	"keelson.dev/keelson/internal/node/gateway"
+	"keelson.dev/keelson/internal/node/mesh"
 	"keelson.dev/keelson/internal/storage/scrub"
 	"keelson.dev/keelson/internal/storage/witness"
 	"keelson.dev/keelson/internal/wire/transport"
@@ -47,8 +48,10 @@ type Config struct {
 	Now     func() time.Time
 	// Progress lets it find out that an entry has killed the process. It may be nil.
 	Progress *witness.Progress
-	// Gateway carries its messages to other partitions.
+	// Gateway has the node's clients and its clock.
 	Gateway *gateway.Gateway
+	// Mesh carries its messages to other partitions, and to the peers that it shares with other groups. It may be nil.
+	Mesh *mesh.Mesh
 	// Ask reads from any partition, as the node's own client.
 	Ask func(context.Context, *api.Query) (*api.Reply, error)
 	// FetchLayout reads the directory, and has called SetLayout when it succeeds. It may be nil.

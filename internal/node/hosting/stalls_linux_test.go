@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/base/format"
@@ -56,7 +57,7 @@ func startGroup(t *testing.T, size, flushBytes int) *group {
 	return startGroupOver(t, size, flushBytes, (*group).dial)
 }
 
-func startGroupOver(t *testing.T, size, flushBytes int, connect func(g *group, from, to uint32) (*transport.Conn, error)) *group {
+func startGroupOver(t *testing.T, size, flushBytes int, connect func(g *group, from, to uint32) (*transport.Conn, error), tunes ...func(*Config)) *group {
 	g := &group{t: t, answers: make(chan struct{}, mostKeys)}
 	init, nodes := new(api.Init), []uint32{1, 2, 3}[:size]
 	for _, node := range nodes {
@@ -80,7 +81,13 @@ func startGroupOver(t *testing.T, size, flushBytes int, connect func(g *group, f
 			t.Fatal(err)
 		}
 		dial := func(_ context.Context, to uint32) (*transport.Conn, error) { return connect(g, node, to) }
-		h := Start(Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), DialPeer: dial, Gateway: gateway.New(node, layout, nil)}, layout)
+		hosting := Config{Replica: cfg, Now: time.Now, Waiting: new(WaitingBudget), DialPeer: dial, Gateway: gateway.New(node, layout, nil)}
+		for _, tune := range tunes {
+			tune(&hosting)
+		}
+		own := proto.CloneOf(layout)
+		own.Partitions[0].Id = hosting.Replica.Group
+		h := Start(hosting, own)
 		t.Cleanup(h.Close)
 		g.replicas = append(g.replicas, h)
 	}

@@ -32,6 +32,7 @@ func (m *Member) adopt(layout *api.Layout) (own *api.Layout, sameHistory bool) {
 		return own, known
 	}
 	m.layout.Store(layout)
+	m.mesh.SetLayout(layout)
 	if layout.Removals() > own.Removals() {
 		m.Replicas.CloseLinks() // A removed node hears of no more revocations, and may not know that it is out.
 	}

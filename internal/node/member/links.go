@@ -15,13 +15,14 @@ import (
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
-// Each connection between two nodes is for one partition, and has one of three purposes. So
-// back-pressure, failure and the loss of leadership each touch only the traffic that they concern.
+// Two nodes have one connection for the small messages of all their partitions (package mesh). Any other is for one partition
+// and one purpose, so that back-pressure, bulk and the loss of leadership each touch only the traffic that they concern.
 const (
 	// LinksPath is followed by "PARTITION/PURPOSE".
 	LinksPath    = "/keelson.node/links/"
 	LinksPattern = LinksPath + "{partition}/{purpose}"
 
+	nodeLink     = "node" // whose partition is ignored
 	peerLink     = "peer"
 	leaderLink   = "leader"
 	followerLink = "follower"
@@ -64,10 +65,18 @@ func (m *Member) greeting(layout *api.Layout, node uint32) http.Header {
 	}
 }
 
-// dialPeer takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it
-// and the controller can move the lead.
 func (m *Member) dialPeer(ctx context.Context, node, partition uint32) (*transport.Conn, error) {
-	conn, err := m.dial(ctx, node, detour.Way{}, partition, peerLink)
+	return m.dialDirectly(ctx, node, partition, peerLink)
+}
+
+func (m *Member) dialNode(ctx context.Context, node uint32) (*transport.Conn, error) {
+	return m.dialDirectly(ctx, node, 0, nodeLink)
+}
+
+// dialDirectly takes no detour, since Raft does without a link that is cut. It only has the link checked, so that the status names it
+// and the controller can move the lead.
+func (m *Member) dialDirectly(ctx context.Context, node, partition uint32, purpose string) (*transport.Conn, error) {
+	conn, err := m.dial(ctx, node, detour.Way{}, partition, purpose)
 	if refusal := new(*transport.Refusal); err != nil && !errors.As(err, refusal) && !errors.Is(err, context.Canceled) {
 		m.detours.Check(node)
 	}
@@ -138,6 +147,10 @@ func (m *Member) ServeLink(w http.ResponseWriter, r *http.Request) {
 	}
 	var err error
 	switch purpose := r.PathValue("purpose"); {
+	case purpose == nodeLink:
+		if conn, err := transport.AcceptAsEqual(w, r); err == nil {
+			m.mesh.Serve(parseID(r.Header.Get(fromHeader)), conn)
+		}
 	case hosted == nil:
 		err = errNoReplica
 	case purpose == peerLink:

@@ -31,6 +31,7 @@ import (
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/gossip"
 	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/node/mesh"
 	"keelson.dev/keelson/internal/node/nodepb"
 	"keelson.dev/keelson/internal/node/peers"
 	"keelson.dev/keelson/internal/node/replicas"
@@ -84,6 +85,7 @@ type Member struct {
 	mustBranch atomic.Bool
 	disk       diskProbe
 
+	mesh    *mesh.Mesh
 	reach   reach
 	detours *detour.Table
 	// pings are by node, and measurements by a node and the others of a group.
@@ -132,8 +134,9 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.detours = detour.New(life, detour.Config{Ping: m.ping, Helpers: m.helpers, Logger: cfg.Logger})
 	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
 	m.Gateway.Now = cfg.Now
+	m.mesh = mesh.New(mesh.Config{Node: m.ID, Dial: m.dialNode, Forward: m.Gateway.Forward, Rounds: &m.Gateway.Clock.Rounds}, identity.Layout)
 	m.Replicas = replicas.New(replicas.Config{
-		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, DialPeer: m.dialPeer, Started: m.controlFrom,
+		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, Mesh: m.mesh, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter, HoldTail: m.holdTail, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},
 		// It cannot be m.Driver, whose room may be full of the very commands that wait for these reads.
 		Ask: func(ctx context.Context, q *api.Query) (*api.Reply, error) { return m.trusted.Ask(ctx, q) },
@@ -175,6 +178,7 @@ func (m *Member) Close() {
 	m.running.Wait()
 	m.Gateway.Close()
 	m.Replicas.Close()
+	m.mesh.Close()
 	m.detours.Wait()
 }
 

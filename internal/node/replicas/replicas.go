@@ -26,6 +26,7 @@ import (
 	"keelson.dev/keelson/internal/node/folder"
 	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/node/hosting"
+	"keelson.dev/keelson/internal/node/mesh"
 	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/storage/scrub"
 	"keelson.dev/keelson/internal/storage/store"
@@ -73,6 +74,7 @@ type Config struct {
 	Node    uint32
 	Layouts Layouts
 	Gateway *gateway.Gateway
+	Mesh    *mesh.Mesh
 	// Ask is that of hosting.Config.
 	Ask func(context.Context, *api.Query) (*api.Reply, error)
 	// DialPeer connects to a partition's replica on another node.
@@ -212,7 +214,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 		return
 	}
 	cfg := hosting.Config{
-		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Waiting: s.waiting, Deliver: s.deliver,
+		Replica: s.configure(partition), Now: s.cfg.Now, Gateway: s.cfg.Gateway, Mesh: s.cfg.Mesh, Waiting: s.waiting, Deliver: s.deliver,
 		Ask: s.cfg.Ask, ScrubEvery: s.cfg.ScrubEvery, ScrubPace: &s.scrubPace, Network: s.cfg.Network, LogWriter: s.log.writer,
 		MayRebuild: func(ctx context.Context, damaged *hosting.Hosted, found time.Time) bool {
 			return s.cfg.MayRebuild(ctx, partition, damaged, found)
