@@ -16,8 +16,10 @@ import (
 // at any moment, and a new one begins with whatever the outbox holds.
 type courier struct {
 	*Partition
-	// channels is in the order of their first message.
+	// channels has those that have messages to send, in the order of their first. Each turn looks at all of them.
 	channels []*channel
+	// spare has the others, by partition.
+	spare map[uint32]*channel
 	// read is the number up to which the outbox has been dealt out, and unread says if there may be more.
 	read   uint64
 	unread bool
@@ -45,7 +47,7 @@ type channel struct {
 }
 
 func newCourier(p *Partition) *courier {
-	return &courier{Partition: p, unread: true}
+	return &courier{Partition: p, unread: true, spare: map[uint32]*channel{}}
 }
 
 // isOutdated tells whether the layout has split a partition that there is a channel to.
@@ -65,6 +67,13 @@ func (c *courier) carry() {
 	if c.unread {
 		c.deal()
 	}
+	c.channels = slices.DeleteFunc(c.channels, func(ch *channel) bool {
+		idle := len(ch.queue) == 0 && !ch.overflowed
+		if idle {
+			c.spare[ch.to.Id] = ch
+		}
+		return idle
+	})
 	now := c.host.Mono()
 	for _, ch := range c.channels {
 		if ch.sent > 0 && now >= ch.restartAt {
@@ -156,7 +165,10 @@ func (c *courier) channelTo(to *api.Partition) *channel {
 			return ch
 		}
 	}
-	ch := &channel{to: to}
+	ch := c.spare[to.Id]
+	if delete(c.spare, to.Id); ch == nil || ch.to != to {
+		ch = &channel{to: to}
+	}
 	c.channels = append(c.channels, ch)
 	return ch
 }

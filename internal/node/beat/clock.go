@@ -9,14 +9,22 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/internal/base/nap"
 	"keelson.dev/keelson/internal/core/partition"
 )
 
-// Interval is the time between beats.
-const Interval = partition.EntryInterval
+const (
+	// Interval is the usual time between beats, and maxInterval the longest.
+	Interval    = partition.EntryInterval
+	maxInterval = 2 * Interval
+	// entryTime is the node's budget: its beats slow down rather than have more than one entry in that time.
+	entryTime = 250 * time.Microsecond
+	// intervalMemory is about how many beats that is judged by.
+	intervalMemory = 8
+)
 
 // Clock runs only while some partition follows it. The zero value is ready.
 type Clock struct {
@@ -25,6 +33,8 @@ type Clock struct {
 	// Rounds works whether or not the clock runs.
 	Rounds Rounds
 	alarms alarms
+	// entries counts those since the last beat.
+	entries atomic.Int64
 
 	mu        sync.RWMutex
 	followers map[uint32]func()
@@ -62,10 +72,15 @@ func (c *Clock) IsFollowedBy(partition uint32) bool {
 	return c.followers[partition] != nil
 }
 
+// NoteEntry counts one that a follower of the clock has made.
+func (c *Clock) NoteEntry() { c.entries.Add(1) }
+
 func (c *Clock) run() {
 	var strikes []func()
-	for began := time.Now(); ; {
-		at := time.Now().Add(Interval - time.Since(began)%Interval)
+	for at, needed := time.Now(), time.Duration(0); ; {
+		needed += (time.Duration(c.entries.Swap(0))*entryTime - needed) / intervalMemory
+		interval := min(max(needed, Interval), maxInterval)
+		at = at.Add(time.Since(at).Truncate(interval) + interval)
 		nap.Sleep(time.Until(at))
 		time.Sleep(time.Until(at)) // if the nap was cut short
 		c.Clients.Sweep()

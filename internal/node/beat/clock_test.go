@@ -97,3 +97,26 @@ func TestAlarmsThatAreNearEachOtherRingTogetherAndNeverEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestBeatsSlowDownToKeepToTheNodesBudgetOfEntries(t *testing.T) {
+	for entries, want := range map[int]time.Duration{6: Interval, 16: 16 * entryTime, 100: maxInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			var clock Clock
+			beats := make(chan time.Time, 2)
+			clock.Follow(1, func() {
+				for range entries {
+					clock.NoteEntry()
+				}
+				beats <- time.Now()
+			})
+			for range 8 * intervalMemory {
+				<-beats
+			}
+			if first := <-beats; ((<-beats).Sub(first) - want).Abs() > want/100 {
+				t.Errorf("with %d entries, beats are %v apart, and not %v", entries, time.Since(first), want)
+			}
+			clock.Leave(1)
+			time.Sleep(2 * maxInterval)
+		})
+	}
+}

@@ -34,18 +34,21 @@ func (l *loop) judgeCrowding(now time.Duration) {
 
 // followBeat joins or leaves the node's clock, as the leader's pacer has decided. It runs at the end of a turn.
 func (l *loop) followBeat(wanted bool) {
+	if wanted {
+		l.committed.Store(l.partition.Committed())
+	}
 	if wanted == l.onBeat.Load() {
 		return
 	}
 	l.onBeat.Store(wanted)
 	l.readers.Admit(wanted)
-	if clock := &l.cfg.Gateway.Clock; wanted {
-		clock.Follow(l.cfg.Replica.Group, func() {
+	if wanted {
+		l.clock.Follow(l.cfg.Replica.Group, func() {
 			l.struck.Store(true)
 			l.nudge()
 		})
 	} else {
-		clock.Leave(l.cfg.Replica.Group)
+		l.clock.Leave(l.cfg.Replica.Group)
 		l.readers.Rouse()
 	}
 }

@@ -49,7 +49,9 @@ func (l *loop) writeLog(work, done func()) {
 
 func (l *loop) countWrite() {
 	w := &l.logWrites
-	collector.NoteSync()
+	if collector.NoteSync(); l.onBeat.Load() {
+		l.clock.NoteEntry()
+	}
 	number := l.cfg.Waiting.logWrites.Add(1)
 	if w.inARow++; number != w.number+1 {
 		w.inARow = 0

@@ -63,7 +63,15 @@ func (l *loop) Deliver(from uint32, m *replicapb.Message, bytes int) {
 		box.letters, box.bytes = append(box.letters, letter{from, m}), box.bytes+bytes+letterBytes
 	}
 	box.mu.Unlock()
-	l.nudge()
+	if !l.onBeat.Load() || !changesNothing(m.GetRaft(), l.committed.Load()) {
+		l.nudge()
+	}
+}
+
+// changesNothing is true of an answer that commits no entry and confirms no read, and so can wait for the next beat.
+func changesNothing(w *replicapb.Raft, committed uint64) bool {
+	kind := raftpb.MessageType(w.GetType())
+	return kind == raftpb.MsgAppResp && !w.Reject && w.Index <= committed || kind == raftpb.MsgHeartbeatResp && len(w.Context) == 0
 }
 
 // Lost is that of mesh.Group.
