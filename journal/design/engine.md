@@ -26,7 +26,7 @@ saving a run (17%), writing objects and lasting rows back (14%), and decoding wi
 | guess at that gap | test | result |
 |---|---|---|
 | Fifteen replicas share one cache and the memory's bandwidth. | Fifteen copies of the benchmark at once, on 150,000 bookings | 27 to 28 µs against 25 to 28 alone. Wrong. |
-| The code is too spread out. | A build guided by a cluster's profiles, twice in turn | 26 µs against 25 and 28 in the benchmark. It was not tried on a cluster. |
+| The code is too spread out. | A build guided by a cluster's profiles, twice in turn | 26 µs against 25 and 28 in the benchmark. In `sprint.json`, three times in turn, the nodes took 100, 102 and 101 µs against 110, 104 and 104. That does not pay for a profile that goes stale, and a second build of every package. |
 | A loop wakes with cold caches. | Followers apply every 160 ms in place of every 20, in one crowded run | Their apply fell by about 15%, or 4 µs a step. |
 
 The last is [a patch](../alternatives/followers-apply-seldom.patch). It makes stale reads older and a failover slower, and explains only a part.

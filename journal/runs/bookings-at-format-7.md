@@ -29,3 +29,13 @@ At `5a8c281b`, the old had 14,680, 10,158 and 5,177, and the new 4,293, 594 and 
 
 In `peak.json`, the second leg's p99 was 29.6 ms, where 25 is healthy. In the new `hot.json`, the generator was 13 ms late at its p99, against 2 in the old. The cause was not found.
 The lone partition was offered 70,000 steps a second, and its loop was full.
+
+## In turn with DBOS
+
+These ran three times in turn on 32 EPYC cores, which lost under 0.1% to their host. Every audit passed. The second row is of a profile-guided build.
+
+| | steps a second | time to reserve: p50, ms | p99, ms | CPU for a step: servers, µs | workers, µs |
+|---|---|---|---|---|---|
+| `sprint.json`, healthy each time | 79,800 | 12, 12, 12 | 26, 25, 26 | 110, 104, 104 | 94, 93, 93 |
+| with `--rate 26000`, never healthy | 129,800 | 46, 34, 44 | 139, 90, 131 | 89, 84, 85 | 77, 78, 79 |
+| DBOS | 5,960 | 44, 44, 44 | 74, 78, 77 | 2,077, 2,059, 2,053 | 1,075, 1,046, 1,049 |
