@@ -75,7 +75,7 @@ func (a *ahead) noteRead(waited time.Duration) {
 }
 
 // Cold tells whether reads have lately waited for the disk. Until then nothing is read ahead.
-func (s *Store) Cold() bool { return s.ahead.credit > 0 || s.disk.repeatable || s.strict }
+func (s *Store) Cold() bool { return s.ahead.credit > 0 && !s.disk.inMemory || s.disk.repeatable || s.strict }
 
 // Want says that a row will soon be read. If that would take the disk, a Fetch brings the row, and Want returns true.
 func (s *Store) Want(key []byte) (coming bool) {

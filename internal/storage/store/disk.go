@@ -58,6 +58,7 @@ type disk struct {
 	late      lateSyncs
 	anchors   map[byte]*anchors
 
+	inMemory    bool // A slow read of such files has only lost its core.
 	repeatable  bool
 	uncompacted int           // the flushes of a repeatable store since it was opened or compacted
 	flushEnded  chan struct{} // holds a token once one of Pebble's flushes has ended
@@ -68,6 +69,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.flushEnded, d.fileCache = make(chan struct{}, 1), opts.FileCache
 	d.blocks.cache = opts.BlockCache
+	_, d.inMemory = fs.(*vfs.MemFS)
 	if !d.repeatable {
 		d.paces.scan.restPercent.Store(100)
 	}
