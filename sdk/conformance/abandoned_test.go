@@ -34,7 +34,7 @@ func TestAnAbandonedPopCostsNoAttempt(t *testing.T) {
 	node := nodes.Addrs()[0]
 	var tests all
 	defer tests.Wait()
-	for sdk := range clients {
+	for sdk := range sdks {
 		// The proxy tells when a pop has been passed on, and then when another request has been answered, the pop is parked.
 		park := func(t *testing.T, s *subject, place object, lose func(*api.Command) bool) call {
 			var sent atomic.Bool
@@ -122,7 +122,7 @@ func TestAnAbandonedPopCostsNoAttempt(t *testing.T) {
 func TestAPatientPopGetsItsJobThoughEveryAnswerIsSlow(t *testing.T) {
 	t.Parallel()
 	const slowness = 2200 * time.Millisecond // more than the two seconds that a pop gives a partition at first
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		nodes := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
 		p := startProxy(t, nodes.Addrs()[0], func(cmd *api.Command) (lose bool) {
 			if isPop(cmd) && !cmd.Abandoned {

@@ -48,7 +48,7 @@ get {"key": "undone"} -> "11"
 
 func TestADetachedChildBlocksItsParentUntilTheRaise(t *testing.T) {
 	t.Parallel()
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		c, _ := startReleasedCluster(t, process.LastRelease, 1)
 		user := userOf(t, startSubject(t, sdk), c)
 		defer user.begin("work").stop()
@@ -79,7 +79,7 @@ result {"run": "RUN/audit"} -> "still here"
 func TestTheLastReleasesWorkersAreBlockedByAFullHistoryAndStillCompensate(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 2})
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		place := newPlace(c)
 		user := client{startSubject(t, "go"), t, place}
 		defer client{startReleasedSubject(t, process.LastRelease, sdk), t, place}.begin("work").stop()

@@ -15,7 +15,7 @@ func TestNoPayloadPassesTheCodecBy(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 3})
 	subjects := map[string]*subject{}
-	for sdk := range clients {
+	for sdk := range sdks {
 		subjects[sdk] = startSubject(t, sdk)
 	}
 	var plays all

@@ -17,7 +17,7 @@ func TestARefusalThatRestsOnAStaleReadIsAConflict(t *testing.T) {
 	t.Parallel()
 	const operations = `{"op": "swap", "key": %[1]q}, {"op": "put", "key": %[1]q, "value": "2", "ifValue": "1"}, {"op": "put", "key": "{other}", "value": "x"}`
 	c := clustertest.Start(t, cluster.Options{})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		var spoiled sync.Map
 		f := startFronts(t, c, frontRules{onAnswer: func(call *api.Call, _ *api.Answer) verdict {
@@ -41,7 +41,7 @@ func TestARefusalThatRestsOnAStaleReadIsAConflict(t *testing.T) {
 func TestATransactionInDoubtIsNotRunAgain(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		var copies atomic.Int32
 		f := startFronts(t, c, frontRules{onAnswer: func(call *api.Call, a *api.Answer) verdict {

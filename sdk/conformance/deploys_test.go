@@ -109,6 +109,9 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 	defer deploys.Wait()
 	for sdk := range sdks {
 		for heirSDK := range sdks {
+			if !isPair(sdk, heirSDK) {
+				continue
+			}
 			deploy := func(name string, test func(lost, heir client)) {
 				deploys.run(t, fmt.Sprintf("%s/%s+%s", name, sdk, heirSDK), func(t *testing.T) {
 					place := newPlace(c)

@@ -37,7 +37,7 @@ func TestReadersSkipNoRecordThatADeposedLeaderBringsBack(t *testing.T) {
 		return string(out), err
 	}
 	stream, users := nameIn(2, "s"), map[string]client{}
-	for sdk := range clients {
+	for sdk := range sdks {
 		users[sdk] = client{startSubject(t, sdk), t, place}
 	}
 	write := func(value string) { users["go"].begin(`append {"name": %q, "values": [%q]}`, stream, value).value() }
@@ -75,7 +75,7 @@ func TestReadersSkipNoRecordThatADeposedLeaderBringsBack(t *testing.T) {
 	})
 	write("lost")
 	staying := map[string]call{}
-	for sdk := range clients {
+	for sdk := range sdks {
 		staying[sdk] = consume(sdk, "stays", 3)
 		consume(sdk, "leaves", 2).value()
 		for _, group := range []string{"stays", "leaves"} {
@@ -99,7 +99,7 @@ func TestReadersSkipNoRecordThatADeposedLeaderBringsBack(t *testing.T) {
 	if out, err := output(t.Context(), steady, "stream", "read", stream, "--offset", "2", "--epoch", "0", "--provenance", provenance); err == nil {
 		t.Errorf("the command line has skipped a record, and read %s", out)
 	}
-	for sdk := range clients {
+	for sdk := range sdks {
 		l := users[sdk].begin(`read {"name": %q, "offset": 2, "epoch": 0, "provenance": %q}`, stream, provenance).await()
 		if failure, _ := l.Error.(object); failure["code"] != "truncated" || fmt.Sprint(failure["offset"]) != "1" {
 			t.Errorf("a read in %s has ended with %+v", sdk, l)

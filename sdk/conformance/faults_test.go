@@ -94,6 +94,9 @@ func TestAWorkerIsKilledAtEveryStep(t *testing.T) {
 		defer deaths.Wait()
 		for point := range points {
 			for heirSDK, heir := range heirs {
+				if !isPair(sdk, heirSDK) {
+					continue
+				}
 				deaths.run(t, point+"/"+heirSDK, func(t *testing.T) {
 					heir := client{heir, t, newPlace(c)}
 					first := harm(heir, sdk, "kill", point)
@@ -142,7 +145,7 @@ func TestAFrozenWorkerIsFenced(t *testing.T) {
 
 func TestFailoverAndSplit(t *testing.T) {
 	t.Parallel()
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		const rounds, width = 4, 25
 		c := clustertest.Start(t, cluster.Options{Partitions: 2})
 		leader, err := c.Leader(t.Context(), 1)
@@ -198,7 +201,7 @@ func TestTokensAndTLS(t *testing.T) {
 	check(t, err)
 	tokens := apiconnect.NewTokensClient(reach.At(c.Nodes[0].Addr))
 	stranger := clustertest.Start(t, cluster.Options{Nodes: 1, Secure: true})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		s, plain := startSubject(t, sdk), newPlace(c)
 		secure := with(plain, "ca", c.Credentials.CA)
 		holder := func(right api.Right) client {

@@ -237,7 +237,7 @@ func TestACallFallsBackFromADirectLink(t *testing.T) {
 			return passOn
 		},
 	}
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		s := startSubject(t, sdk)
 		var cases all
 		defer cases.Wait()
@@ -265,7 +265,7 @@ func TestACallFallsBackFromADirectLink(t *testing.T) {
 func TestAClientDoesWithoutTheNodesThatItCannotReach(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, spread)
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		s := startSubject(t, sdk)
 		var cases all
 		defer cases.Wait()
@@ -285,7 +285,7 @@ func TestAClientDoesWithoutTheNodesThatItCannotReach(t *testing.T) {
 func TestTheOptionKeepsAClientToOneConnection(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, spread)
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		s, f := startSubject(t, sdk), startFronts(t, c, frontRules{})
 		user := newAdder(t, s, c, f)
 		user.options = with(user.options, "oneConnection", true)
@@ -306,7 +306,7 @@ func TestTheOptionKeepsAClientToOneConnection(t *testing.T) {
 func TestTheMainLinkMovesToTheClientsZone(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Zones: []string{"a", "b", "c"}})
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		f := startFronts(t, c, frontRules{})
 		user := newAdder(t, startSubject(t, sdk), c, f)
 		user.options = with(with(user.options, "oneConnection", true), "zone", "c")
@@ -317,7 +317,7 @@ func TestTheMainLinkMovesToTheClientsZone(t *testing.T) {
 func TestAClientLeavesANodeThatSaysItIsCutOff(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{})
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		var warned atomic.Bool
 		f := startFronts(t, c, frontRules{onAnswer: func(*api.Call, *api.Answer) verdict {
 			if warned.Swap(true) {
@@ -339,7 +339,7 @@ func TestARevokedTokenEndsEveryLink(t *testing.T) {
 	reach, err := c.Credentials.Client()
 	check(t, err)
 	tokens := apiconnect.NewTokensClient(reach.At(c.Nodes[0].Addr))
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		f := startFronts(t, c, frontRules{})
 		user := newAdder(t, startSubject(t, sdk), c, f)
 		token, err := tokens.Create(t.Context(), &api.CreateToken{Name: sdk, Right: api.Right_RIGHT_WORKER, Namespace: user.options["namespace"].(string)})
@@ -374,7 +374,7 @@ func TestOneWrongClockDoesNotCloseAClientBehindALoadBalancer(t *testing.T) {
 func outlastsWrongClocks(t *testing.T, opts cluster.Options, rules frontRules) {
 	t.Parallel()
 	c := clustertest.Start(t, opts)
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		var cut atomic.Pointer[fronts]
 		rules := rules
 		rules.onAnswer = func(*api.Call, *api.Answer) verdict {
@@ -398,7 +398,7 @@ func TestARevokedTokenClosesAClientBehindALoadBalancer(t *testing.T) {
 	reach, err := c.Credentials.Client()
 	check(t, err)
 	tokens := apiconnect.NewTokensClient(reach.At(c.Nodes[0].Addr))
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		f := startFronts(t, c, frontRules{balanced: true})
 		user := newAdder(t, startSubject(t, sdk), c, f)
 		token, err := tokens.Create(t.Context(), &api.CreateToken{Name: sdk, Right: api.Right_RIGHT_WORKER, Namespace: user.options["namespace"].(string)})

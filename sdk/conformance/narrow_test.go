@@ -89,7 +89,7 @@ func TestAWorkerDoesNotLoseItsLeaseToALargeClaimOnANarrowLink(t *testing.T) {
 func TestALargePageArrivesOverANarrowLink(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 3, Partitions: 1})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		const records = 12
 		f := startFronts(t, c, frontRules{narrowBack: true})
 		writer := client{startSubject(t, sdk), t, newPlace(c)}
@@ -128,7 +128,7 @@ func (c *burstyConn) Write(p []byte) (int, error) {
 func TestALargeAnswerArrivesOverALinkThatStalls(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 3, Partitions: 1})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		const size = 5 * burstBytes / 2
 		f := startFronts(t, c, frontRules{narrowBack: true, bursty: true})
 		writer := client{startSubject(t, sdk), t, newPlace(c)}
@@ -171,7 +171,7 @@ func (c stallingConn) Write(p []byte) (int, error) {
 func readOverALinkThatStalls(t *testing.T, rules frontRules, patience time.Duration) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		const size = 2 * burstBytes
 		f := startFronts(t, c, rules)
 		writer := client{startSubject(t, sdk), t, newPlace(c)}

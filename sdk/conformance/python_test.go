@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"keelson.dev/keelson/internal/lab/cluster"
@@ -88,4 +89,54 @@ func TestPythonLeavesANodeThatIsCutOffThoughItOnlyWaitsThere(t *testing.T) {
 	check(t, err)
 	user.begin(`push {"value": "after"}`).value()
 	consumer.want(`["before", "after"]`)
+}
+
+func TestAPythonWorkerOutlivesItsNode(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(c *cluster.Cluster) error{
+		"killed": func(c *cluster.Cluster) error { return c.Nodes[0].Kill() },
+		"frozen": func(c *cluster.Cluster) error { return c.Nodes[0].Pause() },
+		"cut off": func(c *cluster.Cluster) error {
+			_, err := c.Partition(t.Context(), c.Nodes[:1], c.Nodes[1:])
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, cluster.Options{Partitions: 2, Faulty: true})
+			user := client{startSubject(t, "python"), t, with(newPlace(c), "addr", c.Nodes[1].Addr)}
+			worker := client{user.subject, t, with(user.options, "addr", c.Nodes[0].Addr)}.begin("work")
+			user.begin(`start {"run": "long", "steps": [{"op": "call", "name": "long", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`).value()
+			worker.awaitEvent("called long")
+			user.begin(everyKind).value()
+			worker.awaitEvent("starting home")
+			before := len(worker.told())
+			check(t, harm(c))
+			checkWrites(user)
+			eventually(t, "the call to be made again", func() bool { return len(keysOf(worker.told()[before:], "called long")) > 0 })
+			if keys := keysOf(worker.told(), "called long"); len(slices.Compact(keys)) != 1 || !worker.hasTold("aborted long") {
+				t.Errorf("the call was not stopped, or had several keys: %v", worker.told())
+			}
+		})
+	}
+}
+
+func keysOf(events []line, event string) (keys []string) {
+	for _, l := range events {
+		if l.Event == event {
+			keys = append(keys, l.Key)
+		}
+	}
+	return keys
+}
+
+// Each attempt outlasts a lease, so the run could never end if that were lost. The other call's time is up meanwhile, by no fault of its own.
+func TestAPythonCallThatBlocksTheEventLoopKeepsItsLeaseAndCostsOthersNoAttempt(t *testing.T) {
+	t.Parallel()
+	user := client{startSubject(t, "python"), t, newPlace(clustertest.Start(t, cluster.Options{Nodes: 1}))}
+	worker := user.begin("work")
+	other := user.begin(`execute {"run": "other", "steps": [{"op": "call", "name": "other", "takesMs": 500, "timeoutMs": 10000, "maxAttempts": 1}]}`)
+	worker.awaitEvent("called other")
+	user.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "block", "blocksMs": 12000, "maxAttempts": 1}]}`).want(`"ok"`)
+	other.want(`"ok"`)
 }

@@ -101,7 +101,7 @@ func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 	for _, release := range []process.Release{process.Format1, process.Format5} {
 		t.Run(string(release), func(t *testing.T) {
 			t.Parallel()
-			eachSDK(t, func(t *testing.T, sdk string) {
+			eachFullSDK(t, func(t *testing.T, sdk string) {
 				old, program := startReleasedCluster(t, release, 1)
 				lost, backup := leaveWork(t, old, release, sdk), filepath.Join(t.TempDir(), "backup")
 				if out, err := exec.CommandContext(t.Context(), program, "backup", backup, "--addr", old.Nodes[0].Addr).CombinedOutput(); err != nil {
@@ -121,7 +121,7 @@ func TestTheBackupOfEachReleaseRestoresAndItsWorkGoesOn(t *testing.T) {
 
 func TestTheLastReleasesFolderOpensAfterAKillAndItsSDKsFinishItsWorkAfterTheRaise(t *testing.T) {
 	t.Parallel()
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		c, _ := startReleasedCluster(t, process.LastRelease, 1)
 		lost := leaveWork(t, c, process.LastRelease, sdk)
 		check(t, c.Nodes[0].Kill())
@@ -137,7 +137,7 @@ func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
 	c, _ := startReleasedCluster(t, process.LastRelease, 3)
 	var users []client
 	var workers []call
-	for sdk := range sdks {
+	for sdk := range fullSDKs {
 		users = append(users, userOf(t, startSubject(t, sdk), c), userOf(t, startReleasedSubject(t, process.LastRelease, sdk), c))
 	}
 	for _, user := range users {
@@ -175,7 +175,7 @@ func TestOldAndNewSDKsWorkSideBySideThroughAnUpgrade(t *testing.T) {
 func TestTransactionsOnSeveralBusyKeysWorkWithNodesOfFormat5(t *testing.T) {
 	t.Parallel()
 	c, _ := startReleasedCluster(t, process.Format5, 1)
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		const a, b, rounds = `{"op": "swap", "key": "{r}/a"}`, `{"op": "swap", "key": "{r}/b"}`, 12
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		var calls []call
@@ -197,7 +197,7 @@ func TestTransactionsOnSeveralBusyKeysWorkWithNodesOfFormat5(t *testing.T) {
 func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 3, Secure: true})
-	eachSDK(t, func(t *testing.T, sdk string) {
+	eachFullSDK(t, func(t *testing.T, sdk string) {
 		const refused = `error {"code": "invalid", "unknown": false, "message": "~this SDK is too old"}`
 		place := func() object { return with(with(newPlace(c), "ca", c.Credentials.CA), "token", c.Credentials.Token) }
 		last := startReleasedSubject(t, process.Format5, sdk)

@@ -14,7 +14,7 @@ import (
 func TestAGroupThatIsSentBackToARecordThatRetentionRemoves(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1, Partitions: 1})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		subject := startSubject(t, sdk)
 		for _, story := range []struct {
 			name string

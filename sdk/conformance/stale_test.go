@@ -14,7 +14,7 @@ import (
 func TestAStaleReadAfterTheEndOfARunIsLinearizable(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Nodes: 1})
-	eachClient(t, func(t *testing.T, sdk string) {
+	eachSDK(t, func(t *testing.T, sdk string) {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		user.begin(`start {"run": "r", "steps": []}`).value()
 		user.begin(`terminate {"run": "r"}`).value()
@@ -47,8 +47,8 @@ func TestAStaleReadAfterTheEndOfARunIsLinearizable(t *testing.T) {
 				reader.begin(`start {"run": "r", "steps": [{"op": "now"}]}`).want(`error {"code": "already_exists"}`)
 			},
 		} {
-			if way == "a wait for a child" && sdks[sdk] == nil {
-				continue // Only a worker hears of that.
+			if way == "a wait for a child" && fullSDKs[sdk] == nil {
+				continue // Only a worker hears of that, and a thin client that has one reads nothing stale.
 			}
 			if readsStale(); !readsStale() {
 				t.Fatal("a stale read is linearizable for no reason")

@@ -15,7 +15,7 @@ func TestAConsumerStopsThoughItsLastReportGetsNoAnswer(t *testing.T) {
 	c := clustertest.Start(t, cluster.Options{Partitions: 1})
 	var plays all
 	defer plays.Wait()
-	for sdk := range clients {
+	for sdk := range sdks {
 		plays.run(t, sdk, func(t *testing.T) {
 			p := startProxy(t, c.Nodes[0].Addr, func(*api.Command) bool { return false })
 			p.withhold.Store(new(func(cmd *api.Command) bool {
@@ -70,7 +70,7 @@ func TestAStopLetsWorkFinishForATimeAndCostsNoAttempt(t *testing.T) {
 			c.begin(nextRecord).want(`["s a"]`)
 		},
 	} {
-		for sdk := range clients {
+		for sdk := range sdks {
 			tests.run(t, sdk+" "+name, func(t *testing.T) { test(client{startSubject(t, sdk), t, newPlace(nodes)}) })
 		}
 	}

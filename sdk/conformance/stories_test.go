@@ -36,7 +36,7 @@ func TestStories(t *testing.T) {
 		t.Fatal("there are no stories")
 	}
 	subjects := map[string]*subject{}
-	for sdk := range clients {
+	for sdk := range sdks {
 		subjects[sdk] = startSubject(t, sdk)
 	}
 	var plays all
@@ -44,8 +44,7 @@ func TestStories(t *testing.T) {
 	for _, story := range stories {
 		for sdk, own := range subjects {
 			for otherSDK, other := range subjects {
-				// Where the other subject only runs workers, one of those is enough for a client that has none.
-				if (own.standIn != nil && otherSDK != "go" || other.standIn != nil) && !strings.Contains(readStory(t, story), "\nother ") {
+				if !isPair(sdk, otherSDK) && filepath.Base(story) != "steps" && !strings.Contains(readStory(t, story), "\nother ") {
 					continue
 				}
 				plays.run(t, fmt.Sprintf("%s/%s+%s", filepath.Base(story), sdk, otherSDK), func(t *testing.T) {

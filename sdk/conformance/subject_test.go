@@ -34,19 +34,22 @@ var sdks = map[string]func() ([]string, error){
 		sdk, err := process.TypeScript()
 		return []string{"node", filepath.Join(sdk, "dist", "test", "subject.js")}, err
 	},
-}
-
-// clients are the SDKs, and those that have no worker. A worker in Go stands in for theirs.
-var clients = map[string]func() ([]string, error){
-	"go": sdks["go"], "typescript": sdks["typescript"],
 	"python": func() ([]string, error) {
 		python, err := process.Python()
 		return []string{python, "-W", "error", filepath.Join("..", "python", "tests", "subject.py")}, err
 	},
 }
 
-func eachSDK(t *testing.T, test func(t *testing.T, sdk string))    { eachOf(t, sdks, test) }
-func eachClient(t *testing.T, test func(t *testing.T, sdk string)) { eachOf(t, clients, test) }
+// fullSDKs speak the main link themselves. So they have direct links, work with nodes of format 5, and are in earlier releases.
+var fullSDKs = map[string]func() ([]string, error){"go": sdks["go"], "typescript": sdks["typescript"]}
+
+// isPair picks the pairs for a test of two SDKs. A node does much of Python's work with Go's code, so Python meets each of the others once.
+func isPair(first, second string) bool {
+	return first != "python" && second != "python" || first == "python" && second == "go" || first == "typescript" && second == "python"
+}
+
+func eachSDK(t *testing.T, test func(t *testing.T, sdk string))     { eachOf(t, sdks, test) }
+func eachFullSDK(t *testing.T, test func(t *testing.T, sdk string)) { eachOf(t, fullSDKs, test) }
 
 func eachOf(t *testing.T, subjects map[string]func() ([]string, error), test func(t *testing.T, sdk string)) {
 	for sdk := range subjects {
@@ -75,8 +78,6 @@ type subject struct {
 	exited chan struct{}
 	// ending says how the process ended, once exited is closed.
 	ending *os.ProcessState
-	// standIn, if set, runs its workers.
-	standIn *subject
 
 	mu      sync.Mutex
 	pending map[int]chan line
@@ -87,13 +88,9 @@ var lastRequest, lastNamespace atomic.Int64
 
 func startSubject(t *testing.T, sdk string) *subject {
 	t.Helper()
-	command, err := clients[sdk]()
+	command, err := sdks[sdk]()
 	check(t, err)
-	s := startProgram(t, sdk, command...)
-	if sdks[sdk] == nil {
-		s.standIn = startSubject(t, "go")
-	}
-	return s
+	return startProgram(t, sdk, command...)
 }
 
 func startProgram(t *testing.T, sdk string, command ...string) *subject {
@@ -167,9 +164,6 @@ func (c client) begin(format string, args ...any) call {
 	c.t.Helper()
 	k := call{c, int(lastRequest.Add(1)), fmt.Sprintf(format, args...), make(chan line, 1)}
 	op, arguments, _ := strings.Cut(k.asked, " ")
-	if op == "work" && c.standIn != nil {
-		return client{c.standIn, c.t, c.options}.begin("%s", k.asked)
-	}
 	request := object{"id": k.id, "client": c.options, "op": op}
 	if arguments != "" {
 		maps.Copy(request, parse(c.t, arguments).(object))

@@ -43,15 +43,14 @@ func (l *thinLinks) beside(t *testing.T, calls http.HandlerFunc) http.HandlerFun
 func (l *thinLinks) serve(ctx context.Context, addr string, w http.ResponseWriter, r *http.Request) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	d, err := driver.Connect(ctx, driver.Options{Addrs: []string{addr}, Shared: true, OneConnection: true,
-		Dial: func(ctx context.Context, _ string) (*transport.Conn, error) {
-			conn, err := transport.Dial(ctx, addr, api.CallsPath, http.Header{"Authorization": r.Header["Authorization"]})
-			if errors.As(err, new(*transport.Refusal)) {
-				end(err)
-			}
-			return conn, err
-		},
-	})
+	dial := func(ctx context.Context, _ string) (*transport.Conn, error) {
+		conn, err := transport.Dial(ctx, addr, api.CallsPath, http.Header{"Authorization": r.Header["Authorization"]})
+		if errors.As(err, new(*transport.Refusal)) {
+			end(err)
+		}
+		return conn, err
+	}
+	d, err := driver.Connect(ctx, driver.Options{Addrs: []string{addr}, Shared: true, OneConnection: true, Dial: dial})
 	if refusal, ok := errors.AsType[*transport.Refusal](context.Cause(ctx)); ok && err != nil {
 		w.Header().Set("Date", refusal.Date.Format(http.TimeFormat))
 		http.Error(w, refusal.Message, refusal.Status)
@@ -67,5 +66,11 @@ func (l *thinLinks) serve(ctx context.Context, addr string, w http.ResponseWrite
 	l.sockets.Store(socket, func() error { return errors.Join(d.Close(), socket.Close()) })
 	defer l.sockets.Delete(socket)
 	memory := lobby.New(ctx, 1<<30, func(int) {}).Enter(func() {})
-	thin.Serve(ctx, socket, d, thin.Client{Namespace: access.Namespace(r.Header), Grant: d.Grant(), Memory: memory})
+	thin.Serve(ctx, socket, d, thin.Client{Namespace: access.Namespace(r.Header), Grant: d.Grant(), Memory: memory,
+		Dial: func(ctx context.Context) (*transport.Conn, error) {
+			// Only the node repeats a worker's commands. If it died at each lost answer, no lease would ever be opened.
+			l.sockets.Delete(socket)
+			return dial(ctx, addr)
+		},
+	})
 }

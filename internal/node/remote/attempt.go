@@ -66,20 +66,21 @@ type attempt struct {
 	reader    *txread.Reader
 	readBytes int
 	aborted   bool
-	// resume starts the attempt's clock again. It is nil while that runs.
-	resume func()
+	// The attempt's clock stands still while its code waits for the cluster, or for a thread that other code blocks.
+	forCluster, forThread wait
 }
 
 // run returns only once the code has, or is sure never to begin. So, as in a Go worker, the run is not handed on before.
 func (a *attempt) run(key string) worker.Attempt {
 	w := a.worker
-	defer a.holdUp(false)
+	defer a.forCluster.set(a.ctx, false)
+	defer a.forThread.set(a.ctx, false)
 	by := w.clear(func() time.Duration {
 		deadline, _ := a.ctx.Deadline()
 		return min(a.LeaseLeft(), time.Until(deadline)+lateClearance)
 	})
 	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
-	for ended, hurried := a.ctx.Done(), w.hurried.Done(); ; {
+	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
 		select {
 		case frame := <-a.inbox:
 			a.keep(frame)
@@ -89,6 +90,9 @@ func (a *attempt) run(key string) worker.Attempt {
 		case <-ended:
 			ended = nil
 			a.abort()
+		case <-jam:
+			jam = *w.jam.Load()
+			a.forThread.set(a.ctx, w.jammedFor(a.main) > 0)
 		case <-hurried:
 			hurried = nil
 			a.Stop()
@@ -111,13 +115,14 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 	case frame.Refusal.GetCode() == api.Code_CODE_TOO_LARGE && a.reader != nil:
 		return worker.Attempt{Failure: frame.Refusal.AsFailure(), Permanent: true}, true
 	case isHeld:
-		a.holdUp(held.HeldUp)
+		a.forCluster.set(a.ctx, false) // Each request begins a wait of its own.
+		a.forCluster.set(a.ctx, held.HeldUp)
 	case frame.GetRead() != nil && a.reader != nil:
 		a.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: a.read(frame.GetRead())}})
 	case result == nil || result.Late && a.readBytes > 0:
 		panic(outOfPlace(frame))
 	case result.Late:
-		if a.worker.isJammed(a.main) {
+		if a.worker.jammedFor(a.main) >= jamTime {
 			a.BeginStandingDown()
 		}
 		return worker.Attempt{Late: true}, true
@@ -131,13 +136,15 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 	return made, false
 }
 
-func (a *attempt) holdUp(held bool) {
-	if a.resume != nil {
-		a.resume()
-		a.resume = nil
-	}
-	if stopwatch, ok := a.ctx.Value(driver.StopwatchKey{}).(*driver.Stopwatch); held && ok {
-		a.resume = stopwatch.Wait()
+// wait is one reason for an attempt's clock to stand still.
+type wait struct{ end func() }
+
+func (w *wait) set(ctx context.Context, waiting bool) {
+	if stopwatch, ok := ctx.Value(driver.StopwatchKey{}).(*driver.Stopwatch); ok && waiting && w.end == nil {
+		w.end = stopwatch.Wait()
+	} else if !waiting && w.end != nil {
+		w.end()
+		w.end = nil
 	}
 }
 

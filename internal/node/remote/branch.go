@@ -41,6 +41,9 @@ func (w *Worker) play(own *worker.Branch, parent *branch, begin *api.RemoteBranc
 			answer.Yes = b.VersionAtLeast(kind.VersionAtLeast)
 			b.send(&api.ToWorker{Kind: &api.ToWorker_Outcome{Outcome: answer}})
 		case *api.FromWorker_Finish:
+			if parent == nil && kind.Finish.Outcome == nil {
+				panic(outOfPlace(frame))
+			}
 			b.markGone.Do(b.forget)
 			clean(kind.Finish.GetFailure())
 			return kind.Finish
@@ -126,7 +129,7 @@ func (b *branch) awaitCode() Frame {
 			}
 			return frame
 		case <-*w.jam.Load():
-			if !w.isJammed(b.main) {
+			if w.jammedFor(b.main) < jamTime {
 				continue
 			}
 		case <-w.hurried.Done():

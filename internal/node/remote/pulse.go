@@ -30,7 +30,7 @@ const (
 // pulse is what is known of the process.
 type pulse struct {
 	last atomic.Pointer[ping]
-	// jam is closed and replaced at each ping that tells of one.
+	// jam is closed and replaced at each ping that tells of a blocked thread, and at the first after that.
 	jam atomic.Pointer[chan struct{}]
 	// clearedAt is when code was last allowed to begin.
 	clearedAt atomic.Pointer[time.Time]
@@ -42,8 +42,7 @@ type ping struct {
 }
 
 func (p *pulse) notePing(message *api.RemotePing) {
-	p.last.Store(&ping{message, time.Now()})
-	if p.blockedFor() >= jamTime {
+	if before := p.last.Swap(&ping{message, time.Now()}); message.BlockedMs > 0 || before != nil && before.BlockedMs > 0 {
 		close(*p.jam.Swap(new(make(chan struct{}))))
 	}
 }
@@ -52,9 +51,12 @@ func (p *pulse) blockedFor() time.Duration {
 	return time.Duration(p.last.Load().BlockedMs) * time.Millisecond
 }
 
-// isJammed tells whether other code than a run's own has long kept that from its thread.
-func (p *pulse) isJammed(main uint64) bool {
-	return p.blockedFor() >= jamTime && p.last.Load().BlockedBy != main
+// jammedFor is for how long other code than a run's own has kept that from its thread.
+func (p *pulse) jammedFor(main uint64) time.Duration {
+	if p.last.Load().BlockedBy == main {
+		return 0
+	}
+	return p.blockedFor()
 }
 
 // clear gives a time on the process's clock that comes no later than length from now. The last ping

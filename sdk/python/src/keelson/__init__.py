@@ -1,22 +1,25 @@
-"""The client for Keelson: keys, transactions, streams, queues, and the runs of workflows. Begin with `connect`."""
+"""The SDK for Keelson: keys, transactions, streams, queues, and workflows. Begin with `connect`."""
 
 from ._services import check_canceled
 from ._wire import Duration
 from .client import Client, connect
-from .errors import CodecError, DecodeError, ErrorCode, Failure, FailureKind, KeelsonError
+from .errors import ApplicationError, CodecError, DecodeError, ErrorCode, Failure, FailureKind, KeelsonError, PermanentError, Timeout
 from .keys import Change, Counters, Entry, Keys, Watch
 from .limits import Limit, Limits, Usage
 from .payload import PayloadCodec
 from .queues import Job, Queue, QueueInfo, Undelivered, undelivered
+from .run import Child, Run, StepOptions
 from .runs import History, OpenStep, RunInfo, Runs, RunStatus, Schedule, StepRecord
 from .scope import Pending, Scope, Started
 from .streams import GroupStream, Record, StreamInfo, Streams
-from .tx import Tx
-from .workflows import IdPolicy, NewRun, Signal, Workflow
+from .tx import Outbox, Tx
+from .worker import StepEvent, Worker
+from .workflows import ContinueAsNew, IdPolicy, NewRun, Signal, Workflow
 
 __all__ = [
-    "Change", "Client", "CodecError", "Counters", "DecodeError", "Duration", "Entry", "ErrorCode", "Failure", "FailureKind",
-    "GroupStream", "History", "IdPolicy", "Job", "KeelsonError", "Keys", "Limit", "Limits", "NewRun", "OpenStep", "PayloadCodec",
-    "Pending", "Queue", "QueueInfo", "Record", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Signal", "Started", "StepRecord",
-    "StreamInfo", "Streams", "Tx", "Undelivered", "Usage", "Watch", "Workflow", "check_canceled", "connect", "undelivered",
+    "ApplicationError", "Change", "Child", "Client", "CodecError", "ContinueAsNew", "Counters", "DecodeError", "Duration", "Entry",
+    "ErrorCode", "Failure", "FailureKind", "GroupStream", "History", "IdPolicy", "Job", "KeelsonError", "Keys", "Limit", "Limits",
+    "NewRun", "OpenStep", "Outbox", "PayloadCodec", "Pending", "PermanentError", "Queue", "QueueInfo", "Record", "Run", "RunInfo",
+    "RunStatus", "Runs", "Schedule", "Scope", "Signal", "Started", "StepEvent", "StepOptions", "StepRecord", "StreamInfo", "Streams",
+    "Timeout", "Tx", "Undelivered", "Usage", "Watch", "Worker", "Workflow", "check_canceled", "connect", "undelivered",
 ]  # fmt: skip

@@ -4,7 +4,8 @@ import asyncio
 import itertools
 import os
 import random
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
+from contextvars import ContextVar
 from typing import Any
 
 from ._link import Credentials, Link
@@ -38,6 +39,9 @@ class Backoff:
 _random = random.SystemRandom()  # A program may have seeded the module's own.
 _tags = itertools.count(1)
 
+stopwatch: ContextVar[Callable[[bool], None] | None] = ContextVar("keelson_stopwatch", default=None)
+"""Is told when a request of a step's code begins and ends, since a wait for the cluster does not count toward its time-out."""
+
 
 class Connection:
     """It is for the event loop on which it is used first."""
@@ -70,6 +74,8 @@ class Connection:
         """Repeats a request until it is settled or its task is canceled. It leaves `in_doubt` set if a copy has gone unanswered."""
         request.timeout_ms = _FIRST_TIMEOUT_MS
         pause = Backoff()
+        if count_wait := None if request.wait_ms else stopwatch.get():
+            count_wait(True)
         try:
             while True:
                 link, successes, response = await self._attempt(request, write)
@@ -100,6 +106,8 @@ class Connection:
                 self.clean_up(self.call(request, write=True))
             raise
         finally:
+            if count_wait:
+                count_wait(False)
             if write and (number := request.id.number):
                 self._idle_sessions.append((request.id.session, number))
 

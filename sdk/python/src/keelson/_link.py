@@ -5,6 +5,7 @@ import ipaddress
 import re
 import ssl
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from pathlib import Path
@@ -64,6 +65,8 @@ class Link(asyncio.Protocol):
         self.refuses_token = self.clock_is_ahead = False
         self.writable = asyncio.Event()
         self._loop = asyncio.get_running_loop()
+        self.closed: asyncio.Future[None] = self._loop.create_future()
+        self.to_worker: Callable[[int, Message], None] | None = None
         self._greeted: asyncio.Future[Exception | None] = self._loop.create_future()
         self._transport: asyncio.Transport | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -74,7 +77,7 @@ class Link(asyncio.Protocol):
         # Each request has its future, its size, and the tick at which it is overdue.
         self._pending: dict[int, tuple[asyncio.Future[Message], int, float]] = {}
         self._ticks = self._silent_ticks = 0
-        self._silence_ticks = silence_ticks
+        self.silence_ticks = silence_ticks
 
     async def open(self, credentials: Credentials, tls: ssl.SSLContext | None) -> Exception | None:
         """Gives a KeelsonError for a refusal that only a person can mend."""
@@ -99,7 +102,7 @@ class Link(asyncio.Protocol):
         """The link ends if no response has come some time after the node should have sent one."""
         future = self._loop.create_future()
         self._unanswered_bytes += len(data)
-        due = self._ticks + 2 * self._silence_ticks + seconds / TICK + self._unanswered_bytes / _SLOWEST_BYTES_PER_TICK
+        due = self._ticks + 2 * self.silence_ticks + seconds / TICK + self._unanswered_bytes / _SLOWEST_BYTES_PER_TICK
         self._pending[tag] = future, len(data), due
         self.write(data)
         return future
@@ -122,6 +125,7 @@ class Link(asyncio.Protocol):
         if self.ended:
             return
         self.ended = True
+        self.closed.set_result(None)
         self.writable.set()
         if self._timer:
             self._timer.cancel()
@@ -140,7 +144,7 @@ class Link(asyncio.Protocol):
         self._silent_ticks += 1
         if not self._received:  # Nothing is overdue behind a response that is still arriving.
             self._ticks += 1
-        allowed = self._silence_ticks * (3 if self._received else 1)
+        allowed = self.silence_ticks * (3 if self._received else 1)
         self.fell_silent = self._silent_ticks > allowed or any(due < self._ticks for _, _, due in self._pending.values())
         if self.fell_silent:
             self.end()
@@ -176,7 +180,9 @@ class Link(asyncio.Protocol):
 
     def _deliver(self, response: Message) -> None:
         self.time_ms = response.time_ms
-        if pending := self._pending.pop(response.tag, None):
+        if self.to_worker and response.HasField("worker"):
+            self.to_worker(response.tag, response.worker)
+        elif pending := self._pending.pop(response.tag, None):
             self._unanswered_bytes -= pending[1]
             if not pending[0].done():
                 pending[0].set_result(response)

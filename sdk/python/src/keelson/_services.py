@@ -1,4 +1,4 @@
-"""Where consumers run.
+"""Where consumers and workers run.
 
 A consumer's own logic has a thread, an event loop and a connection that no code of the user's runs on. So its leases are
 renewed whatever the handlers do. Only the handlers run on the client's loop, and those that are plain functions on threads of their own.
@@ -41,6 +41,17 @@ def check_canceled() -> None:
         raise asyncio.CancelledError
 
 
+def is_async(code: Callable[..., object]) -> bool:
+    return inspect.iscoroutinefunction(code) or inspect.iscoroutinefunction(type(code).__call__)
+
+
+async def settle(result: object) -> object:
+    """Finishes what a function has returned."""
+    if inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise invalid("the function is a generator, so none of its code has run")
+    return await result if inspect.isawaitable(result) else result
+
+
 class NotBegun(Exception):
     """The handler was not called, since the consumer is stopping or the lease is over."""
 
@@ -61,8 +72,12 @@ class _Mailbox:
 
     def _drain(self) -> None:
         self._woken = False
-        while self._calls:
-            self._calls.popleft()()
+        try:
+            for _ in range(len(self._calls)):  # Those that come meanwhile must not keep the loop from its other work.
+                self._calls.popleft()()
+        except BaseException:
+            self.loop.call_soon(self._drain)
+            raise
 
 
 class Service:
@@ -77,7 +92,7 @@ class Service:
         self.stopping: asyncio.Future[None] = own_loop.create_future()
         self.hurried: asyncio.Future[None] = own_loop.create_future()
         self._handle = handle
-        self._is_async = inspect.iscoroutinefunction(handle) or inspect.iscoroutinefunction(type(handle).__call__)
+        self._is_async = is_async(handle)
         self._threads = ThreadPoolExecutor(threads, "keelson-handler")
         self._context = contextvars.copy_context()
         self._to_user, self._to_consumer = _Mailbox(asyncio.get_running_loop()), _Mailbox(own_loop)
@@ -87,26 +102,23 @@ class Service:
         future = self.hurried if hurry else self.stopping
         self._to_consumer.post(lambda: None if future.done() else future.set_result(None))
 
+    async def on_thread(self, code: Callable[[], object]) -> object:
+        """A cancel only shows in `check_canceled`, and the code is still waited for."""
+        _cut_short.set(event := threading.Event())
+        running = self._threads.submit(contextvars.copy_context().run, code)
+        ended = asyncio.Event()
+        running.add_done_callback(lambda _: self._to_user.post(ended.set))
+        while not ended.is_set():
+            try:
+                await ended.wait()
+            except asyncio.CancelledError:
+                event.set()
+        if (error := running.exception()) is not None:  # result() overlooks an exception that is falsy.
+            raise error
+        return running.result()
+
     async def _invoke(self, prepare: Callable[[], object]) -> None:
-        if self._is_async:
-            result = self._handle(prepare())
-        else:
-            _cut_short.set(event := threading.Event())
-            running = self._threads.submit(contextvars.copy_context().run, lambda: self._handle(prepare()))
-            ended = asyncio.Event()
-            running.add_done_callback(lambda _: self._to_user.post(ended.set))
-            while not ended.is_set():
-                try:
-                    await ended.wait()
-                except asyncio.CancelledError:
-                    event.set()
-            if (error := running.exception()) is not None:  # result() overlooks an exception that is falsy.
-                raise error
-            result = running.result()
-        if inspect.isawaitable(result):
-            await result
-        elif inspect.isgenerator(result) or inspect.isasyncgen(result):
-            raise invalid("the handler is a generator, so none of its code has run")
+        await settle(self._handle(prepare()) if self._is_async else await self.on_thread(lambda: self._handle(prepare())))
 
 
 class Handling:

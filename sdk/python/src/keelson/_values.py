@@ -17,6 +17,7 @@ from uuid import UUID
 
 from .errors import DecodeError, invalid
 from .payload import check_plain
+from .scope import Pending
 
 T = TypeVar("T")
 _MISFITS = (TypeError, ValueError, ArithmeticError, RecursionError, AttributeError)
@@ -127,6 +128,7 @@ _SCALARS: dict[Any, _Plan] = {
     Any: _Plan(_dump_any, lambda data: data),
     float: _Plan(_dump_float, lambda data: _as_float(data) if abs(_need(data, float, int)) < _EXACT_FLOATS else _load_large(data)),
     bytes: _Plan(lambda v: base64.b64encode(_need(v, bytes)).decode(), lambda data: base64.b64decode(_or_empty(data, str), validate=True)),
+    Pending: _Plan(Pending._dump, Pending._load),
     datetime: _Plan(_dump_time, _load_time),
     timedelta: _Plan(_dump_duration, _load_duration),
     date: _Plan(lambda value: _need(value, date).isoformat(), date.fromisoformat),

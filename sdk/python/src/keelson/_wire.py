@@ -1,6 +1,7 @@
 """The protocol's messages, and its units."""
 
 import math
+import types
 from datetime import UTC, datetime, timedelta
 from importlib.resources import files
 from typing import Any, TypeAlias
@@ -24,6 +25,10 @@ def _message(name: str) -> Any:
 
 
 Request, Response, Effect, KeyValue, Refusal = map(_message, ("ThinRequest", "ThinResponse", "Effect", "KeyValue", "Error"))
+
+StepKind = types.SimpleNamespace(
+    **{kind.name.removeprefix("STEP_KIND_"): kind.number for kind in _pool.FindEnumTypeByName("keelson.v1.StepKind").values}
+)
 
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _MILLISECOND = timedelta(milliseconds=1)

@@ -6,6 +6,7 @@ import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator
 from typing import Any, Self, TypeVar
 
+from ._branch import between_steps
 from ._connection import Connection
 from ._link import Credentials, split_addr
 from ._services import Services
@@ -131,6 +132,10 @@ class Client(Scope):
         return asyncio.run_coroutine_threadsafe(request, self._loop).result()
 
     def _for_read(self) -> Connection:
+        if branch := between_steps.get():
+            raise branch.refuse(
+                "the client was used between a workflow's steps, where each replay would repeat that: use a commit or a call"
+            )
         if asyncio.get_running_loop() is not self._loop:
             raise invalid("the client is not connected on this event loop: await connect(), or use from_thread")
         return self._connection

@@ -30,8 +30,30 @@ class KeelsonError(Exception):
         return f"{self.message} ({self.code}, {'outcome unknown' if self.outcome_unknown else 'not applied'})"
 
 
+class Misuse(KeelsonError):
+    """A mistake in the calling code that the SDK has found by itself. In a workflow it blocks the run."""
+
+
 def invalid(message: str) -> KeelsonError:
-    return KeelsonError("invalid", message)
+    return Misuse("invalid", message)
+
+
+class ApplicationError(Exception):
+    """An error of your own that ends a run if the workflow's code raises it. From a step's code it leads to another attempt.
+
+    It is recorded with its code and its details, which `Failure.has` and `Failure.details` give back in any language. Live runs depend
+    on the code, so it must never change. The details are plain JSON, a dataclass or a pydantic model.
+    """
+
+    def __init__(self, message: str, *, code: str | None = None, details: Any = None) -> None:
+        if code is not None and (not isinstance(code, str) or not code or code.startswith(("keelson.", "keelson:"))):
+            raise invalid(f'an error\'s code is {code!r}, and must be a string that is not empty, and does not begin with "keelson"')
+        super().__init__(message)
+        self.code, self.details = code, details
+
+
+class PermanentError(ApplicationError):
+    """Is recorded as the outcome of the step whose code raises it, with no further attempt."""
 
 
 class DecodeError(ValueError):
@@ -65,3 +87,7 @@ class Failure(Exception):
     def details(self, code: str) -> Any:
         """The JSON that was recorded with that code, or None."""
         return json.loads(self._causes.get(code) or "null")
+
+
+class Timeout(Failure):
+    """The timer of a wait has come first."""

@@ -8,7 +8,7 @@ from operator import index
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
 
 from ._wire import Message, Refusal, named_if_given, time_ms, time_of, time_or_none, word
-from .errors import CodecError, Failure
+from .errors import CodecError, Failure, Timeout
 from .limits import Limit, limit_of
 from .payload import Sealer
 
@@ -110,7 +110,7 @@ def failure_of(sealer: Sealer, failure: Message) -> Failure:
             causes.setdefault(cause.code, sealer.open(cause.details))
         except CodecError:
             causes.setdefault(cause.code, b"")
-    return Failure(kind, sealer.show_text(failure.message), causes)
+    return (Timeout if kind == "timeout" else Failure)(kind, sealer.show_text(failure.message), causes)
 
 
 def _copy(kind: type[T], message: Message, /, **special: Any) -> T:

@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
 
@@ -12,9 +13,12 @@ from .payload import Sealer
 T = TypeVar("T")
 A_co = TypeVar("A_co", covariant=True)
 
+answers_in_record: ContextVar[list[Message] | None] = ContextVar("keelson_answers", default=None)
+"""Is set while a commit's result is stored or read, to what its Pendings point into."""
+
 
 class Pending(Generic[T]):
-    """The answer to a write in a transaction."""
+    """The answer to a write in a transaction. A commit may return it."""
 
     def __init__(self, answer: Callable[[Message], T], results: list[Message], index: int) -> None:
         self._answer, self._results, self._index = answer, results, index
@@ -28,6 +32,30 @@ class Pending(Generic[T]):
 
     def __bool__(self) -> bool:
         raise invalid("a write in a transaction gives a Pending, which is neither true nor false: use its value after the commit")
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Pending) and other._results is self._results and other._index == self._index
+
+    def __hash__(self) -> int:
+        return self._index
+
+    def _dump(self) -> dict[str, int]:
+        if self._results is not answers_in_record.get():
+            raise TypeError("a Pending can be stored only in the result of the step that made it: store its value")
+        return {"resultOfEffect": self._index}
+
+    @staticmethod
+    def _load(data: Any) -> "Pending[Any]":
+        if (records := answers_in_record.get()) is None or type(index := data.get("resultOfEffect")) is not int:
+            raise TypeError("it is not the answer to a write of this step")
+        return Pending(_recorded_answer, records, index)
+
+
+def _recorded_answer(record: Message) -> Any:
+    if record.kind == "push":
+        return record.jobs[0].id
+    answers = {"add": record.number, "signal": record.number == 1, "start": Started(record.uid, record.number == 1)}
+    return answers.get(record.kind, record.position)
 
 
 @dataclass(frozen=True, slots=True)

@@ -46,12 +46,15 @@ class Tx(Scope):
     _bool: Pending[bool]
     _started: Pending[Started]
 
+    _step = ""
+
     def __init__(self, connection: Connection, sealer: Sealer, contention: _Contention) -> None:
         self._connection, self._sealer, self._contention = connection, sealer, contention
         self._keys: dict[str, Message] = {}
         self._ends: dict[str, int] = {}
         self._conditions: list[dict[str, Any]] = []
         self._effects: list[Message] = []
+        self._sent: list[Message] = []
         self._results: list[Message] = []
         self._unchecked: list[Callable[[str], bool]] = []
         self._turn, self._turn_key, self._chose_turn = 0, "", False
@@ -60,6 +63,13 @@ class Tx(Scope):
         self._under_way = 0
         self._failed: Exception | None = None
         self._over = False
+
+    @property
+    def outbox(self) -> "Outbox":
+        """Takes a commit's writes to other routes."""
+        if not self._step:
+            raise self._fail(invalid("only a workflow's step has an outbox: a transaction keeps to one route"))
+        return Outbox(self)
 
     async def _operate(self, operation: Callable[[], Awaitable[T]]) -> T:
         if self._over:
@@ -83,7 +93,8 @@ class Tx(Scope):
 
     def _refuse_outside_write(self) -> None:
         if not self._over:
-            raise self._fail(invalid("a write through the client inside a transaction would apply again at each attempt: pass the Tx"))
+            where = f'the step "{self._step}"' if self._step else "a transaction"
+            raise self._fail(invalid(f"a write through the client inside {where} would apply again at each attempt: pass the Tx"))
 
     def _note_outside_read(self, namespace: str, covers: Callable[[str], bool]) -> None:
         if not self._over and namespace == self._connection.credentials.namespace and len(self._unchecked) <= _MAX_NOTED_READS:
@@ -91,18 +102,19 @@ class Tx(Scope):
 
     async def _write(self, write: Write) -> Any:
         async def collect() -> Pending[Any]:
-            if write.idempotency_key is not None:
-                raise invalid("a write in a transaction takes no idempotency key: use transact_once")
-            effect = write.into(Effect())
+            effect = _effect_of(write)
             await self._judge(effect)
             if write.check_old and (old := self._keys.get(effect.put.key)) and old.version:
                 write.check_old(self._sealer.open(old.value))
-            if self._sealer.codec is not None and not write.plain:
-                self._sealer.seal_effect(effect)
-            self._effects.append(effect)
+            self._effects.append(self._sealed(write, effect))
             return Pending(write.answer, self._results, len(self._effects) - 1)
 
         return await self._operate(collect)
+
+    def _sealed(self, write: Write, effect: Message) -> Message:
+        if self._sealer.codec is not None and not write.plain:
+            self._sealer.seal_effect(effect)
+        return effect
 
     async def _judge(self, effect: Message) -> None:
         """Checks a write's own condition by a read, and takes it off. A conflict at the commit then means that a read was stale."""
@@ -170,11 +182,14 @@ class Tx(Scope):
         self._conditions.append({"key": {"key": key, **unchanged}})
         return stored
 
+    async def _fetch_end(self, stream: str) -> int:
+        end: int = (await self._connection.ask(describe_stream={"stream": stream}, consistency="CONSISTENCY_HINT")).stream.end
+        self._conditions.append({"stream": {"stream": stream, "end": end}})
+        return end
+
     async def _end(self, stream: str) -> int:
         if stream not in self._ends:
-            reply = await self._connection.ask(describe_stream={"stream": stream}, consistency="CONSISTENCY_HINT")
-            self._ends[stream] = reply.stream.end
-            self._conditions.append({"stream": {"stream": stream, "end": reply.stream.end}})
+            self._ends[stream] = await self._fetch_end(stream)
         return self._ends[stream] + sum(len(effect.append.records) for effect in self._effects if effect.append.stream == stream)
 
     async def _draft(self, code: Callable[["Tx"], Awaitable[T]]) -> T:
@@ -195,6 +210,9 @@ class Tx(Scope):
             key = effect.put.key or effect.delete.key
             if key and key not in self._keys and any(covers(key) for covers in self._unchecked):
                 raise invalid(f'a transaction overwrote the key "{key}" after a read through the client: read it through the Tx')
+        for effect in self._sent:
+            if (key := effect.put.key or effect.delete.key) and (key in self._keys or any(covers(key) for covers in self._unchecked)):
+                raise invalid(f'a step read the key "{key}" and overwrote it through its outbox, which could undo the write of another')
         return value
 
     def _gives_way(self) -> bool:
@@ -226,6 +244,39 @@ class Tx(Scope):
                 raise
             return False
         return True
+
+
+class Outbox(Scope):
+    """Takes writes that are decided with a step, and arrive exactly once, but later.
+
+    So they can have no condition, bound or answer. One that fails all the same goes to `undelivered`.
+    """
+
+    _int: None
+    _str: None
+    _bool: None
+    _started: None
+
+    def __init__(self, tx: Tx) -> None:
+        self._tx, self._sealer = tx, tx._sealer
+
+    async def _write(self, write: Write) -> None:
+        async def collect() -> None:
+            self._tx._sent.append(self._tx._sealed(write, _effect_of(write)))
+
+        await self._tx._operate(collect)
+
+    async def _read_key(self, key: str, convert: Callable[[Message], T], *, versioned: bool, stale: bool) -> T:
+        raise self._tx._fail(invalid(f'an outbox cannot read the key "{key}"'))
+
+    async def _read_end(self, stream: str, *, stale: bool) -> int:
+        raise self._tx._fail(invalid(f'an outbox cannot read the stream "{stream}"'))
+
+
+def _effect_of(write: Write) -> Message:
+    if write.idempotency_key is not None:
+        raise invalid("a write in a transaction takes no idempotency key: use transact_once")
+    return write.into(Effect())
 
 
 async def transact(connection: Connection, sealer: Sealer, code: Callable[[Tx], Awaitable[T]]) -> T:

@@ -41,13 +41,21 @@ class NewRun:
     _fill: Callable[[Message], None]
 
 
+class ContinueAsNew(BaseException):
+    """Comes from `Workflow.continue_as_new`. It is no `Exception`, so that a handler of errors lets it pass."""
+
+    def __init__(self, workflow: str, input: bytes) -> None:
+        super().__init__("the run continues as new")
+        self.workflow, self.input = workflow, input
+
+
 class Workflow(Generic[In, Out]):
     """A workflow's name, and the types of its input and result: `Workflow("booking", Request, Receipt)`."""
 
     def __init__(self, name: str, input_type: "TypeForm[In]", result_type: "TypeForm[Out]") -> None:
         self.name = named("workflow's name", name)
         self._inputs: Values[In] = Values(input_type, as_input=True)
-        self._results: Values[Out] = Values(result_type)
+        self._results: Values[Out] = Values(result_type, as_input=True)
 
     def new_run(self, input: In, *, delay: Duration | None = None, fairness_key: str = "") -> NewRun:
         """Is for the argument `start` of `Signal.send`."""
@@ -71,15 +79,23 @@ class Workflow(Generic[In, Out]):
         idempotency_key: str | None = None,
     ) -> A:
         """Begins a run. By default, the same start again gives that run, and another with its id fails as "already_exists"."""
+        write = self._start(run_id, self.new_run(input, delay=delay, fairness_key=fairness_key), if_running, if_ended)
+        write.idempotency_key = idempotency_key
+        started: A = await scope._write(write)
+        return started
 
+    def _start(self, run_id: str, run: NewRun, if_running: IdPolicy | None, if_ended: IdPolicy | None) -> Write:
         def fill(effect: Message) -> None:
             start = effect.start
-            self.new_run(input, delay=delay, fairness_key=fairness_key)._fill(start)
+            run._fill(start)
             running, ended = (policy and f"ID_POLICY_{policy}".upper() for policy in (if_running, if_ended))
             start.MergeFrom(type(start)(run_id=run_id, if_running=running, if_ended=ended))
 
-        started: A = await scope._write(Write(fill, lambda result: Started(result.start.uid, result.start.created), idempotency_key))
-        return started
+        return Write(fill, lambda result: Started(result.start.uid, result.start.created))
+
+    def continue_as_new(self, input: In) -> ContinueAsNew:
+        """Gives what a run raises to begin again with an empty history. It keeps its id and unread signals, and drops its compensations."""
+        return ContinueAsNew(self.name, self._inputs.encode(input))
 
     async def execute(self, client: Client, run_id: str, input: In, **options: Unpack[StartOptions]) -> Out:
         """Is `start` and then `result`. The run goes on if the task is canceled."""

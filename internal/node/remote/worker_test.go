@@ -1,0 +1,181 @@
+package remote_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelson.dev/keelson"
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/node/nodetest"
+	"keelson.dev/keelson/internal/node/remote"
+	"keelson.dev/keelson/internal/wire/transport"
+)
+
+var flow = keelson.NewWorkflow[string, string]("flow")
+
+// process plays the far end of a link.
+type process struct {
+	t      *testing.T
+	client *keelson.Client
+	worker *remote.Worker
+	memory *lobby.Lobby
+	heard  chan *api.ThinResponse
+	silent atomic.Bool
+	hungUp <-chan struct{}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startProcess(t *testing.T, budget int64) *process {
+	addr := nodetest.Start(t, nodetest.Options{Nodes: 1}).Addrs[0]
+	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: addr, Namespace: "n"})
+	check(t, err)
+	ctx, hangUp := context.WithCancel(t.Context())
+	p := &process{t: t, client: client, memory: lobby.New(ctx, budget, func(int) {}), heard: make(chan *api.ThinResponse), hungUp: ctx.Done()}
+	p.worker = remote.New(ctx, remote.Link{
+		Namespace: "n", Memory: p.memory.Enter(func() { t.Error("the worker has passed the budget") }), HangUp: hangUp,
+		Dial: func(ctx context.Context) (*transport.Conn, error) {
+			return transport.Dial(ctx, addr, api.CallsPath, nil)
+		},
+		Send: func(tag uint64, message *api.ToWorker) {
+			select {
+			case p.heard <- &api.ThinResponse{Tag: tag, Worker: message}:
+			case <-ctx.Done():
+			}
+		},
+		Silence: func() time.Duration {
+			if p.silent.Load() {
+				return time.Hour
+			}
+			return 0
+		},
+	})
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		p.worker.Run(&api.RemoteHello{Sources: []*api.Claim_Source{{Workflow: "flow"}}, MaxRuns: 1000, MaxCalls: 1000})
+	}()
+	t.Cleanup(func() { <-ended; client.Close() })
+	p.say(0, &api.FromWorker{Kind: &api.FromWorker_Ping{Ping: &api.RemotePing{}}})
+	return p
+}
+
+func (p *process) say(tag uint64, message *api.FromWorker) {
+	p.worker.Deliver(remote.Frame{Tag: tag, FromWorker: message, Free: func() {}})
+}
+
+func (p *process) start(id string) {
+	_, err := flow.Start(p.t.Context(), p.client, id, "")
+	check(p.t, err)
+}
+
+// serveUntil gives each message to answer, and looks at done whenever there is a pause.
+func (p *process) serveUntil(done func() bool, answer func(tag uint64, message *api.ToWorker)) {
+	for giveUp := time.After(3 * time.Minute); ; {
+		select {
+		case next := <-p.heard:
+			answer(next.Tag, next.Worker)
+		case <-time.After(20 * time.Millisecond):
+			if done() {
+				return
+			}
+		case <-giveUp:
+			p.t.Fatal("gave up")
+		}
+	}
+}
+
+func (p *process) describe(id string) keelson.RunInfo {
+	info, err := p.client.DescribeRun(p.t.Context(), id)
+	check(p.t, err)
+	return info
+}
+
+func step(s *api.RemoteStep) *api.FromWorker {
+	s.Name = "step"
+	return &api.FromWorker{Kind: &api.FromWorker_Step{Step: s}}
+}
+
+func TestABacklogPassesThroughASmallBudgetAndLeavesItFree(t *testing.T) {
+	t.Parallel()
+	const runs, budget = 60, 1 << 20 // Together they would take about twice the budget.
+	p := startProcess(t, budget)
+	idle := p.memory.Usage().Held
+	for i := range runs {
+		p.start(fmt.Sprint(i))
+	}
+	finished := map[string]bool{}
+	p.serveUntil(func() bool { return len(finished) == runs && p.memory.Usage().Held == idle }, func(tag uint64, message *api.ToWorker) {
+		if begin := message.GetBegin(); begin != nil {
+			finished[begin.RunId] = true
+			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Finish{Finish: &api.Finish{Outcome: &api.Finish_Result{Result: []byte("ok")}}}})
+		}
+	})
+}
+
+func TestASilentProcessLosesItsRunsAndItsLink(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<30)
+	p.start("r")
+	p.serveUntil(func() bool { return p.silent.Load() && p.describe("r").LostLeases > 0 }, func(tag uint64, message *api.ToWorker) {
+		if message.GetBegin() != nil {
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_CALL}))
+		} else if message.GetAttempt() != nil {
+			p.silent.Store(true)
+		}
+	})
+	<-p.hungUp
+}
+
+func TestAnAttemptThatIsLateDoesNotCount(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<30)
+	p.start("r")
+	attempts, got := 0, ""
+	p.serveUntil(func() bool { return got != "" }, func(tag uint64, message *api.ToWorker) {
+		switch {
+		case message.GetBegin() != nil:
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_COMMIT, MaxAttempts: 1}))
+		case message.GetAttempt() != nil:
+			attempts++
+			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Result{Result: &api.RemoteResult{Late: attempts < 3, Result: fmt.Append(nil, attempts >= 3)}}})
+		case message.GetOutcome() != nil:
+			got = string(message.GetOutcome().Event.Result) + message.GetOutcome().Event.Failure.GetMessage()
+		}
+	})
+	if got != "true" {
+		t.Errorf("the outcome is %q", got)
+	}
+}
+
+func TestAMessageThatBreaksTheProtocolOnlyBlocksItsRun(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<30)
+	wrong := map[string]*api.FromWorker{
+		"nothing":                 {},
+		"no kind of step":         step(&api.RemoteStep{}),
+		"a wait for nothing":      step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_WAIT}),
+		"a child without a start": step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_CHILD}),
+		"a replay of no event":    step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_VALUE, Replayed: true}),
+		"a result of no attempt":  {Kind: &api.FromWorker_Result{Result: &api.RemoteResult{}}},
+		"an end without outcome":  {Kind: &api.FromWorker_Finish{Finish: &api.Finish{}}},
+	}
+	for id := range wrong {
+		p.start(id)
+		p.serveUntil(func() bool { return errors.Is(p.describe(id).Err, keelson.ErrPanic) }, func(tag uint64, message *api.ToWorker) {
+			if begin := message.GetBegin(); begin != nil {
+				p.say(tag, wrong[begin.RunId])
+			}
+		})
+	}
+}

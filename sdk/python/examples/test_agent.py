@@ -1,0 +1,35 @@
+import asyncio
+
+from agent import Agent, Message, approval, fake_model, support
+
+import keelson
+
+
+def test_a_new_worker_goes_on_without_asking_the_model_again(keelson_node: str) -> None:
+    prompts: list[int] = []
+
+    async def model(messages: list[Message]) -> Message:
+        prompts.append(len(messages))
+        return await fake_model(messages)
+
+    async def work(client: keelson.Client, waiting: asyncio.Event) -> None:
+        worker = keelson.Worker(client, observe=lambda step: waiting.set() if step.phase == "waiting" else None)
+        worker.handle(support, Agent(model).answer)
+        await worker.run()
+
+    async def scenario() -> None:
+        async with keelson.connect() as client, asyncio.TaskGroup() as tasks:
+            await support.start(client, "ticket", "Where are P-12 and P-13?")
+            first = tasks.create_task(work(client, waiting := asyncio.Event()))
+            await waiting.wait()
+            first.cancel()
+            await asyncio.wait([first])
+            prompts.clear()
+
+            second = tasks.create_task(work(client, waiting))
+            await approval.send(client, "ticket", True)
+            assert await support.result(client, "ticket") == "P-12 is on its way, P-13 is lost, P-13 is refunded"
+            assert set(prompts) == {6}
+            second.cancel()
+
+    asyncio.run(scenario())

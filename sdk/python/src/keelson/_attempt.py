@@ -1,0 +1,183 @@
+"""One execution of a step's code."""
+
+import asyncio
+import functools
+import inspect
+import time
+import typing
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+from . import _failures
+from ._branch import Branch, between_steps
+from ._connection import MAX_COMMAND_BYTES, stopwatch
+from ._services import NotBegun, is_async, settle
+from ._values import Values
+from ._wire import Message, word
+from ._worker_link import Clearance
+from .errors import KeelsonError, invalid
+from .scope import answers_in_record
+from .tx import Tx, _Contention
+
+
+@functools.lru_cache(maxsize=4096)
+def _values_of(hint: Any) -> Values[Any]:
+    return Values(hint, as_input=True)
+
+
+_resolved_hints: dict[object, Any] = {}
+
+
+def results_of(code: Callable[..., object], hint: Any) -> Values[Any]:
+    """A result is stored as the given type, or else as the one that the function is declared to return."""
+    if not callable(code):
+        raise invalid(f"a step's code must be a function, and not {code!r}: pass its arguments after it")
+    if hint is ...:
+        while isinstance(code := inspect.unwrap(code), functools.partial):
+            code = code.func
+        code = code if inspect.isroutine(code) else type(code).__call__
+        if isinstance(hint := getattr(code, "__annotations__", {}).get("return", Any), str):
+            if (key := (code.__module__, hint)) not in _resolved_hints:
+                holder = type("Result", (), {"__annotations__": {"result": hint}})  # The other hints may be only for type checkers.
+                _resolved_hints[key] = typing.get_type_hints(holder, code.__globals__)["result"]
+            hint = _resolved_hints[key]
+    return _values_of(hint)
+
+
+@dataclass(slots=True)
+class StepCode:
+    name: str
+    is_commit: bool
+    function: Callable[..., Any]
+    args: tuple[Any, ...]
+    results: Values[Any]
+
+
+class _StepTx(Tx):
+    """The node keeps its conditions and its turns."""
+
+    def __init__(self, attempt: "Attempt", branch: Branch, name: str) -> None:
+        super().__init__(branch.dispatcher.client._connection, branch.sealer, _Contention())
+        self._attempt, self._step = attempt, name
+
+    async def _fetch(self, key: str) -> Message:
+        stored = self._keys[key] = (await self._attempt.read(key=key, versioned=key in self._contention.versioned)).key
+        return stored
+
+    async def _fetch_end(self, stream: str) -> int:
+        return int((await self._attempt.read(end_of_stream=stream)).stream.end)
+
+
+class Attempt:
+    def __init__(self, branch: Branch, code: StepCode, clearance: Clearance) -> None:
+        self._branch, self._code, self._clearance, self._link = branch, code, clearance, branch.dispatcher.link
+        self._started = self._owes_result = self._ended = self._aborted = self._timed_out = False
+        self._tx: Tx | None = None
+        self._reply: asyncio.Future[Message] | None = None
+        self._waits = 0
+        self._task = asyncio.get_running_loop().create_task(self._run(), context=branch.context.copy())
+        branch.dispatcher.tasks[self._task] = branch.main
+
+    def abort(self, *, timed_out: bool) -> None:
+        if not self._aborted:
+            self._aborted, self._timed_out = True, timed_out
+            if self._started:  # A task that is canceled before that runs none of its code, and so would send no result.
+                self._task.cancel()
+
+    def _send(self, **message: Any) -> None:
+        if not self._ended:
+            self._link.send(self._branch.frame(message))
+
+    async def read(self, **read: Any) -> Message:
+        if self._ended or self._reply:  # An answer to a read that was canceled could be taken for this one's.
+            raise asyncio.CancelledError
+        self._reply = asyncio.get_running_loop().create_future()
+        self._send(read=read)
+        reply, self._reply = await self._reply, None
+        if reply.HasField("error"):
+            raise KeelsonError(word(reply.error, "code", "CODE_"), reply.error.message)
+        return reply
+
+    def answer_read(self, reply: Message) -> None:
+        if self._reply and not self._reply.done():
+            self._reply.set_result(reply)
+
+    def _count_wait(self, begins: bool) -> None:
+        self._waits += 1 if begins else -1
+        if begins or not self._waits:
+            self._send(held_up=begins)
+
+    def _clear(self) -> None:
+        """Comes just before the code, on its thread."""
+        self._owes_result, checked_at = self._clearance.take(), time.time()
+        if not (self._owes_result and self._clearance.holds()):
+            raise NotBegun
+        if self._branch.dispatcher.observe_start(self._branch, self._code, checked_at) and not self._clearance.holds():
+            raise NotBegun
+
+    def _call(self) -> Any:
+        self._clear()
+        return self._code.function(self._clearance.key, *self._code.args)
+
+    async def _execute(self) -> dict[str, Any]:
+        code, result = self._code, {}
+        if code.is_commit:
+            self._clear()
+            tx = self._tx = _StepTx(self, self._branch, code.name)
+            value = await tx._draft(lambda tx: code.function(tx, *code.args))
+            answers_in_record.set(tx._results)
+            result = {"effects": tx._effects, "sent": tx._sent}
+        elif is_async(code.function):
+            value = await self._call()
+        else:
+            value = await self._link.service.on_thread(self._call)
+            if self._aborted and inspect.isawaitable(value):
+                self._task.cancel()
+            value = await settle(value)
+        # No result is no bytes, in every SDK.
+        data = b"" if value is None and code.results._hint is Any else code.results.encode(value)
+        return {**result, "result": self._branch.sealer.seal(data)}
+
+    async def _outcome(self) -> dict[str, Any]:
+        try:
+            return await self._execute()
+        except NotBegun:
+            raise
+        except asyncio.CancelledError as error:
+            return self._failed(TimeoutError("the attempt has used up its time") if self._timed_out else error)
+        except Exception as error:
+            for each in (self._tx and self._tx._failed, error):
+                if isinstance(each, Exception) and _failures.needs_other_code(each):
+                    raise each from None
+            return self._failed(error)
+
+    def _failed(self, error: BaseException) -> dict[str, Any]:
+        permanent = _failures.is_permanent(error, in_commit=self._code.is_commit)
+        return {"failure": _failures.record(self._branch.sealer, error), "permanent": permanent}
+
+    async def _run(self) -> None:
+        branch, self._started = self._branch, True
+        between_steps.set(None)
+        stopwatch.set(self._count_wait)
+        if self._aborted:
+            self._task.cancel()
+        try:
+            if len(frame := branch.frame({"result": await self._outcome()})) > MAX_COMMAND_BYTES:
+                error = KeelsonError("too_large", f"the step has {len(frame)} bytes, and the limit is {MAX_COMMAND_BYTES}")
+                if not self._code.is_commit:  # The call has had its effect, and must not seem to have failed.
+                    raise error
+                frame = branch.frame({"result": self._failed(error)})
+            self._link.send(frame)
+        except NotBegun:
+            if self._owes_result:
+                self._link.send_late(branch.tag)
+        except (KeyboardInterrupt, SystemExit, GeneratorExit):
+            raise
+        except BaseException as bug:
+            why = branch.sealer.seal_text(f'the step "{self._code.name}": {_failures.describe_bug(bug)}')
+            self._send(result={"failure": {"kind": "KIND_PANIC", "message": why}})
+        finally:
+            self._ended, self._tx = True, None
+            del branch.dispatcher.tasks[self._task]
+            stopwatch.set(None)

@@ -1,0 +1,158 @@
+"""One line of a run's steps.
+
+Its code is a coroutine that no task runs. It is resumed only by the node's answers, so it cannot wait for anything that a replay would
+not repeat. The node matches every step with the history, also those whose outcomes are taken from the history here.
+"""
+
+import asyncio
+import types
+from collections import deque
+from collections.abc import Callable, Coroutine, Generator
+from contextvars import Context, ContextVar
+from typing import TYPE_CHECKING, Any
+
+from ._connection import MAX_COMMAND_BYTES
+from ._failures import describe_bug
+from ._wire import Message, Request, build
+from .errors import CodecError, invalid
+
+if TYPE_CHECKING:
+    from ._attempt import Attempt
+    from ._worker_link import Clearance
+    from .worker import Dispatcher
+
+# Code that goes on taking steps after so many have been refused is left to the garbage collector.
+_MAX_REFUSALS = 64
+
+between_steps: ContextVar["Branch | None"] = ContextVar("keelson_branch", default=None)
+
+
+class Branch:
+    def __init__(self, dispatcher: "Dispatcher", tag: int, begin: Message, context: Context, parent: "Branch | None") -> None:
+        self.dispatcher, self.sealer, self.context = dispatcher, dispatcher.client._sealer, context
+        self.tag = tag
+        self.main: int = parent.main if parent else tag
+        self.run_id: str = parent.run_id if parent else begin.run_id
+        self.compensating: bool = parent.compensating if parent else False
+        self.canceled: bool = begin.canceled
+        self.recorded: deque[Message] = deque(begin.history)
+        self.unawaited = 0
+        # The step in progress sets those of these that it needs.
+        self.new_attempt: Callable[[Clearance], Attempt]
+        self.new_arm: Callable[[Branch, int], Coroutine[Any, Any, dict[str, Any]]]
+        self.attempt: Attempt | None = None
+        self._misuse = ""
+        self._gone = False
+
+    def begin(self, code: Coroutine[Any, Any, dict[str, Any]]) -> None:
+        """The code gives the fields of its finish."""
+        self._code = code
+        self.context.run(between_steps.set, self)
+        self._resume(None)
+
+    def answer(self, outcome: Message) -> None:
+        self.canceled, self.attempt = outcome.canceled, None
+        while len(self.recorded) > outcome.recorded:
+            self.recorded.popleft()
+        self._resume(outcome)
+
+    def _resume(self, value: object) -> None:
+        self.dispatcher.driving = self
+        try:
+            if not self._misuse and self.context.run(self._code.send, value) is self and not self._gone:
+                return
+            self.block(self._misuse or _NOT_A_STEP)
+        except StopIteration as returned:
+            if self.unawaited or self._misuse:
+                self.block(self._misuse or "the workflow's code has ended without awaiting one of its steps")
+            self.tell(finish=returned.value)
+        except (KeyboardInterrupt, SystemExit):
+            raise
+        except BaseException as error:
+            self.block(describe_bug(error))
+        finally:
+            self.dispatcher.driving = None
+        self.evict()
+
+    def evict(self) -> None:
+        """Unwinds the code. Each step that it takes meanwhile is canceled too."""
+        self._gone, self.dispatcher.driving = True, self
+        del self.dispatcher.branches[self.tag]
+        if self.attempt:
+            self.attempt.abort(timed_out=False)
+        try:
+            for _ in range(_MAX_REFUSALS if getattr(self._code, "cr_frame", None) else 0):
+                self.context.run(self._code.throw, asyncio.CancelledError("the run has left this worker"))
+        except (Exception, asyncio.CancelledError):
+            pass  # Nothing that it does now counts.
+        finally:
+            self.dispatcher.driving = None
+            # Without these cycles, the run's memory is freed at once.
+            for name in ("new_attempt", "new_arm", "context", "_code"):
+                vars(self).pop(name, None)
+
+    def block(self, why: str, kind: str = "KIND_PANIC") -> BaseException:
+        """Has the run wait for other code. It gives what the caller is to raise."""
+        self.tell(block={"kind": kind, "message": self.sealer.seal_text(why)})
+        self._gone = True
+        return asyncio.CancelledError(why)
+
+    def mismatch(self, what: str) -> BaseException:
+        return self.block(f"{what}; the run goes on as soon as a worker has code that matches its history", "KIND_MISMATCH")
+
+    def refuse(self, why: str) -> Exception:
+        """Is `block` for a caller that may not be the branch's own code. That is blocked when it next goes on."""
+        self._misuse = self._misuse or why
+        return invalid(why)
+
+    def check_own(self, what: str) -> None:
+        if self.dispatcher.driving is not self:
+            raise self.refuse(
+                f"{what} was given a Run that is not its caller's: a step's code and an asyncio task cannot use one, "
+                "and each branch of run.parallel must use the one that it is passed"
+            )
+        if self._misuse:
+            raise self.block(self._misuse)
+
+    def frame(self, message: dict[str, Any]) -> bytes:
+        data: bytes = build(Request, tag=self.tag, worker=message).SerializeToString()
+        return data
+
+    def tell(self, **message: Any) -> None:
+        if not self._gone:
+            if len(frame := self.frame(message)) > MAX_COMMAND_BYTES:
+                self.block(f"a step or the run's end has {len(frame)} bytes, and the limit is {MAX_COMMAND_BYTES}")
+            else:
+                self.dispatcher.link.send(frame)
+
+    @types.coroutine
+    def ask(self, **message: Any) -> Generator["Branch", Message, Message]:
+        self.tell(**message)
+        return (yield self)
+
+    def peek(self, kind: int, name: str) -> Message:
+        """Gives the step's event if the history has it, and else None."""
+        self.check_own(f'the step "{name}"')
+        event = self.recorded[0] if self.recorded else None
+        return event if event and event.kind == kind and event.name == name and not self._gone else None
+
+    def replay(self, **step: Any) -> None:
+        event = self.recorded.popleft()
+        self.tell(step={"kind": event.kind, "name": event.name, "compensating": self.compensating, "replayed": True, **step})
+
+    async def take(self, kind: int, name: str, **step: Any) -> Message:
+        """Gives the event of the node's outcome, or of its offer."""
+        return (await self.ask(step={"kind": kind, "name": name, "compensating": self.compensating, **step})).event
+
+    def open(self, stored: bytes) -> bytes:
+        """A codec's failure must not decide the run's path."""
+        try:
+            return self.sealer.open(stored)
+        except CodecError as error:
+            raise self.mismatch(str(error)) from None
+
+
+_NOT_A_STEP = (
+    "the workflow's code has awaited something that is not a step, and that a replay could not repeat: "
+    "use run.sleep and run.parallel in place of asyncio's, and do all else inside run.call"
+)

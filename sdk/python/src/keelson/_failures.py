@@ -1,0 +1,83 @@
+"""How an exception is recorded."""
+
+import asyncio
+import dataclasses
+import json
+import traceback
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from ._values import Values
+from .errors import ApplicationError, CodecError, Failure, KeelsonError, Misuse, PermanentError
+from .payload import Sealer
+
+_MAX_CHAIN = 64
+_SHOWN_FRAMES = 6
+_TYPOS = (NameError, AttributeError, TypeError, ImportError, NotImplementedError)
+_ANY: Values[Any] = Values(Any)
+
+
+def _chain(error: BaseException) -> Iterator[BaseException]:
+    """Follows `raise ... from` and groups. An exception that was merely being handled is no cause."""
+    ahead = [error]
+    for _ in range(_MAX_CHAIN):
+        if not ahead:
+            return
+        yield (link := ahead.pop())
+        if link.__cause__ is not None:
+            ahead.append(link.__cause__)
+        if isinstance(link, BaseExceptionGroup):
+            ahead += reversed(link.exceptions)
+
+
+def _own_causes(error: BaseException) -> dict[str, bytes]:
+    if isinstance(error, Failure):
+        return dict(error._causes)
+    if isinstance(error, KeelsonError):
+        details = {"outcomeUnknown": error.outcome_unknown, "offset": error.offset, "epoch": error.epoch}
+        return {f"keelson:{error.code}": json.dumps({name: value for name, value in details.items() if value}).encode()}
+    if isinstance(error, ApplicationError) and error.code:
+        is_typed = dataclasses.is_dataclass(error.details) or hasattr(error.details, "__pydantic_validator__")
+        values = Values(type(error.details)) if is_typed else _ANY
+        return {error.code: b"" if error.details is None else values.encode(error.details)}
+    if isinstance(error, TimeoutError):
+        return {"keelson.deadline_exceeded": b""}
+    return {"keelson.aborted": b""} if isinstance(error, asyncio.CancelledError) else {}
+
+
+def as_failure(errors: Sequence[BaseException]) -> Failure:
+    """Gives one that has all of their codes."""
+    causes: dict[str, bytes] = {}
+    for link in (link for error in errors for link in _chain(error)):
+        for code, details in _own_causes(link).items():
+            causes.setdefault(code, details)
+    return Failure("application", "\n".join(map(_text, errors)), causes)
+
+
+def _text(error: BaseException) -> str:
+    if isinstance(error, Failure | ApplicationError | KeelsonError):
+        return str(error)
+    return "".join(traceback.format_exception_only(error)).strip()
+
+
+def record(sealer: Sealer, *errors: BaseException) -> dict[str, Any]:
+    failure = as_failure(errors)
+    causes = [{"code": code, "details": details and sealer.seal(details)} for code, details in failure._causes.items()]
+    return {"message": sealer.seal_text(failure.message), "causes": causes}
+
+
+def describe_bug(error: BaseException) -> str:
+    """The message comes first, since the end may be cut off."""
+    return f"{_text(error)}\n{''.join(traceback.format_tb(error.__traceback__, -_SHOWN_FRAMES))}"
+
+
+def needs_other_code(error: BaseException) -> bool:
+    """Such an error is never a step's outcome, which would stand for good."""
+    if isinstance(error, _TYPOS):
+        return True
+    return any(isinstance(e, Misuse | CodecError) or (isinstance(e, KeelsonError) and e.code == "cross_route") for e in _chain(error))
+
+
+def is_permanent(error: BaseException, *, in_commit: bool) -> bool:
+    final = ("invalid", "too_large", *(("conflict", "not_found", "out_of_bounds") if in_commit else ()))
+    return any(isinstance(e, PermanentError) or (isinstance(e, KeelsonError) and e.code in final) for e in _chain(error))

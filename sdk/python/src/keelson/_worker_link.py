@@ -1,0 +1,147 @@
+"""A worker's link, on the consumers' thread. Its pings keep the leases alive, whatever the workflows' code does."""
+
+import asyncio
+import logging
+import threading
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Protocol
+
+from ._connection import Backoff, Connection
+from ._link import Link
+from ._services import GRACE_SECONDS, Service, lease_clock
+from ._wire import Message, Request, word
+from .errors import KeelsonError
+
+log = logging.getLogger("keelson")
+_PING_MS = 250
+# To leave a node costs the leases, so a worker waits as long as those last.
+_LEAST_SILENCE_TICKS = 6
+
+
+class Clearance:
+    """The node's leave for one attempt to begin."""
+
+    def __init__(self, link: "WorkerLink", attempt: Message) -> None:
+        self.key: str = attempt.idempotency_key
+        self._link, self._until = link, attempt.begin_by_us / 1e6
+        self._taken = threading.Lock()
+
+    def take(self) -> bool:
+        """Reports true to one caller, on whichever thread, and that one must send the attempt's result."""
+        return self._taken.acquire(blocking=False)
+
+    def holds(self) -> bool:
+        return not self._link.service.is_stopping and not self._link.ended and bool(lease_clock() < self._until)
+
+
+class Listener(Protocol):
+    """What runs the code, on the client's loop."""
+
+    def hear(self, tag: int, kind: str, content: Any) -> None: ...
+
+    def lose_link(self) -> None: ...
+
+    def running_now(self) -> int:
+        """Gives the tag of the main line whose run has the loop, or 0. It is called on the link's thread."""
+
+
+class WorkerLink:
+    def __init__(self, link: Link, service: Service, listener: Callable[["WorkerLink"], Listener]) -> None:
+        self.service, self._link = service, link
+        self._listener = listener(self)
+        self._clearances: dict[int, Clearance] = {}
+        self._stopped: asyncio.Future[Message] = asyncio.get_running_loop().create_future()
+        self._unanswered_pings = 0
+        link.to_worker, link.silence_ticks = self._receive, max(link.silence_ticks, _LEAST_SILENCE_TICKS)
+
+    @property
+    def ended(self) -> bool:
+        return self._link.ended
+
+    def send(self, frame: bytes) -> None:
+        """It is for the client's loop."""
+        if not self._link.ended:
+            self.service._to_consumer.post(partial(self._link.write, frame))
+
+    def send_late(self, tag: int) -> None:
+        if not self._link.ended:
+            self.service._to_consumer.post(partial(self._write_late, tag))
+
+    def _write(self, tag: int = 0, **message: Any) -> None:
+        self._link.write(Request(tag=tag, worker=message).SerializeToString())
+
+    def _write_late(self, tag: int) -> None:
+        self._write_ping()  # The last may have been held up, and so have made the clearance too short.
+        self._write(tag, result={"late": True})
+
+    def _write_ping(self) -> None:
+        blocked_ms = self._unanswered_pings * _PING_MS
+        self._write(ping={"clock_us": int(lease_clock() * 1e6), "blocked_ms": blocked_ms, "blocked_by": self._listener.running_now()})
+
+    def _revoke(self, tag: int) -> None:
+        if (clearance := self._clearances.pop(tag, None)) and clearance.take():
+            self._write_late(tag)
+
+    def _tick(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_PING_MS / 1000, self._tick)
+        self._write_ping()
+        self._unanswered_pings += 1
+        self.service._to_user.post(partial(setattr, self, "_unanswered_pings", 0))
+        for tag in [tag for tag, clearance in self._clearances.items() if not clearance.holds()]:
+            self._revoke(tag)
+
+    def _receive(self, tag: int, message: Message) -> None:
+        if not (kind := message.WhichOneof("kind")):
+            return
+        content = getattr(message, kind)
+        if kind == "attempt":
+            content = self._clearances[tag] = Clearance(self, content)
+        elif kind == "outcome" or (kind == "abort" and not content):
+            self._revoke(tag)
+        elif kind == "stopped":
+            self._stopped.set_result(content)
+        self.service._to_user.post(partial(self._listener.hear, tag, kind, content))
+
+    async def serve(self, hello: Message) -> None:
+        """Returns when the link has ended, or the worker has stopped."""
+        service = self.service
+
+        async def until_over(*others: asyncio.Future[Any], seconds: float | None = None) -> None:
+            await asyncio.wait([self._stopped, self._link.closed, *others], timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+
+        self._link.write(hello.SerializeToString())
+        self._tick()
+        try:
+            await until_over(service.stopping, service.hurried)
+            self._write(stop={"hurry": False})
+            await until_over(service.hurried, seconds=service.stop_seconds)
+            self._write(stop={"hurry": True})
+            await until_over(seconds=GRACE_SECONDS)
+        finally:
+            self._timer.cancel()
+            self._link.end()
+            service._to_user.post(self._listener.lose_link)
+        if self._stopped.done() and (refusal := self._stopped.result()).code:
+            raise KeelsonError(word(refusal, "code", "CODE_"), refusal.message)
+
+
+async def work(hello: Message, listener: Callable[[WorkerLink], Listener], shared: Connection, service: Service) -> None:
+    """Works through one node after another, until the service is stopped."""
+    connection, pause = Connection(shared.addrs, shared.credentials, shared.layout), Backoff()
+    try:
+        while not service.is_stopping:
+            dialing = asyncio.create_task(connection.dial())
+            await asyncio.wait([dialing, service.stopping, service.hurried], return_when=asyncio.FIRST_COMPLETED)
+            if dialing.cancel():
+                return
+            dialing.result()
+            if connection.closed:
+                raise connection.closed
+            if link := connection._link:
+                await WorkerLink(link, service, listener).serve(hello)
+                if not service.is_stopping:
+                    log.warning("the worker has lost its link to %s, and its runs will be claimed anew", link.addr)
+                    await pause.wait()
+    finally:
+        await connection.close()

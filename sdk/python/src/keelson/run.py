@@ -1,0 +1,374 @@
+"""What a workflow's code takes its steps with."""
+
+import functools
+import logging
+import os
+from collections.abc import Awaitable, Callable, Coroutine, Generator, MutableMapping
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+from random import Random
+from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypedDict, TypeVar, TypeVarTuple, Unpack, overload
+
+from . import _failures
+from ._attempt import Attempt, StepCode, results_of
+from ._branch import Branch
+from ._values import Values
+from ._wire import Duration, Effect, Message, StepKind, millis, time_ms, time_of
+from .errors import ApplicationError, CodecError, DecodeError, Failure, KeelsonError, Misuse, invalid
+from .runs import failure_of
+from .scope import answers_in_record
+from .tx import Tx
+from .workflows import ContinueAsNew, IdPolicy, Signal, Workflow
+
+if TYPE_CHECKING:
+    from typing_extensions import TypeForm
+
+T = TypeVar("T")
+In = TypeVar("In")
+Args = TypeVarTuple("Args")
+P = ParamSpec("P")
+_MAX_VALUE_BYTES = 1 << 20
+# These end a run. Any other exception is taken for a bug, and blocks it.
+_FAILURES = (Failure, ApplicationError)
+
+
+class StepOptions(TypedDict, total=False):
+    """How a commit or a call is tried. By default an exception leads to another attempt, without end."""
+
+    timeout: Duration | None
+    """Cancels each attempt. By default a call's first gets five minutes, a commit's 30 seconds, and later ones more."""
+    max_attempts: int | None
+    """Makes the exception of that attempt the step's outcome. Conflicts and lost workers are not counted."""
+    first_delay: Duration | None
+    max_delay: Duration | None
+    """The delay between attempts doubles from the one to the other, by default from 100 ms to a minute."""
+    returns: "TypeForm[Any]"
+    """The type of the result, for a function that does not declare it. Without either, the result must be plain JSON."""
+
+
+@dataclass(frozen=True, slots=True)
+class Child(Generic[T]):
+    """A run that another has started. Pass it to `Run.result`."""
+
+    id: str
+    _name: str
+    _uid: str
+    _results: Values[T]
+
+
+class _Question:
+    """An answer that cannot be mistaken for true before it is awaited."""
+
+    def __init__(self, ask: Callable[[], Awaitable[bool]]) -> None:
+        self._ask = ask
+
+    def __await__(self) -> Generator[Any, None, bool]:
+        return self._ask().__await__()
+
+    def __bool__(self) -> bool:
+        raise invalid("run.version_at_least must be awaited")
+
+
+class _UnlessReplaying(logging.LoggerAdapter[logging.Logger]):
+    branch: Branch
+
+    def isEnabledFor(self, level: int) -> bool:
+        return not self.branch.recorded and super().isEnabledFor(level)
+
+    def process(self, msg: Any, kwargs: MutableMapping[str, Any]) -> tuple[Any, MutableMapping[str, Any]]:
+        return msg, {**kwargs, "extra": {"run_id": self.branch.run_id, **(kwargs.get("extra") or {})}}
+
+
+def _step(method: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, Coroutine[Any, Any, T]]:
+    """Has a step block its run if it is never awaited, or if it is misused. Code that caught such an error could take a wrong path."""
+
+    async def take(branch: Branch, step: Callable[[], Awaitable[T]]) -> T:
+        branch.unawaited -= 1
+        try:
+            return await step()
+        except (Misuse, CodecError) as error:
+            raise branch.refuse(_failures.describe_bug(error)) from error
+
+    @functools.wraps(method)
+    def counted(*args: P.args, **kwargs: P.kwargs) -> Coroutine[Any, Any, T]:
+        branch: Branch = args[0]._branch  # type: ignore[attr-defined]
+        branch.unawaited += 1
+        return take(branch, lambda: method(*args, **kwargs))
+
+    return counted
+
+
+class Run:
+    """Is given to a workflow's function, and to each branch of a parallel step.
+
+    That function is run again from the top whenever the run comes to a worker, and each step that has been recorded then gives its
+    record. So between steps it must depend only on its input and on what steps have given. It can await nothing but steps, and
+    cannot use a client. Use `now`, `random` and `parallel` in place of the clock, random numbers and tasks, and do not let the order
+    of a set decide anything.
+
+    A step that has failed raises a `Failure`. When the run leaves the worker's memory, the step that it is in raises
+    `asyncio.CancelledError`, and so does any step in a `finally`. So undo with `compensate`.
+    """
+
+    def __init__(self, branch: Branch) -> None:
+        self.id = branch.run_id
+        """In a fork it is the fork's, also while the steps that were copied are replayed."""
+        self._branch = branch
+        self._undo: list[Callable[[Run], Awaitable[object]]] = []
+
+    @property
+    def logger(self) -> logging.LoggerAdapter[logging.Logger]:
+        """Is the logger "keelson.run", but silent while the code is being replayed. Its records have a `run_id`."""
+        logger = _UnlessReplaying(logging.getLogger("keelson.run"))
+        logger.branch = self._branch
+        return logger
+
+    def _checked(self, event: Message) -> Message:
+        if not event.HasField("failure"):
+            return event
+        for cause in event.failure.causes:
+            self._branch.open(cause.details)
+        raise failure_of(self._branch.sealer, event.failure)
+
+    async def _event(self, kind: int, name: str, **step: Any) -> Message:
+        if event := self._branch.peek(kind, name):
+            self._branch.replay(**step)
+        return self._checked(event or await self._branch.take(kind, name, **step))
+
+    def _decode(self, results: Values[T], name: str, event: Message, *, own: bool) -> T:
+        """The code gets what is read back, also the first time, so that a replay can see no difference."""
+        data, token = self._branch.open(event.result), answers_in_record.set([each for each in event.effects if not each.sent])
+        try:
+            value = results.decode(data)
+            if own and not data and value is not None and value != b"":
+                raise DecodeError("the step had no result")
+        except DecodeError as error:
+            raise self._branch.mismatch(f'the result of "{name}" in its history does not fit the code: {error}') from None
+        finally:
+            answers_in_record.reset(token)
+        return value
+
+    @_step
+    async def _attempt(self, kind: int, name: str, function: Callable[..., Any], args: tuple[Any, ...], options: StepOptions) -> Any:
+        branch, results = self._branch, results_of(function, options.get("returns", ...))
+        if unknown := options.keys() - StepOptions.__optional_keys__:
+            raise invalid(f'the step "{name}" has no option {min(unknown)!r}: pass the arguments of its function by position')
+        if event := branch.peek(kind, name):
+            branch.replay()
+        else:
+            policy: dict[str, Any] = {"max_attempts": options.get("max_attempts")}
+            for option in ("timeout", "first_delay", "max_delay") if options else ():
+                policy[f"{option}_ms"] = millis(option, options.get(option))  # type: ignore[arg-type]
+            branch.new_attempt = functools.partial(Attempt, branch, StepCode(name, kind == StepKind.COMMIT, function, args, results))
+            event = await branch.take(kind, name, **policy)
+        return self._decode(results, name, self._checked(event), own=True)
+
+    def commit(
+        self, name: str, function: Callable[[Tx, *Args], Awaitable[T]], /, *args: *Args, **options: Unpack[StepOptions]
+    ) -> Coroutine[Any, Any, T]:
+        """Is a step whose result and writes are recorded together, so they apply exactly once. It awaits `function(tx, *args)`.
+
+        The function runs again after a conflict or a crash, and not at all at a replay. So it must do nothing but use the `Tx`, and
+        must hand everything back through its result. That may hold the `Pending` answers of its writes.
+        """
+        return self._attempt(StepKind.COMMIT, name, function, args, options)
+
+    @overload
+    def call(
+        self, name: str, function: Callable[[str, *Args], Awaitable[T]], /, *args: *Args, **options: Unpack[StepOptions]
+    ) -> Coroutine[Any, Any, T]: ...
+
+    @overload
+    def call(
+        self, name: str, function: Callable[[str, *Args], T], /, *args: *Args, **options: Unpack[StepOptions]
+    ) -> Coroutine[Any, Any, T]: ...
+
+    def call(self, name: str, function: Any, /, *args: Any, **options: Unpack[StepOptions]) -> Any:  # type: ignore[misc]
+        """Is a step that acts outside of Keelson. It runs `function(key, *args)`, on a thread unless that is async.
+
+        The function may run again until its result is recorded, even after it has succeeded, but always with the same key. No other
+        step has that key, so pass it on as the idempotency key of the service that you call. Raise `PermanentError` for a failure
+        that is not worth another attempt. An attempt is canceled at its time-out, and soon after the worker has lost the run.
+        """
+        return self._attempt(StepKind.CALL, name, function, args, options)
+
+    @_step
+    async def now(self) -> datetime:
+        """Is a step that records the cluster's time."""
+        return time_of((await self._event(StepKind.VALUE, "now")).time_ms)
+
+    @_step
+    async def random(self) -> Random:
+        """Is a step that records a seed. Keep the generator in one branch, and out of steps' code."""
+        return Random(
+            self._branch.open((await self._event(StepKind.VALUE, "rand", result=self._branch.sealer.seal(os.urandom(32)))).result)
+        )
+
+    @_step
+    async def sleep(self, name: str, time: Duration | datetime) -> None:
+        """Is a step that ends after a duration or at a time, by the cluster's clock. It fails only if the run is canceled."""
+        try:
+            await self._event(StepKind.WAIT, name, wait=_timer(time or 0))
+        except Failure as failure:
+            if failure.kind != "timeout":
+                raise
+
+    @_step
+    async def wait(self, signal: Signal[T], timeout: Duration | datetime | None = None) -> T:  # noqa: ASYNC109
+        """Is a step that gives the run's next signal of a kind, or raises `Timeout` after a duration or at a time.
+
+        Exactly one of the two is recorded, and a signal that loses is kept for the next wait. One whose payload does not fit goes to
+        `undelivered`, and the wait goes on.
+        """
+        branch, wait = self._branch, {"signal": signal.name, **_timer(timeout)}
+        event = branch.peek(StepKind.WAIT, signal.name)
+        if event and event.HasField("failure"):
+            await self._event(StepKind.WAIT, signal.name, wait=wait)
+        if event and not (len(branch.recorded) > 1 and branch.recorded[1].kind == StepKind.SET_ASIDE):
+            try:
+                payload = signal._values.decode(branch.open(event.result))
+            except DecodeError:
+                pass  # The node knows whether that sets the signal aside, or blocks the run.
+            else:
+                branch.replay(wait=wait)
+                return payload
+        event = await branch.take(StepKind.WAIT, signal.name, wait=wait)
+        while True:
+            try:
+                payload = signal._values.decode(branch.open(self._checked(event).result))
+            except DecodeError as error:
+                event = (await branch.ask(result={"failure": _failures.record(branch.sealer, error)})).event
+            else:
+                branch.tell(result={})
+                return payload
+
+    @_step
+    async def start_child(
+        self,
+        name: str,
+        workflow: Workflow[In, T],
+        run_id: str,
+        input: In,
+        *,
+        delay: Duration | None = None,
+        fairness_key: str = "",
+        if_running: IdPolicy | None = None,
+        if_ended: IdPolicy | None = None,
+        detached: bool = False,
+    ) -> Child[T]:
+        """Is a step that starts a run, exactly once. Unless that is detached, it is canceled if this one is canceled or fails."""
+        if run_id == self.id and if_running == "use_existing":
+            raise invalid(f'the step "{name}" would make the run its own child: give the child another id')
+        effect = Effect()
+        if not self._branch.peek(StepKind.CHILD, name):
+            workflow._start(run_id, workflow.new_run(input, delay=delay, fairness_key=fairness_key), if_running, if_ended).into(effect)
+            if self._branch.sealer.codec is not None:
+                self._branch.sealer.seal_effect(effect)
+        effect.start.detached = detached
+        started = (await self._event(StepKind.CHILD, name, start=effect.start)).effects[0]
+        return Child(started.name, name, started.uid, workflow._results)
+
+    @_step
+    async def result(self, child: Child[T]) -> T:
+        """Is a step that gives a child's result, or raises its failure. That has the code "already_exists" if its id was taken."""
+        event = await self._event(StepKind.WAIT, child._name, wait={"child_run_id": child.id, "child_uid": child._uid})
+        return self._decode(child._results, child._name, event, own=False)
+
+    @_step
+    async def parallel(self, name: str, *branches: Callable[["Run"], Awaitable[T]]) -> list[T]:
+        """Runs up to 256 functions at the same time, each with a Run of its own, and gives their results once all have ended.
+
+        They must share nothing that they change. If several fail, it raises one `Failure` that has all of their codes.
+        """
+        results: list[Any] = [None] * len(branches)
+        errors: dict[int, BaseException] = {}
+        arms: dict[int, Run] = {}
+
+        async def play(branch: Branch, index: int) -> dict[str, Any]:
+            arms[index] = Run(branch)
+            try:
+                results[index] = await branches[index](arms[index])
+            except (*_FAILURES, ContinueAsNew) as error:
+                errors[index] = error
+            return {}
+
+        self._branch.check_own(f'the step "{name}"')
+        self._branch.new_arm = play
+        self._checked(await self._branch.take(StepKind.JOIN, name, arms=len(branches)))
+        for index in sorted(arms):
+            self._undo += arms[index]._undo
+        failures = [errors[index] for index in sorted(errors) if isinstance(errors[index], Exception)]
+        if len(failures) > 1:
+            raise _failures.as_failure(failures)
+        if len(errors) > 1 and not failures:
+            raise invalid(f'{len(errors)} branches of "{name}" continue as new, and only one may')
+        for error in failures or errors.values():
+            raise error
+        return results
+
+    def compensate(self, undo: Callable[["Run"], Awaitable[object]]) -> None:
+        """Registers steps that undo earlier ones. If the run fails or is canceled, they are done, the last first.
+
+        A call that is canceled or gives up may still have had its effect, so register its compensation before it.
+        """
+        self._branch.check_own("compensate")
+        self._undo.append(undo)
+
+    def version_at_least(self, version: int) -> Awaitable[bool]:
+        """Tells whether the run takes the path that a version of the code has added here. See docs/guides/changing-code.md."""
+
+        async def ask() -> bool:
+            self._branch.check_own("version_at_least")
+            return bool((await self._branch.ask(version_at_least=version)).yes)
+
+        return _Question(ask)
+
+    async def _play(self, workflow: Workflow[In, T], code: Callable[["Run", In], Awaitable[T]], version: int, begin: Message) -> Any:
+        """Runs a main line, and gives the fields of its finish."""
+        branch = self._branch
+        input = self._input(workflow._inputs, version, begin)
+        try:
+            try:
+                field, data = "result", workflow._results.encode(await code(self, input))
+            except ContinueAsNew as again:
+                if again.workflow != workflow.name:
+                    raise invalid(f'a run of "{workflow.name}" cannot continue as "{again.workflow}": start that as a child') from None
+                if self._undo and branch.canceled:  # The next generation could no longer undo the steps of this one.
+                    raise Failure("canceled", "the run was canceled", {"keelson.canceled": b""}) from None
+                field, data = "continue_as_new", again.input
+            if len(data := branch.sealer.seal(data)) > _MAX_VALUE_BYTES:
+                why = f"the run's result or next input has {len(data)} bytes, and the limit is {_MAX_VALUE_BYTES}: keep it in keys"
+                raise _failures.as_failure([KeelsonError("too_large", why)])
+        except _FAILURES as error:
+            return {"failure": await self._fail(error)}
+        return {field: data, "has_compensations": field != "result" and bool(self._undo)}
+
+    def _input(self, inputs: Values[In], version: int, begin: Message) -> In:
+        data = self._branch.open(begin.input)
+        # With the same version, nothing tells a field that newer code has added from one that this code has given up.
+        if begin.HasField("input_version") and begin.input_version >= version and (dropped := inputs.unknown_fields(data)):
+            raise self._branch.mismatch(f"version {begin.input_version} has made its input, of which this code would drop {dropped[0]}")
+        try:
+            return inputs.decode(data)
+        except DecodeError as error:
+            raise self._branch.mismatch(f"its input does not fit the code: {error}") from None
+
+    async def _fail(self, cause: Exception) -> dict[str, Any]:
+        errors, self._branch.compensating = [cause], True
+        while self._undo:
+            try:
+                await self._undo.pop()(self)
+            except _FAILURES as error:
+                errors.append(Failure("application", f"compensation: {error}", _failures.as_failure([error])._causes))
+        is_canceled = self._branch.canceled and _failures.as_failure([cause]).has("keelson.canceled")
+        return {**_failures.record(self._branch.sealer, *errors), "kind": "KIND_CANCELED" if is_canceled else None}
+
+
+def _timer(time: Duration | datetime | None) -> dict[str, Any]:
+    if isinstance(time, datetime):
+        return {"until_ms": time_ms(time)}
+    return (
+        {}
+        if time is None
+        else {"for_ms": millis("duration", max(time, time * 0) if isinstance(time, int | float | timedelta) else time, zero=True)}
+    )

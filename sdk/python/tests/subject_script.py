@@ -1,0 +1,193 @@
+"""The workflow of subject.py, whose input is the list of steps to take. sdk/conformance/gosubject/script.go explains them."""
+
+import asyncio
+import contextlib
+import contextvars
+import os
+import signal
+import threading
+import time
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from functools import partial
+
+from subject_ops import Boom, apply, name_of, numbers, orders, say, script, seconds
+
+import keelson
+
+
+@dataclass
+class Counted:
+    count: int = field(metadata={"json": "Count"})
+
+
+def fields(op):
+    return defaultdict(lambda: None, op)
+
+
+async def add(tx, step) -> keelson.Pending[int]:
+    return await apply(tx, step)
+
+
+async def commit(tx, step) -> str:
+    sums = ""
+    for op in map(fields, step["steps"] or ()):
+        try:
+            answer = await apply(tx, op)
+            sums += str(answer) if op["op"] == "swap" and not op["catch"] else ""
+        except Exception as error:
+            if not op["catch"]:
+                raise keelson.PermanentError(str(error)) from error
+    for branch in step["branches"] or ():
+        await apply(tx.outbox, fields(branch[0]))
+    return sums
+
+
+def decline(_key, reason):
+    if not reason:
+        raise keelson.PermanentError("boom")
+    raise keelson.PermanentError("charge: boom", code="declined", details={"reason": reason})
+
+
+class Scripts:
+    def __init__(self, client, request):
+        self.client, self.request, self.edition, self.attempts = client, request, request["edition"] or 0, Counter()
+
+    async def work(self):
+        def observe(event):
+            self.reach(f"{event.phase if event.phase in ('starting', 'waiting') else 'recorded'} {event.name}")
+
+        worker = keelson.Worker(self.client, stop_timeout=seconds(self.request["ms"] or 1000), observe=observe)
+        worker.handle(script, self.play, queue=orders, version=self.edition)
+        with contextlib.suppress(asyncio.CancelledError):
+            await worker.run()
+
+    def reach(self, point, key=""):
+        say(event=point, key=key, worker=self.request["id"])
+        if point == self.request["name"]:
+            self.request["name"] = None
+            signal.pthread_kill(threading.get_ident(), {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}[self.request["stop"]])
+
+    async def play(self, run, steps):
+        answers = []
+        for step in map(fields, steps or ()):
+            try:
+                answers.append((step["edition"] or 0) <= self.edition and await self.take(run, step))
+            except (keelson.Failure, Boom) as error:
+                if not step["catch"]:
+                    raise
+                answers.append("caught:" + name_of(error))
+        return " ".join(filter(None, answers))
+
+    async def take(self, run, step):
+        name, attempts = step["name"], step["maxAttempts"]
+        match step["op"]:
+            case "add":
+                return str((await run.commit(name, add, step)).value)
+            case "commit":
+                return await run.commit(name, commit, step, max_attempts=attempts)
+            case "call":
+                times = {"first_delay": seconds(step["ms"] or 1), "timeout": seconds(step["timeoutMs"])}
+                return await run.call(name, self.call, step, max_attempts=attempts, **times)
+            case "echo":
+                return f"<{await run.call(name, lambda _: step['value'] or '', returns=str)}>"
+            case "grow":
+                result = None if self.edition != 1 else Counted(step["count"]) if step["count"] else "text"
+                await run.call(name, lambda _: result, returns=type(result))
+            case "quit":
+                await run.call(name, lambda _: self.client.runs.cancel(run.id))
+            case "decline":
+                await run.call(name, decline, step["value"])
+            case "between" if not self.edition:
+                await self.stray(None, step)
+            case "stray" | "between":
+                await run.commit(name, self.stray, step)
+            case "meddle":
+                await run.commit(name, self.meddle, step["key"], run.id, [])
+            case _:
+                return await self.take_without_code(run, step)
+        return None
+
+    async def take_without_code(self, run, step):
+        name = step["name"]
+        match step["op"]:
+            case "sleep":
+                return await run.sleep(name, seconds(step["ms"]) or 0)
+            case "wait" | "amount":
+                kind = keelson.Signal("nudge", str) if step["op"] == "wait" else keelson.Signal("amount", str if self.edition else int)
+                try:
+                    return str(await run.wait(kind, seconds(step["ms"])))
+                except keelson.Timeout:
+                    return "late"
+            case "twins":
+                return await self.twins(run, step)
+            case "now":
+                return str((await run.now()).year > 2000).lower()
+            case "change":
+                return await self.change(run, step)
+            case "parallel":
+                return f"({'|'.join(await run.parallel(name, *(partial(self.play, steps=steps) for steps in step['branches'] or ())))})"
+            case "child":
+                return await run.result(await self.spawn(run, step))
+            case "spawn":
+                return await self.spawn(run, step) and None
+            case "compensate":
+                return run.compensate(partial(self.play, steps=step["steps"]))
+            case "again":
+                raise script.continue_as_new(step["steps"])
+            case "large":
+                return "x" * step["count"]
+            case "bug":
+                assert self.edition, "a bug"
+                return "mended"
+        raise Boom("it went boom")
+
+    async def spawn(self, run, step):
+        options = {"if_running": step["ifRunning"], "if_ended": step["ifEnded"], "detached": bool(step["detached"])}
+        return await run.start_child(step["name"], script, step["run"].replace("SELF", run.id), step["steps"], **options)
+
+    async def twins(self, run, step):
+        first = await run.start_child("first", script, step["run"], step["steps"])
+        second, failure = await run.start_child("second", script, step["run"], step["old"]), None
+        try:
+            await run.result(second)
+        except keelson.Failure as error:
+            failure = error
+        return f"{await run.result(first)} {name_of(failure)}"
+
+    async def change(self, run, step):
+        if self.edition >= step["count"] and (0 < (step["target"] or 0) <= self.edition or await run.version_at_least(step["count"])):
+            return f"new({await self.play(run, step['steps'])})"
+        return f"old({await self.play(run, step['old'])})"
+
+    async def stray(self, tx, step):
+        with contextlib.suppress(keelson.KeelsonError):
+            await numbers.add(tx if self.edition else self.client, step["key"], 1)
+
+    async def meddle(self, tx, key, run_id, attempts):
+        await apply(tx, fields({"op": "swap", "key": key}))
+        attempts.append(tx)
+        outside = numbers.add(self.client, key, 1) if len(attempts) == 1 else self.client.runs.cancel(run_id)
+        await asyncio.create_task(outside, context=contextvars.Context())  # It stands for another client.
+
+    async def call(self, key, step) -> str:
+        self.attempts[key] += 1
+        label = step["value"] or step["name"]
+        self.reach("called " + label, key)
+        if step["crash"] and not self.edition:
+            os._exit(1)
+        time.sleep(seconds(step["blocksMs"]) or 0)  # noqa: ASYNC251
+        while step["deaf"]:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(3600)
+        if step["hang"] or label == self.request["value"]:
+            try:
+                await asyncio.Event().wait()
+            finally:
+                self.reach("aborted " + step["name"], key)
+        await asyncio.sleep(seconds(step["takesMs"]) or 0)
+        if step["permanent"]:
+            raise keelson.PermanentError("it went boom", code="boom")
+        if self.attempts[key] <= (step["fails"] or 0):
+            raise Boom("boom")
+        return "ok"
