@@ -9,13 +9,12 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
-	"keelson.dev/keelson/internal/node/nodetest"
 )
 
 func TestAClaimThatComesBackFullStartsAnother(t *testing.T) {
 	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{Partitions: 1, Configure: nodetest.InMemory})
-	d, err := driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs})
+	addrs, _ := StartCluster(t)
+	d, err := driver.Connect(t.Context(), driver.Options{Addrs: addrs})
 	must(t, err)
 	defer d.Close()
 	backlog := new(api.Command)

@@ -8,3 +8,6 @@ func SetStuckTicks(t *testing.T, ticks int) {
 	stuckTicks = ticks
 	t.Cleanup(func() { stuckTicks = usual })
 }
+
+// StartCluster is set by cluster_test.go. A node imports this package, so the tests within it cannot import nodetest.
+var StartCluster func(t *testing.T) (addrs []string, await func(what string, done func() bool))

@@ -13,7 +13,6 @@ import (
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/client/driver"
-	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
@@ -82,12 +81,12 @@ func TestLastCallIsObservedThoughTheLeaseEndsBeforeItsAnswer(t *testing.T) {
 	for answer, lost := range map[string]bool{"late": false, "lost": true} {
 		t.Run(answer, func(t *testing.T) {
 			t.Parallel()
-			cluster := nodetest.Start(t, nodetest.Options{Partitions: 1, Configure: nodetest.InMemory})
-			gate := newAnswerGate(t, cluster.Addrs[0])
-			gated, err := driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs, Dial: gate.dial})
+			addrs, await := StartCluster(t)
+			gate := newAnswerGate(t, addrs[0])
+			gated, err := driver.Connect(t.Context(), driver.Options{Addrs: addrs, Dial: gate.dial})
 			must(t, err)
 			defer gated.Close()
-			client, err := driver.Connect(t.Context(), driver.Options{Addrs: cluster.Addrs})
+			client, err := driver.Connect(t.Context(), driver.Options{Addrs: addrs})
 			must(t, err)
 			defer client.Close()
 
@@ -122,7 +121,7 @@ func TestLastCallIsObservedThoughTheLeaseEndsBeforeItsAnswer(t *testing.T) {
 			must(t, err)
 
 			l := <-calling
-			cluster.Await("the run has ended", func() bool {
+			await("the run has ended", func() bool {
 				reply, err := client.Ask(ctx, &api.Query{Kind: &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: "run"}}})
 				return err == nil && reply.GetRun().GetStatus() == api.RunStatus_RUN_STATUS_COMPLETED
 			})
