@@ -2,7 +2,6 @@ package keelson
 
 import (
 	"context"
-	"iter"
 	"strings"
 	"time"
 
@@ -69,6 +68,7 @@ type RunInfo struct {
 	// ParentID is the run that started it as a child, or "".
 	ParentID    string
 	FairnessKey string
+	Tags        Tags
 	// UnfinishedChildren counts the children that it has created, has not detached, and has yet to see end. One that has
 	// failed or was stopped counts until its own have ended.
 	UnfinishedChildren int
@@ -107,8 +107,8 @@ func (s sealer) runInfoOf(r *api.RunInfo) RunInfo {
 		Steps: int(r.Steps), Generation: int(r.Generation), CancelRequested: r.CancelRequested,
 		Worker: r.Worker, Served: r.Served, ParentID: r.ParentRunId, FairnessKey: r.FairnessKey, UnreadSignals: r.UnreadSignals,
 		UID: r.Uid, PreviousUID: r.PreviousUid, UndeliveredSignals: int(r.UndeliveredSignals), RepeatedStarts: int(r.RepeatedStarts),
-		Version: r.Version, NeedsVersion: r.NeedsVersion,
 		LostLeases: int(r.LostLeases), UnansweredUpdates: int(r.UnansweredUpdates),
+		Version: r.Version, NeedsVersion: r.NeedsVersion, Tags: tagsOf(r.Tags),
 		UnfinishedChildren: int(r.UnfinishedChildren), UnfinishedChildIDs: r.UnfinishedChildIds, AwaitsChildren: r.AwaitsChildren,
 	}
 	if r.HeldBy != nil {
@@ -151,35 +151,6 @@ func (c *Client) DescribeRun(ctx context.Context, id string, options ...RunOptio
 		return RunInfo{}, err
 	}
 	return c.sealer.runInfoOf(reply.GetRun()), nil
-}
-
-// RunFilter chooses runs. The zero value is all of them.
-type RunFilter struct {
-	Workflow                    string
-	Status                      RunStatus
-	CreatedAfter, CreatedBefore time.Time
-	// Failing keeps only runs that are retrying a step, are blocked, or are suspected of crashing their workers.
-	Failing bool
-}
-
-// Runs yields runs from all partitions, the newest first. An error is the last thing yielded.
-func (c *Client) Runs(ctx context.Context, filters ...RunFilter) iter.Seq2[RunInfo, error] {
-	filter, err := optionsOf(filters)
-	if err != nil {
-		return failing[RunInfo](err)
-	}
-	status, known := api.RunStatus_value[runStatusPrefix+strings.ToUpper(string(filter.Status))]
-	if !known && filter.Status != "" {
-		return failing[RunInfo](invalidf("%q is not a run's status", filter.Status))
-	}
-	list := &api.ListRuns{
-		Workflow: filter.Workflow, Status: api.RunStatus(status), Failing: filter.Failing, Limit: api.MaxPage,
-		CreatedAfterMs: api.TimeMillis(filter.CreatedAfter), CreatedBeforeMs: api.TimeMillis(filter.CreatedBefore),
-	}
-	if !filter.CreatedBefore.IsZero() {
-		list.CreatedBeforeMs = max(list.CreatedBeforeMs, 1) // 0 would mean no bound.
-	}
-	return converted(c.cluster().Runs(ctx, c.namespace, list), c.sealer.runInfoOf)
 }
 
 // CancelRun makes the run's waits and further steps fail with [ErrCanceled], so that it can do its

@@ -169,6 +169,8 @@ type StartOptions struct {
 	Delay time.Duration
 	// Ready runs of one workflow take turns by FairnessKey, so that one tenant cannot starve the rest.
 	FairnessKey string
+	// Tags are for finding the run. A start that gives an existing run leaves that one's as they are.
+	Tags Tags
 	// IfRunning is for an id whose run is live, and IfEnded for one whose run has ended.
 	IfRunning, IfEnded IDPolicy
 	// IdempotencyKey is as in [WriteOptions]. It makes a start safe to repeat whatever its policies. It is only for
@@ -220,7 +222,7 @@ func (wf Workflow[In, Out]) start(id string, input In, options []StartOptions) w
 	data, err := encodeForRun(input)
 	start := &api.Start{
 		RunId: id, Workflow: wf.name, Input: data, DelayMs: api.Millis(opts.Delay), FairnessKey: opts.FairnessKey,
-		IfRunning: api.IdPolicy(opts.IfRunning), IfEnded: api.IdPolicy(opts.IfEnded),
+		IfRunning: api.IdPolicy(opts.IfRunning), IfEnded: api.IdPolicy(opts.IfEnded), Tags: api.TagsOf(opts.Tags),
 	}
 	return write{effect: &api.Effect{Kind: &api.Effect_Start{Start: start}}, err: err}
 }

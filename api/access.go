@@ -24,9 +24,9 @@ func (e *Effect) Needs() Right {
 			return Right_RIGHT_ADMIN
 		}
 		return Right_RIGHT_WRITE
-	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish, *Effect_Probation, *Effect_AnswerUpdate:
+	case *Effect_Claim, *Effect_Renew, *Effect_Yield, *Effect_Finish, *Effect_Probation, *Effect_Tag, *Effect_AnswerUpdate:
 		return Right_RIGHT_WORKER
-	case *Effect_Retain, *Effect_Redrive, *Effect_EndLease, *Effect_Fork, *Effect_SetLimit, *Effect_ReleaseRuns:
+	case *Effect_Retain, *Effect_Redrive, *Effect_EndLease, *Effect_Fork, *Effect_SetLimit, *Effect_ReleaseRuns, *Effect_Bulk, *Effect_StopBulk:
 		return Right_RIGHT_ADMIN
 	case *Effect_Control:
 		if kind.Control.GetAction() == Control_ACTION_CANCEL { // the run's own code decides how it ends
@@ -42,7 +42,7 @@ func (q *Query) Needs() Right {
 	switch q.Kind.(type) {
 	case *Query_Get, *Query_Scan, *Query_Changes, *Query_Read, *Query_DescribeStream, *Query_DescribeGroup,
 		*Query_DescribeQueue, *Query_ListDead, *Query_ListLeased, *Query_DescribeRun, *Query_History, *Query_ListRuns, *Query_ListSchedules,
-		*Query_ListQueues, *Query_ListStreams, *Query_ListGroups, *Query_CountRuns, *Query_ListLimits, *Query_ListUsage, *Query_AwaitUpdate:
+		*Query_ListQueues, *Query_ListStreams, *Query_ListGroups, *Query_CountRuns, *Query_ListLimits, *Query_ListUsage, *Query_ListBulks, *Query_AwaitUpdate:
 		if q.Turn != Turn_TURN_UNSPECIFIED || q.EndsTurn != 0 { // a turn keeps writers waiting
 			return Right_RIGHT_WRITE
 		}

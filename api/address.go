@@ -60,6 +60,12 @@ func (e *Effect) Describe() (kind, name string) {
 		return "schedule", k.Schedule.GetName()
 	case *Effect_SetLimit:
 		return "set_limit", ""
+	case *Effect_Tag:
+		return "tag", k.Tag.Text()
+	case *Effect_Bulk:
+		return "bulk", ""
+	case *Effect_StopBulk:
+		return "stop_bulk", ""
 	}
 	return "", ""
 }

@@ -67,6 +67,7 @@ func (c *Command) checkSlot() *Error {
 		k.require(c.IdempotencyKey == "", "an idempotency key needs a route, so that its repeats meet in one partition")
 		k.require(c.Slot < Slots, "the slot is out of range")
 		k.require(c.Slot == 0 || len(c.Effects) != 1 || c.Effects[0].GetSetLimit() == nil, "a limit is set at slot 0")
+		k.require(c.Slot == 0 || len(c.Effects) != 1 || c.Effects[0].GetBulk() == nil, "a bulk action begins at slot 0")
 	} else {
 		k.require(c.Slot == RouteSlot(c.Namespace, route), "the command's slot is not that of its route")
 	}
@@ -124,12 +125,10 @@ func (k *checker) queryKind(q *Query) {
 		k.name("run id", kind.AwaitStep.Hold.GetRunId())
 		k.place(kind.AwaitStep.Place)
 	case *Query_ListRuns:
-		k.optionalName("workflow", kind.ListRuns.Workflow)
-		k.optionalName("text to look for", kind.ListRuns.IdContains)
-		k.atMost("bytes of the page token", len(kind.ListRuns.Page), 2*MaxNameBytes)
-		k.require(len(kind.ListRuns.Page) == 0 || len(kind.ListRuns.Page) >= 8, "the page token is not from a list of runs")
-		k.time("created_after", kind.ListRuns.CreatedAfterMs)
-		k.time("created_before", kind.ListRuns.CreatedBeforeMs)
+		k.listRuns(kind.ListRuns)
+	case *Query_ListBulks:
+		k.optionalName("bulk action's id", kind.ListBulks.Id)
+		k.optionalName("after", kind.ListBulks.After)
 	case *Query_CountRuns:
 		k.optionalName("after", kind.CountRuns.After)
 	case *Query_ListSchedules:

@@ -62,6 +62,8 @@ func (k *checker) effect(namespace string, e *Effect, alone bool) {
 		k.start(kind.Start)
 	case *Effect_Signal:
 		k.signal(kind.Signal)
+	case *Effect_Tag:
+		k.require(false, "only a step can set a tag, among its sent effects")
 	case *Effect_AnswerUpdate:
 		k.require(false, "an update is answered by a step of its run, as one of that step's sent effects")
 	default:
@@ -80,6 +82,7 @@ func (k *checker) start(s *Start) {
 	k.atMost("bytes of the input's digest", len(s.InputDigest), MaxDigestBytes)
 	k.duration("delay", s.DelayMs)
 	k.optionalName("fairness key", s.FairnessKey)
+	k.tags(s.Tags)
 	k.require(s.IfRunning >= 0 && s.IfRunning <= IdPolicy_ID_POLICY_REPLACE,
 		"the policy for a running id must be to use the existing run, to fail, or to replace it")
 	k.require(s.IfEnded >= 0 && s.IfEnded <= IdPolicy_ID_POLICY_REPLACE_IF_FAILED, "the policy for an ended id is unknown")
@@ -179,6 +182,10 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 		k.optionalName("workflow", kind.Schedule.Workflow)
 		k.require(kind.Schedule.Cron == "" || kind.Schedule.Workflow != "", "the schedule names no workflow")
 		k.value("input", kind.Schedule.Input)
+	case *Effect_Bulk:
+		k.bulk(kind.Bulk)
+	case *Effect_StopBulk:
+		k.name("bulk action's id", kind.StopBulk.Id)
 	case *Effect_SetLimit:
 		k.limit(kind.SetLimit)
 	default:
@@ -293,6 +300,10 @@ func (k *checker) step(c *Command) {
 			"a step cannot replace its own run: continue as new")
 	}
 	for _, effect := range s.Sent {
+		if tag := effect.GetTag(); tag != nil {
+			k.tag(tag)
+			continue
+		}
 		k.sentEffect(c.Namespace, effect)
 	}
 }

@@ -486,6 +486,7 @@ type Effect struct {
 	//	*Effect_Release
 	//	*Effect_Start
 	//	*Effect_Signal
+	//	*Effect_Tag
 	//	*Effect_AnswerUpdate
 	//	*Effect_Claim
 	//	*Effect_Renew
@@ -501,6 +502,8 @@ type Effect struct {
 	//	*Effect_Fork
 	//	*Effect_Schedule
 	//	*Effect_SetLimit
+	//	*Effect_Bulk
+	//	*Effect_StopBulk
 	Kind          isEffect_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -642,6 +645,15 @@ func (x *Effect) GetSignal() *Signal {
 	return nil
 }
 
+func (x *Effect) GetTag() *Tag {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_Tag); ok {
+			return x.Tag
+		}
+	}
+	return nil
+}
+
 func (x *Effect) GetAnswerUpdate() *AnswerUpdate {
 	if x != nil {
 		if x, ok := x.Kind.(*Effect_AnswerUpdate); ok {
@@ -777,6 +789,24 @@ func (x *Effect) GetSetLimit() *Limit {
 	return nil
 }
 
+func (x *Effect) GetBulk() *Bulk {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_Bulk); ok {
+			return x.Bulk
+		}
+	}
+	return nil
+}
+
+func (x *Effect) GetStopBulk() *StopBulk {
+	if x != nil {
+		if x, ok := x.Kind.(*Effect_StopBulk); ok {
+			return x.StopBulk
+		}
+	}
+	return nil
+}
+
 type isEffect_Kind interface {
 	isEffect_Kind()
 }
@@ -823,6 +853,11 @@ type Effect_Start struct {
 
 type Effect_Signal struct {
 	Signal *Signal `protobuf:"bytes,11,opt,name=signal,proto3,oneof"`
+}
+
+type Effect_Tag struct {
+	// Only among a step's sent effects.
+	Tag *Tag `protobuf:"bytes,160,opt,name=tag,proto3,oneof"`
 }
 
 type Effect_AnswerUpdate struct {
@@ -888,6 +923,15 @@ type Effect_SetLimit struct {
 	SetLimit *Limit `protobuf:"bytes,22,opt,name=set_limit,json=setLimit,proto3,oneof"`
 }
 
+type Effect_Bulk struct {
+	// Its command is for slot 0 too. See ListBulks.
+	Bulk *Bulk `protobuf:"bytes,161,opt,name=bulk,proto3,oneof"`
+}
+
+type Effect_StopBulk struct {
+	StopBulk *StopBulk `protobuf:"bytes,162,opt,name=stop_bulk,json=stopBulk,proto3,oneof"`
+}
+
 func (*Effect_Put) isEffect_Kind() {}
 
 func (*Effect_Delete) isEffect_Kind() {}
@@ -909,6 +953,8 @@ func (*Effect_Release) isEffect_Kind() {}
 func (*Effect_Start) isEffect_Kind() {}
 
 func (*Effect_Signal) isEffect_Kind() {}
+
+func (*Effect_Tag) isEffect_Kind() {}
 
 func (*Effect_AnswerUpdate) isEffect_Kind() {}
 
@@ -939,6 +985,10 @@ func (*Effect_Fork) isEffect_Kind() {}
 func (*Effect_Schedule) isEffect_Kind() {}
 
 func (*Effect_SetLimit) isEffect_Kind() {}
+
+func (*Effect_Bulk) isEffect_Kind() {}
+
+func (*Effect_StopBulk) isEffect_Kind() {}
 
 // Result is empty for an effect that has nothing to tell.
 type Result struct {
@@ -1487,6 +1537,7 @@ type Query struct {
 	//	*Query_CountRuns
 	//	*Query_ListLimits
 	//	*Query_ListUsage
+	//	*Query_ListBulks
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1781,6 +1832,15 @@ func (x *Query) GetListUsage() *ListUsage {
 	return nil
 }
 
+func (x *Query) GetListBulks() *ListBulks {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListBulks); ok {
+			return x.ListBulks
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -1869,6 +1929,10 @@ type Query_ListUsage struct {
 	ListUsage *ListUsage `protobuf:"bytes,24,opt,name=list_usage,json=listUsage,proto3,oneof"`
 }
 
+type Query_ListBulks struct {
+	ListBulks *ListBulks `protobuf:"bytes,160,opt,name=list_bulks,json=listBulks,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_Scan) isQuery_Kind() {}
@@ -1911,6 +1975,8 @@ func (*Query_ListLimits) isQuery_Kind() {}
 
 func (*Query_ListUsage) isQuery_Kind() {}
 
+func (*Query_ListBulks) isQuery_Kind() {}
+
 // Reply answers a Command or a Query.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1945,6 +2011,7 @@ type Reply struct {
 	//	*Reply_CountRuns
 	//	*Reply_ListLimits
 	//	*Reply_ListUsage
+	//	*Reply_ListBulks
 	Kind          isReply_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2204,6 +2271,15 @@ func (x *Reply) GetListUsage() *ListUsageResult {
 	return nil
 }
 
+func (x *Reply) GetListBulks() *ListBulksResult {
+	if x != nil {
+		if x, ok := x.Kind.(*Reply_ListBulks); ok {
+			return x.ListBulks
+		}
+	}
+	return nil
+}
+
 type isReply_Kind interface {
 	isReply_Kind()
 }
@@ -2293,6 +2369,10 @@ type Reply_ListUsage struct {
 	ListUsage *ListUsageResult `protobuf:"bytes,24,opt,name=list_usage,json=listUsage,proto3,oneof"`
 }
 
+type Reply_ListBulks struct {
+	ListBulks *ListBulksResult `protobuf:"bytes,160,opt,name=list_bulks,json=listBulks,proto3,oneof"`
+}
+
 func (*Reply_Step) isReply_Kind() {}
 
 func (*Reply_Key) isReply_Kind() {}
@@ -2334,6 +2414,8 @@ func (*Reply_CountRuns) isReply_Kind() {}
 func (*Reply_ListLimits) isReply_Kind() {}
 
 func (*Reply_ListUsage) isReply_Kind() {}
+
+func (*Reply_ListBulks) isReply_Kind() {}
 
 // Call is what a client sends on the batched connection. Its body stays encoded, so that nodes
 // forward and log it without encoding it again.
@@ -2664,7 +2746,7 @@ var File_api_command_proto protoreflect.FileDescriptor
 const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/command.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xce\x03\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x0eapi/bulk.proto\x1a\x11api/cluster.proto\x1a\x10api/errors.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"\xce\x03\n" +
 	"\aCommand\x12%\n" +
 	"\x02id\x18\x01 \x01(\v2\x15.keelson.v1.RequestIdR\x02id\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
@@ -2692,7 +2774,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.keelson.v1.KeyConditionH\x00R\x03key\x125\n" +
 	"\x06stream\x18\x02 \x01(\v2\x1b.keelson.v1.StreamConditionH\x00R\x06stream\x122\n" +
 	"\x05lease\x18\x03 \x01(\v2\x1a.keelson.v1.LeaseConditionH\x00R\x05leaseB\x06\n" +
-	"\x04kind\"\xd1\t\n" +
+	"\x04kind\"\xd6\n" +
+	"\n" +
 	"\x06Effect\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x12#\n" +
@@ -2705,7 +2788,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\arelease\x18\t \x01(\v2\x13.keelson.v1.ReleaseH\x00R\arelease\x12)\n" +
 	"\x05start\x18\n" +
 	" \x01(\v2\x11.keelson.v1.StartH\x00R\x05start\x12,\n" +
-	"\x06signal\x18\v \x01(\v2\x12.keelson.v1.SignalH\x00R\x06signal\x12?\n" +
+	"\x06signal\x18\v \x01(\v2\x12.keelson.v1.SignalH\x00R\x06signal\x12$\n" +
+	"\x03tag\x18\xa0\x01 \x01(\v2\x0f.keelson.v1.TagH\x00R\x03tag\x12?\n" +
 	"\ranswer_update\x182 \x01(\v2\x18.keelson.v1.AnswerUpdateH\x00R\fanswerUpdate\x12)\n" +
 	"\x05claim\x18\f \x01(\v2\x11.keelson.v1.ClaimH\x00R\x05claim\x12)\n" +
 	"\x05renew\x18\r \x01(\v2\x11.keelson.v1.RenewH\x00R\x05renew\x12)\n" +
@@ -2721,7 +2805,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\frelease_runs\x18\x96\x01 \x01(\v2\x17.keelson.v1.ReleaseRunsH\x00R\vreleaseRuns\x12&\n" +
 	"\x04fork\x18\x14 \x01(\v2\x10.keelson.v1.ForkH\x00R\x04fork\x122\n" +
 	"\bschedule\x18\x15 \x01(\v2\x14.keelson.v1.ScheduleH\x00R\bschedule\x120\n" +
-	"\tset_limit\x18\x16 \x01(\v2\x11.keelson.v1.LimitH\x00R\bsetLimitB\x06\n" +
+	"\tset_limit\x18\x16 \x01(\v2\x11.keelson.v1.LimitH\x00R\bsetLimit\x12'\n" +
+	"\x04bulk\x18\xa1\x01 \x01(\v2\x10.keelson.v1.BulkH\x00R\x04bulk\x124\n" +
+	"\tstop_bulk\x18\xa2\x01 \x01(\v2\x14.keelson.v1.StopBulkH\x00R\bstopBulkB\x06\n" +
 	"\x04kind\"\xa0\x06\n" +
 	"\x06Result\x12)\n" +
 	"\x03put\x18\x01 \x01(\v2\x15.keelson.v1.PutResultH\x00R\x03put\x122\n" +
@@ -2763,7 +2849,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\tthen_wait\x18\x11 \x01(\v2\x10.keelson.v1.WaitR\bthenWait\x12\x1b\n" +
 	"\tthen_name\x18\x12 \x01(\tR\bthenName\x12\x12\n" +
 	"\x04stay\x18\x13 \x01(\bR\x04stay\x12#\n" +
-	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\xd0\v\n" +
+	"\rneeds_version\x18F \x01(\rR\fneedsVersion\"\x89\f\n" +
 	"\x05Query\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
@@ -2802,8 +2888,10 @@ const file_api_command_proto_rawDesc = "" +
 	"\vlist_limits\x18\x17 \x01(\v2\x16.keelson.v1.ListLimitsH\x00R\n" +
 	"listLimits\x126\n" +
 	"\n" +
-	"list_usage\x18\x18 \x01(\v2\x15.keelson.v1.ListUsageH\x00R\tlistUsageB\x06\n" +
-	"\x04kind\"\xa3\n" +
+	"list_usage\x18\x18 \x01(\v2\x15.keelson.v1.ListUsageH\x00R\tlistUsage\x127\n" +
+	"\n" +
+	"list_bulks\x18\xa0\x01 \x01(\v2\x15.keelson.v1.ListBulksH\x00R\tlistBulksB\x06\n" +
+	"\x04kind\"\xe2\n" +
 	"\n" +
 	"\x05Reply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.keelson.v1.ErrorR\x05error\x12,\n" +
@@ -2837,7 +2925,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\vlist_limits\x18\x17 \x01(\v2\x1c.keelson.v1.ListLimitsResultH\x00R\n" +
 	"listLimits\x12<\n" +
 	"\n" +
-	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsageB\x06\n" +
+	"list_usage\x18\x18 \x01(\v2\x1b.keelson.v1.ListUsageResultH\x00R\tlistUsage\x12=\n" +
+	"\n" +
+	"list_bulks\x18\xa0\x01 \x01(\v2\x1b.keelson.v1.ListBulksResultH\x00R\tlistBulksB\x06\n" +
 	"\x04kind\"\xb7\x02\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
@@ -2924,87 +3014,92 @@ var file_api_command_proto_goTypes = []any{
 	(*Release)(nil),             // 24: keelson.v1.Release
 	(*Start)(nil),               // 25: keelson.v1.Start
 	(*Signal)(nil),              // 26: keelson.v1.Signal
-	(*AnswerUpdate)(nil),        // 27: keelson.v1.AnswerUpdate
-	(*Claim)(nil),               // 28: keelson.v1.Claim
-	(*Renew)(nil),               // 29: keelson.v1.Renew
-	(*Yield)(nil),               // 30: keelson.v1.Yield
-	(*Finish)(nil),              // 31: keelson.v1.Finish
-	(*Probation)(nil),           // 32: keelson.v1.Probation
-	(*Retain)(nil),              // 33: keelson.v1.Retain
-	(*SyncGroup)(nil),           // 34: keelson.v1.SyncGroup
-	(*Redrive)(nil),             // 35: keelson.v1.Redrive
-	(*EndLease)(nil),            // 36: keelson.v1.EndLease
-	(*Control)(nil),             // 37: keelson.v1.Control
-	(*ReleaseRuns)(nil),         // 38: keelson.v1.ReleaseRuns
-	(*Fork)(nil),                // 39: keelson.v1.Fork
-	(*Schedule)(nil),            // 40: keelson.v1.Schedule
-	(*Limit)(nil),               // 41: keelson.v1.Limit
-	(*PutResult)(nil),           // 42: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 43: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 44: keelson.v1.AddResult
-	(*AppendResult)(nil),        // 45: keelson.v1.AppendResult
-	(*PushResult)(nil),          // 46: keelson.v1.PushResult
-	(*PopResult)(nil),           // 47: keelson.v1.PopResult
-	(*StartResult)(nil),         // 48: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 49: keelson.v1.SignalResult
-	(*ClaimResult)(nil),         // 50: keelson.v1.ClaimResult
-	(*RenewResult)(nil),         // 51: keelson.v1.RenewResult
-	(*ProbationResult)(nil),     // 52: keelson.v1.ProbationResult
-	(*SyncGroupResult)(nil),     // 53: keelson.v1.SyncGroupResult
-	(*RedriveResult)(nil),       // 54: keelson.v1.RedriveResult
-	(*SetLimitResult)(nil),      // 55: keelson.v1.SetLimitResult
-	(*ReleaseRunsResult)(nil),   // 56: keelson.v1.ReleaseRunsResult
-	(*Hold)(nil),                // 57: keelson.v1.Hold
-	(*Place)(nil),               // 58: keelson.v1.Place
-	(StepKind)(0),               // 59: keelson.v1.StepKind
-	(*Failure)(nil),             // 60: keelson.v1.Failure
-	(*Wait)(nil),                // 61: keelson.v1.Wait
-	(*Retry)(nil),               // 62: keelson.v1.Retry
-	(*Get)(nil),                 // 63: keelson.v1.Get
-	(*Scan)(nil),                // 64: keelson.v1.Scan
-	(*Changes)(nil),             // 65: keelson.v1.Changes
-	(*Read)(nil),                // 66: keelson.v1.Read
-	(*AwaitStep)(nil),           // 67: keelson.v1.AwaitStep
-	(*DescribeRun)(nil),         // 68: keelson.v1.DescribeRun
-	(*AwaitUpdate)(nil),         // 69: keelson.v1.AwaitUpdate
-	(*DescribeQueue)(nil),       // 70: keelson.v1.DescribeQueue
-	(*DescribeStream)(nil),      // 71: keelson.v1.DescribeStream
-	(*DescribeGroup)(nil),       // 72: keelson.v1.DescribeGroup
-	(*ListDead)(nil),            // 73: keelson.v1.ListDead
-	(*ListLeased)(nil),          // 74: keelson.v1.ListLeased
-	(*History)(nil),             // 75: keelson.v1.History
-	(*ListRuns)(nil),            // 76: keelson.v1.ListRuns
-	(*ListSchedules)(nil),       // 77: keelson.v1.ListSchedules
-	(*ListQueues)(nil),          // 78: keelson.v1.ListQueues
-	(*ListStreams)(nil),         // 79: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 80: keelson.v1.ListGroups
-	(*CountRuns)(nil),           // 81: keelson.v1.CountRuns
-	(*ListLimits)(nil),          // 82: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 83: keelson.v1.ListUsage
-	(*Error)(nil),               // 84: keelson.v1.Error
-	(*StepOutcome)(nil),         // 85: keelson.v1.StepOutcome
-	(*KeyValue)(nil),            // 86: keelson.v1.KeyValue
-	(*ScanResult)(nil),          // 87: keelson.v1.ScanResult
-	(*ChangesResult)(nil),       // 88: keelson.v1.ChangesResult
-	(*ReadResult)(nil),          // 89: keelson.v1.ReadResult
-	(*RunInfo)(nil),             // 90: keelson.v1.RunInfo
-	(*UpdateOutcome)(nil),       // 91: keelson.v1.UpdateOutcome
-	(*QueueInfo)(nil),           // 92: keelson.v1.QueueInfo
-	(*StreamInfo)(nil),          // 93: keelson.v1.StreamInfo
-	(*GroupInfo)(nil),           // 94: keelson.v1.GroupInfo
-	(*ListDeadResult)(nil),      // 95: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 96: keelson.v1.ListLeasedResult
-	(*HistoryResult)(nil),       // 97: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 98: keelson.v1.ListRunsResult
-	(*ListSchedulesResult)(nil), // 99: keelson.v1.ListSchedulesResult
-	(*ListQueuesResult)(nil),    // 100: keelson.v1.ListQueuesResult
-	(*ListStreamsResult)(nil),   // 101: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 102: keelson.v1.ListGroupsResult
-	(*CountRunsResult)(nil),     // 103: keelson.v1.CountRunsResult
-	(*ListLimitsResult)(nil),    // 104: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 105: keelson.v1.ListUsageResult
-	(*Grant)(nil),               // 106: keelson.v1.Grant
-	(*Layout)(nil),              // 107: keelson.v1.Layout
+	(*Tag)(nil),                 // 27: keelson.v1.Tag
+	(*AnswerUpdate)(nil),        // 28: keelson.v1.AnswerUpdate
+	(*Claim)(nil),               // 29: keelson.v1.Claim
+	(*Renew)(nil),               // 30: keelson.v1.Renew
+	(*Yield)(nil),               // 31: keelson.v1.Yield
+	(*Finish)(nil),              // 32: keelson.v1.Finish
+	(*Probation)(nil),           // 33: keelson.v1.Probation
+	(*Retain)(nil),              // 34: keelson.v1.Retain
+	(*SyncGroup)(nil),           // 35: keelson.v1.SyncGroup
+	(*Redrive)(nil),             // 36: keelson.v1.Redrive
+	(*EndLease)(nil),            // 37: keelson.v1.EndLease
+	(*Control)(nil),             // 38: keelson.v1.Control
+	(*ReleaseRuns)(nil),         // 39: keelson.v1.ReleaseRuns
+	(*Fork)(nil),                // 40: keelson.v1.Fork
+	(*Schedule)(nil),            // 41: keelson.v1.Schedule
+	(*Limit)(nil),               // 42: keelson.v1.Limit
+	(*Bulk)(nil),                // 43: keelson.v1.Bulk
+	(*StopBulk)(nil),            // 44: keelson.v1.StopBulk
+	(*PutResult)(nil),           // 45: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 46: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 47: keelson.v1.AddResult
+	(*AppendResult)(nil),        // 48: keelson.v1.AppendResult
+	(*PushResult)(nil),          // 49: keelson.v1.PushResult
+	(*PopResult)(nil),           // 50: keelson.v1.PopResult
+	(*StartResult)(nil),         // 51: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 52: keelson.v1.SignalResult
+	(*ClaimResult)(nil),         // 53: keelson.v1.ClaimResult
+	(*RenewResult)(nil),         // 54: keelson.v1.RenewResult
+	(*ProbationResult)(nil),     // 55: keelson.v1.ProbationResult
+	(*SyncGroupResult)(nil),     // 56: keelson.v1.SyncGroupResult
+	(*RedriveResult)(nil),       // 57: keelson.v1.RedriveResult
+	(*SetLimitResult)(nil),      // 58: keelson.v1.SetLimitResult
+	(*ReleaseRunsResult)(nil),   // 59: keelson.v1.ReleaseRunsResult
+	(*Hold)(nil),                // 60: keelson.v1.Hold
+	(*Place)(nil),               // 61: keelson.v1.Place
+	(StepKind)(0),               // 62: keelson.v1.StepKind
+	(*Failure)(nil),             // 63: keelson.v1.Failure
+	(*Wait)(nil),                // 64: keelson.v1.Wait
+	(*Retry)(nil),               // 65: keelson.v1.Retry
+	(*Get)(nil),                 // 66: keelson.v1.Get
+	(*Scan)(nil),                // 67: keelson.v1.Scan
+	(*Changes)(nil),             // 68: keelson.v1.Changes
+	(*Read)(nil),                // 69: keelson.v1.Read
+	(*AwaitStep)(nil),           // 70: keelson.v1.AwaitStep
+	(*DescribeRun)(nil),         // 71: keelson.v1.DescribeRun
+	(*AwaitUpdate)(nil),         // 72: keelson.v1.AwaitUpdate
+	(*DescribeQueue)(nil),       // 73: keelson.v1.DescribeQueue
+	(*DescribeStream)(nil),      // 74: keelson.v1.DescribeStream
+	(*DescribeGroup)(nil),       // 75: keelson.v1.DescribeGroup
+	(*ListDead)(nil),            // 76: keelson.v1.ListDead
+	(*ListLeased)(nil),          // 77: keelson.v1.ListLeased
+	(*History)(nil),             // 78: keelson.v1.History
+	(*ListRuns)(nil),            // 79: keelson.v1.ListRuns
+	(*ListSchedules)(nil),       // 80: keelson.v1.ListSchedules
+	(*ListQueues)(nil),          // 81: keelson.v1.ListQueues
+	(*ListStreams)(nil),         // 82: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 83: keelson.v1.ListGroups
+	(*CountRuns)(nil),           // 84: keelson.v1.CountRuns
+	(*ListLimits)(nil),          // 85: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 86: keelson.v1.ListUsage
+	(*ListBulks)(nil),           // 87: keelson.v1.ListBulks
+	(*Error)(nil),               // 88: keelson.v1.Error
+	(*StepOutcome)(nil),         // 89: keelson.v1.StepOutcome
+	(*KeyValue)(nil),            // 90: keelson.v1.KeyValue
+	(*ScanResult)(nil),          // 91: keelson.v1.ScanResult
+	(*ChangesResult)(nil),       // 92: keelson.v1.ChangesResult
+	(*ReadResult)(nil),          // 93: keelson.v1.ReadResult
+	(*RunInfo)(nil),             // 94: keelson.v1.RunInfo
+	(*UpdateOutcome)(nil),       // 95: keelson.v1.UpdateOutcome
+	(*QueueInfo)(nil),           // 96: keelson.v1.QueueInfo
+	(*StreamInfo)(nil),          // 97: keelson.v1.StreamInfo
+	(*GroupInfo)(nil),           // 98: keelson.v1.GroupInfo
+	(*ListDeadResult)(nil),      // 99: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 100: keelson.v1.ListLeasedResult
+	(*HistoryResult)(nil),       // 101: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 102: keelson.v1.ListRunsResult
+	(*ListSchedulesResult)(nil), // 103: keelson.v1.ListSchedulesResult
+	(*ListQueuesResult)(nil),    // 104: keelson.v1.ListQueuesResult
+	(*ListStreamsResult)(nil),   // 105: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 106: keelson.v1.ListGroupsResult
+	(*CountRunsResult)(nil),     // 107: keelson.v1.CountRunsResult
+	(*ListLimitsResult)(nil),    // 108: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 109: keelson.v1.ListUsageResult
+	(*ListBulksResult)(nil),     // 110: keelson.v1.ListBulksResult
+	(*Grant)(nil),               // 111: keelson.v1.Grant
+	(*Layout)(nil),              // 112: keelson.v1.Layout
 }
 var file_api_command_proto_depIdxs = []int32{
 	3,   // 0: keelson.v1.Command.id:type_name -> keelson.v1.RequestId
@@ -3026,99 +3121,104 @@ var file_api_command_proto_depIdxs = []int32{
 	24,  // 16: keelson.v1.Effect.release:type_name -> keelson.v1.Release
 	25,  // 17: keelson.v1.Effect.start:type_name -> keelson.v1.Start
 	26,  // 18: keelson.v1.Effect.signal:type_name -> keelson.v1.Signal
-	27,  // 19: keelson.v1.Effect.answer_update:type_name -> keelson.v1.AnswerUpdate
-	28,  // 20: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
-	29,  // 21: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
-	30,  // 22: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
-	31,  // 23: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
-	32,  // 24: keelson.v1.Effect.probation:type_name -> keelson.v1.Probation
-	33,  // 25: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
-	34,  // 26: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
-	35,  // 27: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
-	36,  // 28: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
-	37,  // 29: keelson.v1.Effect.control:type_name -> keelson.v1.Control
-	38,  // 30: keelson.v1.Effect.release_runs:type_name -> keelson.v1.ReleaseRuns
-	39,  // 31: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
-	40,  // 32: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
-	41,  // 33: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
-	42,  // 34: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
-	43,  // 35: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
-	44,  // 36: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
-	45,  // 37: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
-	46,  // 38: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
-	47,  // 39: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
-	48,  // 40: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
-	49,  // 41: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
-	50,  // 42: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
-	51,  // 43: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
-	52,  // 44: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
-	53,  // 45: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
-	54,  // 46: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
-	55,  // 47: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
-	56,  // 48: keelson.v1.Result.release_runs:type_name -> keelson.v1.ReleaseRunsResult
-	57,  // 49: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
-	58,  // 50: keelson.v1.Step.place:type_name -> keelson.v1.Place
-	59,  // 51: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
-	60,  // 52: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
-	5,   // 53: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
-	61,  // 54: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
-	62,  // 55: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
-	31,  // 56: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
-	61,  // 57: keelson.v1.Step.then_wait:type_name -> keelson.v1.Wait
-	0,   // 58: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
-	1,   // 59: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
-	63,  // 60: keelson.v1.Query.get:type_name -> keelson.v1.Get
-	64,  // 61: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
-	65,  // 62: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
-	66,  // 63: keelson.v1.Query.read:type_name -> keelson.v1.Read
-	67,  // 64: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
-	68,  // 65: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
-	69,  // 66: keelson.v1.Query.await_update:type_name -> keelson.v1.AwaitUpdate
-	70,  // 67: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
-	71,  // 68: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
-	72,  // 69: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
-	73,  // 70: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
-	74,  // 71: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
-	75,  // 72: keelson.v1.Query.history:type_name -> keelson.v1.History
-	76,  // 73: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
-	77,  // 74: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
-	78,  // 75: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
-	79,  // 76: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
-	80,  // 77: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
-	81,  // 78: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
-	82,  // 79: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
-	83,  // 80: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
-	84,  // 81: keelson.v1.Reply.error:type_name -> keelson.v1.Error
-	6,   // 82: keelson.v1.Reply.results:type_name -> keelson.v1.Result
-	85,  // 83: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
-	86,  // 84: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
-	87,  // 85: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
-	88,  // 86: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
-	89,  // 87: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
-	90,  // 88: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
-	91,  // 89: keelson.v1.Reply.update:type_name -> keelson.v1.UpdateOutcome
-	92,  // 90: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
-	93,  // 91: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
-	94,  // 92: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
-	95,  // 93: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
-	96,  // 94: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
-	97,  // 95: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
-	98,  // 96: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
-	99,  // 97: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
-	100, // 98: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
-	101, // 99: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
-	102, // 100: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
-	103, // 101: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
-	104, // 102: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
-	105, // 103: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
-	106, // 104: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
-	107, // 105: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
-	106, // 106: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	27,  // 19: keelson.v1.Effect.tag:type_name -> keelson.v1.Tag
+	28,  // 20: keelson.v1.Effect.answer_update:type_name -> keelson.v1.AnswerUpdate
+	29,  // 21: keelson.v1.Effect.claim:type_name -> keelson.v1.Claim
+	30,  // 22: keelson.v1.Effect.renew:type_name -> keelson.v1.Renew
+	31,  // 23: keelson.v1.Effect.yield:type_name -> keelson.v1.Yield
+	32,  // 24: keelson.v1.Effect.finish:type_name -> keelson.v1.Finish
+	33,  // 25: keelson.v1.Effect.probation:type_name -> keelson.v1.Probation
+	34,  // 26: keelson.v1.Effect.retain:type_name -> keelson.v1.Retain
+	35,  // 27: keelson.v1.Effect.sync_group:type_name -> keelson.v1.SyncGroup
+	36,  // 28: keelson.v1.Effect.redrive:type_name -> keelson.v1.Redrive
+	37,  // 29: keelson.v1.Effect.end_lease:type_name -> keelson.v1.EndLease
+	38,  // 30: keelson.v1.Effect.control:type_name -> keelson.v1.Control
+	39,  // 31: keelson.v1.Effect.release_runs:type_name -> keelson.v1.ReleaseRuns
+	40,  // 32: keelson.v1.Effect.fork:type_name -> keelson.v1.Fork
+	41,  // 33: keelson.v1.Effect.schedule:type_name -> keelson.v1.Schedule
+	42,  // 34: keelson.v1.Effect.set_limit:type_name -> keelson.v1.Limit
+	43,  // 35: keelson.v1.Effect.bulk:type_name -> keelson.v1.Bulk
+	44,  // 36: keelson.v1.Effect.stop_bulk:type_name -> keelson.v1.StopBulk
+	45,  // 37: keelson.v1.Result.put:type_name -> keelson.v1.PutResult
+	46,  // 38: keelson.v1.Result.delete:type_name -> keelson.v1.DeleteResult
+	47,  // 39: keelson.v1.Result.add:type_name -> keelson.v1.AddResult
+	48,  // 40: keelson.v1.Result.append:type_name -> keelson.v1.AppendResult
+	49,  // 41: keelson.v1.Result.push:type_name -> keelson.v1.PushResult
+	50,  // 42: keelson.v1.Result.pop:type_name -> keelson.v1.PopResult
+	51,  // 43: keelson.v1.Result.start:type_name -> keelson.v1.StartResult
+	52,  // 44: keelson.v1.Result.signal:type_name -> keelson.v1.SignalResult
+	53,  // 45: keelson.v1.Result.claim:type_name -> keelson.v1.ClaimResult
+	54,  // 46: keelson.v1.Result.renew:type_name -> keelson.v1.RenewResult
+	55,  // 47: keelson.v1.Result.probation:type_name -> keelson.v1.ProbationResult
+	56,  // 48: keelson.v1.Result.sync_group:type_name -> keelson.v1.SyncGroupResult
+	57,  // 49: keelson.v1.Result.redrive:type_name -> keelson.v1.RedriveResult
+	58,  // 50: keelson.v1.Result.set_limit:type_name -> keelson.v1.SetLimitResult
+	59,  // 51: keelson.v1.Result.release_runs:type_name -> keelson.v1.ReleaseRunsResult
+	60,  // 52: keelson.v1.Step.hold:type_name -> keelson.v1.Hold
+	61,  // 53: keelson.v1.Step.place:type_name -> keelson.v1.Place
+	62,  // 54: keelson.v1.Step.kind:type_name -> keelson.v1.StepKind
+	63,  // 55: keelson.v1.Step.failure:type_name -> keelson.v1.Failure
+	5,   // 56: keelson.v1.Step.sent:type_name -> keelson.v1.Effect
+	64,  // 57: keelson.v1.Step.wait:type_name -> keelson.v1.Wait
+	65,  // 58: keelson.v1.Step.retry:type_name -> keelson.v1.Retry
+	32,  // 59: keelson.v1.Step.finish:type_name -> keelson.v1.Finish
+	64,  // 60: keelson.v1.Step.then_wait:type_name -> keelson.v1.Wait
+	0,   // 61: keelson.v1.Query.consistency:type_name -> keelson.v1.Consistency
+	1,   // 62: keelson.v1.Query.turn:type_name -> keelson.v1.Turn
+	66,  // 63: keelson.v1.Query.get:type_name -> keelson.v1.Get
+	67,  // 64: keelson.v1.Query.scan:type_name -> keelson.v1.Scan
+	68,  // 65: keelson.v1.Query.changes:type_name -> keelson.v1.Changes
+	69,  // 66: keelson.v1.Query.read:type_name -> keelson.v1.Read
+	70,  // 67: keelson.v1.Query.await_step:type_name -> keelson.v1.AwaitStep
+	71,  // 68: keelson.v1.Query.describe_run:type_name -> keelson.v1.DescribeRun
+	72,  // 69: keelson.v1.Query.await_update:type_name -> keelson.v1.AwaitUpdate
+	73,  // 70: keelson.v1.Query.describe_queue:type_name -> keelson.v1.DescribeQueue
+	74,  // 71: keelson.v1.Query.describe_stream:type_name -> keelson.v1.DescribeStream
+	75,  // 72: keelson.v1.Query.describe_group:type_name -> keelson.v1.DescribeGroup
+	76,  // 73: keelson.v1.Query.list_dead:type_name -> keelson.v1.ListDead
+	77,  // 74: keelson.v1.Query.list_leased:type_name -> keelson.v1.ListLeased
+	78,  // 75: keelson.v1.Query.history:type_name -> keelson.v1.History
+	79,  // 76: keelson.v1.Query.list_runs:type_name -> keelson.v1.ListRuns
+	80,  // 77: keelson.v1.Query.list_schedules:type_name -> keelson.v1.ListSchedules
+	81,  // 78: keelson.v1.Query.list_queues:type_name -> keelson.v1.ListQueues
+	82,  // 79: keelson.v1.Query.list_streams:type_name -> keelson.v1.ListStreams
+	83,  // 80: keelson.v1.Query.list_groups:type_name -> keelson.v1.ListGroups
+	84,  // 81: keelson.v1.Query.count_runs:type_name -> keelson.v1.CountRuns
+	85,  // 82: keelson.v1.Query.list_limits:type_name -> keelson.v1.ListLimits
+	86,  // 83: keelson.v1.Query.list_usage:type_name -> keelson.v1.ListUsage
+	87,  // 84: keelson.v1.Query.list_bulks:type_name -> keelson.v1.ListBulks
+	88,  // 85: keelson.v1.Reply.error:type_name -> keelson.v1.Error
+	6,   // 86: keelson.v1.Reply.results:type_name -> keelson.v1.Result
+	89,  // 87: keelson.v1.Reply.step:type_name -> keelson.v1.StepOutcome
+	90,  // 88: keelson.v1.Reply.key:type_name -> keelson.v1.KeyValue
+	91,  // 89: keelson.v1.Reply.scan:type_name -> keelson.v1.ScanResult
+	92,  // 90: keelson.v1.Reply.changes:type_name -> keelson.v1.ChangesResult
+	93,  // 91: keelson.v1.Reply.read:type_name -> keelson.v1.ReadResult
+	94,  // 92: keelson.v1.Reply.run:type_name -> keelson.v1.RunInfo
+	95,  // 93: keelson.v1.Reply.update:type_name -> keelson.v1.UpdateOutcome
+	96,  // 94: keelson.v1.Reply.queue:type_name -> keelson.v1.QueueInfo
+	97,  // 95: keelson.v1.Reply.stream:type_name -> keelson.v1.StreamInfo
+	98,  // 96: keelson.v1.Reply.group:type_name -> keelson.v1.GroupInfo
+	99,  // 97: keelson.v1.Reply.list_dead:type_name -> keelson.v1.ListDeadResult
+	100, // 98: keelson.v1.Reply.list_leased:type_name -> keelson.v1.ListLeasedResult
+	101, // 99: keelson.v1.Reply.history:type_name -> keelson.v1.HistoryResult
+	102, // 100: keelson.v1.Reply.list_runs:type_name -> keelson.v1.ListRunsResult
+	103, // 101: keelson.v1.Reply.list_schedules:type_name -> keelson.v1.ListSchedulesResult
+	104, // 102: keelson.v1.Reply.list_queues:type_name -> keelson.v1.ListQueuesResult
+	105, // 103: keelson.v1.Reply.list_streams:type_name -> keelson.v1.ListStreamsResult
+	106, // 104: keelson.v1.Reply.list_groups:type_name -> keelson.v1.ListGroupsResult
+	107, // 105: keelson.v1.Reply.count_runs:type_name -> keelson.v1.CountRunsResult
+	108, // 106: keelson.v1.Reply.list_limits:type_name -> keelson.v1.ListLimitsResult
+	109, // 107: keelson.v1.Reply.list_usage:type_name -> keelson.v1.ListUsageResult
+	110, // 108: keelson.v1.Reply.list_bulks:type_name -> keelson.v1.ListBulksResult
+	111, // 109: keelson.v1.Call.grant:type_name -> keelson.v1.Grant
+	112, // 110: keelson.v1.Answer.layout:type_name -> keelson.v1.Layout
+	111, // 111: keelson.v1.Answer.grant:type_name -> keelson.v1.Grant
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -3127,6 +3227,7 @@ func file_api_command_proto_init() {
 		return
 	}
 	file_api_access_proto_init()
+	file_api_bulk_proto_init()
 	file_api_cluster_proto_init()
 	file_api_errors_proto_init()
 	file_api_fairness_proto_init()
@@ -3152,6 +3253,7 @@ func file_api_command_proto_init() {
 		(*Effect_Release)(nil),
 		(*Effect_Start)(nil),
 		(*Effect_Signal)(nil),
+		(*Effect_Tag)(nil),
 		(*Effect_AnswerUpdate)(nil),
 		(*Effect_Claim)(nil),
 		(*Effect_Renew)(nil),
@@ -3167,6 +3269,8 @@ func file_api_command_proto_init() {
 		(*Effect_Fork)(nil),
 		(*Effect_Schedule)(nil),
 		(*Effect_SetLimit)(nil),
+		(*Effect_Bulk)(nil),
+		(*Effect_StopBulk)(nil),
 	}
 	file_api_command_proto_msgTypes[4].OneofWrappers = []any{
 		(*Result_Put)(nil),
@@ -3207,6 +3311,7 @@ func file_api_command_proto_init() {
 		(*Query_CountRuns)(nil),
 		(*Query_ListLimits)(nil),
 		(*Query_ListUsage)(nil),
+		(*Query_ListBulks)(nil),
 	}
 	file_api_command_proto_msgTypes[7].OneofWrappers = []any{
 		(*Reply_Step)(nil),
@@ -3230,6 +3335,7 @@ func file_api_command_proto_init() {
 		(*Reply_CountRuns)(nil),
 		(*Reply_ListLimits)(nil),
 		(*Reply_ListUsage)(nil),
+		(*Reply_ListBulks)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

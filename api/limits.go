@@ -102,6 +102,14 @@ const (
 	MaxPrefetchedBytes = 4 << 10
 	// MaxFollowers bounds the runs that wait for the end of one run.
 	MaxFollowers = 64
+	// MaxTags bounds the tags of one run, and of one filter.
+	MaxTags          = 16
+	MaxTagNameBytes  = 64
+	MaxTagValueBytes = 256
+	// DefaultBulkRate is how many runs a second a bulk action treats unless it names a rate.
+	DefaultBulkRate = 2000
+	// MaxBulkPayloadBytes bounds the payload of a bulk signal.
+	MaxBulkPayloadBytes = 16 << 10
 
 	// MaxTokens bounds a cluster's tokens that are still good. Every node keeps them all.
 	MaxTokens         = 1000

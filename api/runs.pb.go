@@ -230,6 +230,68 @@ func (IdPolicy) EnumDescriptor() ([]byte, []int) {
 	return file_api_runs_proto_rawDescGZIP(), []int{2}
 }
 
+// WaitKind is what a run that has not ended can wait for. It may wait for several things at once.
+type WaitKind int32
+
+const (
+	WaitKind_WAIT_KIND_UNSPECIFIED WaitKind = 0
+	WaitKind_WAIT_KIND_SIGNAL      WaitKind = 1
+	// A sleep or a delayed start, and not the time-out of another wait.
+	WaitKind_WAIT_KIND_TIMER WaitKind = 2
+	WaitKind_WAIT_KIND_CHILD WaitKind = 3
+	// The next attempt at a step that has failed.
+	WaitKind_WAIT_KIND_RETRY WaitKind = 4
+	// Room under a limit.
+	WaitKind_WAIT_KIND_LIMIT WaitKind = 5
+)
+
+// Enum value maps for WaitKind.
+var (
+	WaitKind_name = map[int32]string{
+		0: "WAIT_KIND_UNSPECIFIED",
+		1: "WAIT_KIND_SIGNAL",
+		2: "WAIT_KIND_TIMER",
+		3: "WAIT_KIND_CHILD",
+		4: "WAIT_KIND_RETRY",
+		5: "WAIT_KIND_LIMIT",
+	}
+	WaitKind_value = map[string]int32{
+		"WAIT_KIND_UNSPECIFIED": 0,
+		"WAIT_KIND_SIGNAL":      1,
+		"WAIT_KIND_TIMER":       2,
+		"WAIT_KIND_CHILD":       3,
+		"WAIT_KIND_RETRY":       4,
+		"WAIT_KIND_LIMIT":       5,
+	}
+)
+
+func (x WaitKind) Enum() *WaitKind {
+	p := new(WaitKind)
+	*p = x
+	return p
+}
+
+func (x WaitKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WaitKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_runs_proto_enumTypes[3].Descriptor()
+}
+
+func (WaitKind) Type() protoreflect.EnumType {
+	return &file_api_runs_proto_enumTypes[3]
+}
+
+func (x WaitKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WaitKind.Descriptor instead.
+func (WaitKind) EnumDescriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{3}
+}
+
 type Failure_Kind int32
 
 const (
@@ -282,11 +344,11 @@ func (x Failure_Kind) String() string {
 }
 
 func (Failure_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[3].Descriptor()
+	return file_api_runs_proto_enumTypes[4].Descriptor()
 }
 
 func (Failure_Kind) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[3]
+	return &file_api_runs_proto_enumTypes[4]
 }
 
 func (x Failure_Kind) Number() protoreflect.EnumNumber {
@@ -344,11 +406,11 @@ func (x UpdateOutcome_Status) String() string {
 }
 
 func (UpdateOutcome_Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[4].Descriptor()
+	return file_api_runs_proto_enumTypes[5].Descriptor()
 }
 
 func (UpdateOutcome_Status) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[4]
+	return &file_api_runs_proto_enumTypes[5]
 }
 
 func (x UpdateOutcome_Status) Number() protoreflect.EnumNumber {
@@ -357,7 +419,7 @@ func (x UpdateOutcome_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use UpdateOutcome_Status.Descriptor instead.
 func (UpdateOutcome_Status) EnumDescriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Control_Action int32
@@ -405,11 +467,11 @@ func (x Control_Action) String() string {
 }
 
 func (Control_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_runs_proto_enumTypes[5].Descriptor()
+	return file_api_runs_proto_enumTypes[6].Descriptor()
 }
 
 func (Control_Action) Type() protoreflect.EnumType {
-	return &file_api_runs_proto_enumTypes[5]
+	return &file_api_runs_proto_enumTypes[6]
 }
 
 func (x Control_Action) Number() protoreflect.EnumNumber {
@@ -418,7 +480,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Place is where a step stands in its run. Each place is written once.
@@ -654,6 +716,60 @@ func (x *Trace) GetTracestate() string {
 	return ""
 }
 
+// Tag is a name and a value by which a run is found. Among a step's sent effects, it is set on the step's own run, in
+// the entry that records the step. An empty value then removes it.
+type Tag struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tag) Reset() {
+	*x = Tag{}
+	mi := &file_api_runs_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tag) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tag) ProtoMessage() {}
+
+func (x *Tag) ProtoReflect() protoreflect.Message {
+	mi := &file_api_runs_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tag.ProtoReflect.Descriptor instead.
+func (*Tag) Descriptor() ([]byte, []int) {
+	return file_api_runs_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Tag) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Tag) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 // Start begins a run.
 type Start struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -671,14 +787,16 @@ type Start struct {
 	InputDigest []byte `protobuf:"bytes,8,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"`
 	// Only for a child: it outlives its parent, whose cancel, failure or termination does not reach it, and whose
 	// compensations do not wait for it.
-	Detached      bool `protobuf:"varint,9,opt,name=detached,proto3" json:"detached,omitempty"`
+	Detached bool `protobuf:"varint,9,opt,name=detached,proto3" json:"detached,omitempty"`
+	// A start that finds an existing run leaves that one's tags as they are.
+	Tags          []*Tag `protobuf:"bytes,15,rep,name=tags,proto3" json:"tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_api_runs_proto_msgTypes[4]
+	mi := &file_api_runs_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +808,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[4]
+	mi := &file_api_runs_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +821,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{4}
+	return file_api_runs_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Start) GetRunId() string {
@@ -769,6 +887,13 @@ func (x *Start) GetDetached() bool {
 	return false
 }
 
+func (x *Start) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type StartResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Created bool                   `protobuf:"varint,1,opt,name=created,proto3" json:"created,omitempty"`
@@ -780,7 +905,7 @@ type StartResult struct {
 
 func (x *StartResult) Reset() {
 	*x = StartResult{}
-	mi := &file_api_runs_proto_msgTypes[5]
+	mi := &file_api_runs_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +917,7 @@ func (x *StartResult) String() string {
 func (*StartResult) ProtoMessage() {}
 
 func (x *StartResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[5]
+	mi := &file_api_runs_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +930,7 @@ func (x *StartResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartResult.ProtoReflect.Descriptor instead.
 func (*StartResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{5}
+	return file_api_runs_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StartResult) GetCreated() bool {
@@ -851,7 +976,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_api_runs_proto_msgTypes[6]
+	mi := &file_api_runs_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +988,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[6]
+	mi := &file_api_runs_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +1001,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{6}
+	return file_api_runs_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Signal) GetRunId() string {
@@ -954,7 +1079,7 @@ type SignalResult struct {
 
 func (x *SignalResult) Reset() {
 	*x = SignalResult{}
-	mi := &file_api_runs_proto_msgTypes[7]
+	mi := &file_api_runs_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1091,7 @@ func (x *SignalResult) String() string {
 func (*SignalResult) ProtoMessage() {}
 
 func (x *SignalResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[7]
+	mi := &file_api_runs_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1104,7 @@ func (x *SignalResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResult.ProtoReflect.Descriptor instead.
 func (*SignalResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{7}
+	return file_api_runs_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SignalResult) GetAccepted() bool {
@@ -1010,7 +1135,7 @@ type AnswerUpdate struct {
 
 func (x *AnswerUpdate) Reset() {
 	*x = AnswerUpdate{}
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1147,7 @@ func (x *AnswerUpdate) String() string {
 func (*AnswerUpdate) ProtoMessage() {}
 
 func (x *AnswerUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[8]
+	mi := &file_api_runs_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1160,7 @@ func (x *AnswerUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerUpdate.ProtoReflect.Descriptor instead.
 func (*AnswerUpdate) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{8}
+	return file_api_runs_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AnswerUpdate) GetName() string {
@@ -1078,7 +1203,7 @@ type AwaitUpdate struct {
 
 func (x *AwaitUpdate) Reset() {
 	*x = AwaitUpdate{}
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1215,7 @@ func (x *AwaitUpdate) String() string {
 func (*AwaitUpdate) ProtoMessage() {}
 
 func (x *AwaitUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[9]
+	mi := &file_api_runs_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1228,7 @@ func (x *AwaitUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitUpdate.ProtoReflect.Descriptor instead.
 func (*AwaitUpdate) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{9}
+	return file_api_runs_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AwaitUpdate) GetRunId() string {
@@ -1143,7 +1268,7 @@ type UpdateOutcome struct {
 
 func (x *UpdateOutcome) Reset() {
 	*x = UpdateOutcome{}
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1280,7 @@ func (x *UpdateOutcome) String() string {
 func (*UpdateOutcome) ProtoMessage() {}
 
 func (x *UpdateOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[10]
+	mi := &file_api_runs_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1293,7 @@ func (x *UpdateOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateOutcome.ProtoReflect.Descriptor instead.
 func (*UpdateOutcome) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{10}
+	return file_api_runs_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateOutcome) GetStatus() UpdateOutcome_Status {
@@ -1219,7 +1344,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1356,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[11]
+	mi := &file_api_runs_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1369,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{11}
+	return file_api_runs_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Source) GetSignal() string {
@@ -1281,7 +1406,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1418,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[12]
+	mi := &file_api_runs_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1431,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{12}
+	return file_api_runs_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Control) GetRunId() string {
@@ -1352,7 +1477,7 @@ type ReleaseRuns struct {
 
 func (x *ReleaseRuns) Reset() {
 	*x = ReleaseRuns{}
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1489,7 @@ func (x *ReleaseRuns) String() string {
 func (*ReleaseRuns) ProtoMessage() {}
 
 func (x *ReleaseRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[13]
+	mi := &file_api_runs_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1502,7 @@ func (x *ReleaseRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRuns.ProtoReflect.Descriptor instead.
 func (*ReleaseRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{13}
+	return file_api_runs_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseRuns) GetWorkflow() string {
@@ -1406,7 +1531,7 @@ type ReleaseRunsResult struct {
 
 func (x *ReleaseRunsResult) Reset() {
 	*x = ReleaseRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1543,7 @@ func (x *ReleaseRunsResult) String() string {
 func (*ReleaseRunsResult) ProtoMessage() {}
 
 func (x *ReleaseRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[14]
+	mi := &file_api_runs_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1556,7 @@ func (x *ReleaseRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRunsResult.ProtoReflect.Descriptor instead.
 func (*ReleaseRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{14}
+	return file_api_runs_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseRunsResult) GetSlotEnd() uint32 {
@@ -1462,7 +1587,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1599,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[15]
+	mi := &file_api_runs_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1612,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{15}
+	return file_api_runs_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fork) GetRunId() string {
@@ -1525,7 +1650,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1662,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[16]
+	mi := &file_api_runs_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1675,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{16}
+	return file_api_runs_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Schedule) GetName() string {
@@ -1592,7 +1717,7 @@ type ListSchedules struct {
 
 func (x *ListSchedules) Reset() {
 	*x = ListSchedules{}
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1729,7 @@ func (x *ListSchedules) String() string {
 func (*ListSchedules) ProtoMessage() {}
 
 func (x *ListSchedules) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[17]
+	mi := &file_api_runs_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1742,7 @@ func (x *ListSchedules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedules.ProtoReflect.Descriptor instead.
 func (*ListSchedules) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{17}
+	return file_api_runs_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSchedules) GetAfter() string {
@@ -1646,7 +1771,7 @@ type ListSchedulesResult struct {
 
 func (x *ListSchedulesResult) Reset() {
 	*x = ListSchedulesResult{}
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1783,7 @@ func (x *ListSchedulesResult) String() string {
 func (*ListSchedulesResult) ProtoMessage() {}
 
 func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[18]
+	mi := &file_api_runs_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1796,7 @@ func (x *ListSchedulesResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{18}
+	return file_api_runs_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSchedulesResult) GetSchedules() []*ListSchedulesResult_Entry {
@@ -1724,7 +1849,7 @@ type OpenStep struct {
 
 func (x *OpenStep) Reset() {
 	*x = OpenStep{}
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1861,7 @@ func (x *OpenStep) String() string {
 func (*OpenStep) ProtoMessage() {}
 
 func (x *OpenStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[19]
+	mi := &file_api_runs_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1874,7 @@ func (x *OpenStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStep.ProtoReflect.Descriptor instead.
 func (*OpenStep) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{19}
+	return file_api_runs_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenStep) GetPlace() *Place {
@@ -1894,6 +2019,8 @@ type RunInfo struct {
 	UnfinishedChildIds []string `protobuf:"bytes,201,rep,name=unfinished_child_ids,json=unfinishedChildIds,proto3" json:"unfinished_child_ids,omitempty"`
 	// Its compensations wait for those children.
 	AwaitsChildren bool `protobuf:"varint,202,opt,name=awaits_children,json=awaitsChildren,proto3" json:"awaits_children,omitempty"`
+	// In the order of their names.
+	Tags []*Tag `protobuf:"bytes,160,rep,name=tags,proto3" json:"tags,omitempty"`
 	// How many updates it has taken and not answered.
 	UnansweredUpdates uint32 `protobuf:"varint,210,opt,name=unanswered_updates,json=unansweredUpdates,proto3" json:"unanswered_updates,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1902,7 +2029,7 @@ type RunInfo struct {
 
 func (x *RunInfo) Reset() {
 	*x = RunInfo{}
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2041,7 @@ func (x *RunInfo) String() string {
 func (*RunInfo) ProtoMessage() {}
 
 func (x *RunInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[20]
+	mi := &file_api_runs_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2054,7 @@ func (x *RunInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInfo.ProtoReflect.Descriptor instead.
 func (*RunInfo) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{20}
+	return file_api_runs_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RunInfo) GetRunId() string {
@@ -2140,6 +2267,13 @@ func (x *RunInfo) GetAwaitsChildren() bool {
 	return false
 }
 
+func (x *RunInfo) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 func (x *RunInfo) GetUnansweredUpdates() uint32 {
 	if x != nil {
 		return x.UnansweredUpdates
@@ -2160,7 +2294,7 @@ type DescribeRun struct {
 
 func (x *DescribeRun) Reset() {
 	*x = DescribeRun{}
-	mi := &file_api_runs_proto_msgTypes[21]
+	mi := &file_api_runs_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2306,7 @@ func (x *DescribeRun) String() string {
 func (*DescribeRun) ProtoMessage() {}
 
 func (x *DescribeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[21]
+	mi := &file_api_runs_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2319,7 @@ func (x *DescribeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRun.ProtoReflect.Descriptor instead.
 func (*DescribeRun) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{21}
+	return file_api_runs_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DescribeRun) GetRunId() string {
@@ -2202,7 +2336,9 @@ func (x *DescribeRun) GetUid() string {
 	return ""
 }
 
-// ListRuns lists one slot range's runs, newest first. An answer may be short, or empty, and still have a next page.
+// ListRuns lists those of one slot range's runs that meet all of its conditions. An answer may be short, or empty, and still have a next page.
+// The newest come first. But a list with id_prefix is in the order of the ids, unless it has tags, or is of runs that are
+// failing, stuck, paused, failed, canceled or terminated.
 type ListRuns struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Workflow        string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -2216,14 +2352,25 @@ type ListRuns struct {
 	// Only those of the failing runs that have failed five times in a row.
 	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// Only runs whose ids have this text in them.
-	IdContains    string `protobuf:"bytes,20,opt,name=id_contains,json=idContains,proto3" json:"id_contains,omitempty"`
+	IdContains string `protobuf:"bytes,20,opt,name=id_contains,json=idContains,proto3" json:"id_contains,omitempty"`
+	// The fields from here on need format 8.
+	IdPrefix string `protobuf:"bytes,21,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
+	// Only runs that have all of these.
+	Tags       []*Tag   `protobuf:"bytes,22,rep,name=tags,proto3" json:"tags,omitempty"`
+	WaitingFor WaitKind `protobuf:"varint,23,opt,name=waiting_for,json=waitingFor,proto3,enum=keelson.v1.WaitKind" json:"waiting_for,omitempty"`
+	// Only runs that wait for the signal with this name.
+	AwaitedSignal string `protobuf:"bytes,24,opt,name=awaited_signal,json=awaitedSignal,proto3" json:"awaited_signal,omitempty"`
+	// Only runs that have not ended.
+	Unfinished bool `protobuf:"varint,25,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// Answer with a count in place of the runs. The counts of all pages add up to the total.
+	CountOnly     bool `protobuf:"varint,26,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRuns) Reset() {
 	*x = ListRuns{}
-	mi := &file_api_runs_proto_msgTypes[22]
+	mi := &file_api_runs_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2382,7 @@ func (x *ListRuns) String() string {
 func (*ListRuns) ProtoMessage() {}
 
 func (x *ListRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[22]
+	mi := &file_api_runs_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2395,7 @@ func (x *ListRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRuns.ProtoReflect.Descriptor instead.
 func (*ListRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{22}
+	return file_api_runs_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListRuns) GetWorkflow() string {
@@ -2314,20 +2461,64 @@ func (x *ListRuns) GetIdContains() string {
 	return ""
 }
 
+func (x *ListRuns) GetIdPrefix() string {
+	if x != nil {
+		return x.IdPrefix
+	}
+	return ""
+}
+
+func (x *ListRuns) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ListRuns) GetWaitingFor() WaitKind {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return WaitKind_WAIT_KIND_UNSPECIFIED
+}
+
+func (x *ListRuns) GetAwaitedSignal() string {
+	if x != nil {
+		return x.AwaitedSignal
+	}
+	return ""
+}
+
+func (x *ListRuns) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+func (x *ListRuns) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
 type ListRunsResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*RunInfo             `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// Empty at the end.
 	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	// With next_page: the list has come back to the runs that were created at this time.
-	ReachedMs     int64 `protobuf:"varint,3,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
+	// With next_page: the list has come back to the runs that were created at this time. It is 0 in the order of ids.
+	ReachedMs int64 `protobuf:"varint,3,opt,name=reached_ms,json=reachedMs,proto3" json:"reached_ms,omitempty"`
+	// For count_only.
+	Count         uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRunsResult) Reset() {
 	*x = ListRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[23]
+	mi := &file_api_runs_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2530,7 @@ func (x *ListRunsResult) String() string {
 func (*ListRunsResult) ProtoMessage() {}
 
 func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[23]
+	mi := &file_api_runs_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2543,7 @@ func (x *ListRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRunsResult.ProtoReflect.Descriptor instead.
 func (*ListRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{23}
+	return file_api_runs_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListRunsResult) GetRuns() []*RunInfo {
@@ -2376,6 +2567,13 @@ func (x *ListRunsResult) GetReachedMs() int64 {
 	return 0
 }
 
+func (x *ListRunsResult) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // CountRuns lists by name the workflows that have runs in one partition which have not ended.
 type CountRuns struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2388,7 +2586,7 @@ type CountRuns struct {
 
 func (x *CountRuns) Reset() {
 	*x = CountRuns{}
-	mi := &file_api_runs_proto_msgTypes[24]
+	mi := &file_api_runs_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2598,7 @@ func (x *CountRuns) String() string {
 func (*CountRuns) ProtoMessage() {}
 
 func (x *CountRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[24]
+	mi := &file_api_runs_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2611,7 @@ func (x *CountRuns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRuns.ProtoReflect.Descriptor instead.
 func (*CountRuns) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{24}
+	return file_api_runs_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CountRuns) GetAfter() string {
@@ -2442,7 +2640,7 @@ type CountRunsResult struct {
 
 func (x *CountRunsResult) Reset() {
 	*x = CountRunsResult{}
-	mi := &file_api_runs_proto_msgTypes[25]
+	mi := &file_api_runs_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2652,7 @@ func (x *CountRunsResult) String() string {
 func (*CountRunsResult) ProtoMessage() {}
 
 func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[25]
+	mi := &file_api_runs_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2665,7 @@ func (x *CountRunsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult.ProtoReflect.Descriptor instead.
 func (*CountRunsResult) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{25}
+	return file_api_runs_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CountRunsResult) GetWorkflows() []*CountRunsResult_Entry {
@@ -2501,7 +2699,7 @@ type ListSchedulesResult_Entry struct {
 
 func (x *ListSchedulesResult_Entry) Reset() {
 	*x = ListSchedulesResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[26]
+	mi := &file_api_runs_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2711,7 @@ func (x *ListSchedulesResult_Entry) String() string {
 func (*ListSchedulesResult_Entry) ProtoMessage() {}
 
 func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[26]
+	mi := &file_api_runs_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2724,7 @@ func (x *ListSchedulesResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResult_Entry.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{18, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ListSchedulesResult_Entry) GetSchedule() *Schedule {
@@ -2564,7 +2762,7 @@ type CountRunsResult_Entry struct {
 
 func (x *CountRunsResult_Entry) Reset() {
 	*x = CountRunsResult_Entry{}
-	mi := &file_api_runs_proto_msgTypes[27]
+	mi := &file_api_runs_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2774,7 @@ func (x *CountRunsResult_Entry) String() string {
 func (*CountRunsResult_Entry) ProtoMessage() {}
 
 func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_api_runs_proto_msgTypes[27]
+	mi := &file_api_runs_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2787,7 @@ func (x *CountRunsResult_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRunsResult_Entry.ProtoReflect.Descriptor instead.
 func (*CountRunsResult_Entry) Descriptor() ([]byte, []int) {
-	return file_api_runs_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_runs_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *CountRunsResult_Entry) GetWorkflow() string {
@@ -2687,7 +2885,10 @@ const file_api_runs_proto_rawDesc = "" +
 	"\vtraceparent\x18\x01 \x01(\tR\vtraceparent\x12\x1e\n" +
 	"\n" +
 	"tracestate\x18\x02 \x01(\tR\n" +
-	"tracestate\"\xb3\x02\n" +
+	"tracestate\"/\n" +
+	"\x03Tag\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xd8\x02\n" +
 	"\x05Start\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x14\n" +
@@ -2698,7 +2899,8 @@ const file_api_runs_proto_rawDesc = "" +
 	"if_running\x18\x06 \x01(\x0e2\x14.keelson.v1.IdPolicyR\tifRunning\x12/\n" +
 	"\bif_ended\x18\a \x01(\x0e2\x14.keelson.v1.IdPolicyR\aifEnded\x12!\n" +
 	"\finput_digest\x18\b \x01(\fR\vinputDigest\x12\x1a\n" +
-	"\bdetached\x18\t \x01(\bR\bdetached\"9\n" +
+	"\bdetached\x18\t \x01(\bR\bdetached\x12#\n" +
+	"\x04tags\x18\x0f \x03(\v2\x0f.keelson.v1.TagR\x04tags\"9\n" +
 	"\vStartResult\x12\x18\n" +
 	"\acreated\x18\x01 \x01(\bR\acreated\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x81\x02\n" +
@@ -2797,7 +2999,7 @@ const file_api_runs_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\rR\aversion\x12\x1b\n" +
 	"\tchild_uid\x182 \x01(\tR\bchildUid\x12\"\n" +
 	"\fcompensating\x18n \x01(\bR\fcompensating\x12,\n" +
-	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\"\xe9\b\n" +
+	"\asources\x18x \x03(\v2\x12.keelson.v1.SourceR\asources\"\x8f\t\n" +
 	"\aRunInfo\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12-\n" +
@@ -2834,11 +3036,12 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x0frepeated_starts\x185 \x01(\rR\x0erepeatedStarts\x120\n" +
 	"\x13unfinished_children\x18\xc8\x01 \x01(\rR\x12unfinishedChildren\x121\n" +
 	"\x14unfinished_child_ids\x18\xc9\x01 \x03(\tR\x12unfinishedChildIds\x12(\n" +
-	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\x12.\n" +
+	"\x0fawaits_children\x18\xca\x01 \x01(\bR\x0eawaitsChildren\x12$\n" +
+	"\x04tags\x18\xa0\x01 \x03(\v2\x0f.keelson.v1.TagR\x04tags\x12.\n" +
 	"\x12unanswered_updates\x18\xd2\x01 \x01(\rR\x11unansweredUpdates\"6\n" +
 	"\vDescribeRun\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x10\n" +
-	"\x03uid\x18\x02 \x01(\tR\x03uid\"\xa6\x02\n" +
+	"\x03uid\x18\x02 \x01(\tR\x03uid\"\x85\x04\n" +
 	"\bListRuns\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12-\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x15.keelson.v1.RunStatusR\x06status\x12(\n" +
@@ -2849,12 +3052,23 @@ const file_api_runs_proto_rawDesc = "" +
 	"\afailing\x18\a \x01(\bR\afailing\x12\x14\n" +
 	"\x05stuck\x18\b \x01(\bR\x05stuck\x12\x1f\n" +
 	"\vid_contains\x18\x14 \x01(\tR\n" +
-	"idContains\"u\n" +
+	"idContains\x12\x1b\n" +
+	"\tid_prefix\x18\x15 \x01(\tR\bidPrefix\x12#\n" +
+	"\x04tags\x18\x16 \x03(\v2\x0f.keelson.v1.TagR\x04tags\x125\n" +
+	"\vwaiting_for\x18\x17 \x01(\x0e2\x14.keelson.v1.WaitKindR\n" +
+	"waitingFor\x12%\n" +
+	"\x0eawaited_signal\x18\x18 \x01(\tR\rawaitedSignal\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x19 \x01(\bR\n" +
+	"unfinished\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\x1a \x01(\bR\tcountOnly\"\x8b\x01\n" +
 	"\x0eListRunsResult\x12'\n" +
 	"\x04runs\x18\x01 \x03(\v2\x13.keelson.v1.RunInfoR\x04runs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12\x1d\n" +
 	"\n" +
-	"reached_ms\x18\x03 \x01(\x03R\treachedMs\"7\n" +
+	"reached_ms\x18\x03 \x01(\x03R\treachedMs\x12\x14\n" +
+	"\x05count\x18\x04 \x01(\x04R\x05count\"7\n" +
 	"\tCountRuns\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xee\x02\n" +
@@ -2898,7 +3112,14 @@ const file_api_runs_proto_rawDesc = "" +
 	"\x16ID_POLICY_USE_EXISTING\x10\x01\x12\x12\n" +
 	"\x0eID_POLICY_FAIL\x10\x02\x12\x15\n" +
 	"\x11ID_POLICY_REPLACE\x10\x03\x12\x1f\n" +
-	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
+	"\x1bID_POLICY_REPLACE_IF_FAILED\x10\x04*\x8f\x01\n" +
+	"\bWaitKind\x12\x19\n" +
+	"\x15WAIT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10WAIT_KIND_SIGNAL\x10\x01\x12\x13\n" +
+	"\x0fWAIT_KIND_TIMER\x10\x02\x12\x13\n" +
+	"\x0fWAIT_KIND_CHILD\x10\x03\x12\x13\n" +
+	"\x0fWAIT_KIND_RETRY\x10\x04\x12\x13\n" +
+	"\x0fWAIT_KIND_LIMIT\x10\x05B\x19Z\x17keelson.dev/keelson/apib\x06proto3"
 
 var (
 	file_api_runs_proto_rawDescOnce sync.Once
@@ -2912,76 +3133,82 @@ func file_api_runs_proto_rawDescGZIP() []byte {
 	return file_api_runs_proto_rawDescData
 }
 
-var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_runs_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_api_runs_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_runs_proto_goTypes = []any{
 	(RunStatus)(0),                    // 0: keelson.v1.RunStatus
 	(StepKind)(0),                     // 1: keelson.v1.StepKind
 	(IdPolicy)(0),                     // 2: keelson.v1.IdPolicy
-	(Failure_Kind)(0),                 // 3: keelson.v1.Failure.Kind
-	(UpdateOutcome_Status)(0),         // 4: keelson.v1.UpdateOutcome.Status
-	(Control_Action)(0),               // 5: keelson.v1.Control.Action
-	(*Place)(nil),                     // 6: keelson.v1.Place
-	(*Failure)(nil),                   // 7: keelson.v1.Failure
-	(*Cause)(nil),                     // 8: keelson.v1.Cause
-	(*Trace)(nil),                     // 9: keelson.v1.Trace
-	(*Start)(nil),                     // 10: keelson.v1.Start
-	(*StartResult)(nil),               // 11: keelson.v1.StartResult
-	(*Signal)(nil),                    // 12: keelson.v1.Signal
-	(*SignalResult)(nil),              // 13: keelson.v1.SignalResult
-	(*AnswerUpdate)(nil),              // 14: keelson.v1.AnswerUpdate
-	(*AwaitUpdate)(nil),               // 15: keelson.v1.AwaitUpdate
-	(*UpdateOutcome)(nil),             // 16: keelson.v1.UpdateOutcome
-	(*Source)(nil),                    // 17: keelson.v1.Source
-	(*Control)(nil),                   // 18: keelson.v1.Control
-	(*ReleaseRuns)(nil),               // 19: keelson.v1.ReleaseRuns
-	(*ReleaseRunsResult)(nil),         // 20: keelson.v1.ReleaseRunsResult
-	(*Fork)(nil),                      // 21: keelson.v1.Fork
-	(*Schedule)(nil),                  // 22: keelson.v1.Schedule
-	(*ListSchedules)(nil),             // 23: keelson.v1.ListSchedules
-	(*ListSchedulesResult)(nil),       // 24: keelson.v1.ListSchedulesResult
-	(*OpenStep)(nil),                  // 25: keelson.v1.OpenStep
-	(*RunInfo)(nil),                   // 26: keelson.v1.RunInfo
-	(*DescribeRun)(nil),               // 27: keelson.v1.DescribeRun
-	(*ListRuns)(nil),                  // 28: keelson.v1.ListRuns
-	(*ListRunsResult)(nil),            // 29: keelson.v1.ListRunsResult
-	(*CountRuns)(nil),                 // 30: keelson.v1.CountRuns
-	(*CountRunsResult)(nil),           // 31: keelson.v1.CountRunsResult
-	(*ListSchedulesResult_Entry)(nil), // 32: keelson.v1.ListSchedulesResult.Entry
-	(*CountRunsResult_Entry)(nil),     // 33: keelson.v1.CountRunsResult.Entry
-	(*Error)(nil),                     // 34: keelson.v1.Error
-	(*Limit)(nil),                     // 35: keelson.v1.Limit
+	(WaitKind)(0),                     // 3: keelson.v1.WaitKind
+	(Failure_Kind)(0),                 // 4: keelson.v1.Failure.Kind
+	(UpdateOutcome_Status)(0),         // 5: keelson.v1.UpdateOutcome.Status
+	(Control_Action)(0),               // 6: keelson.v1.Control.Action
+	(*Place)(nil),                     // 7: keelson.v1.Place
+	(*Failure)(nil),                   // 8: keelson.v1.Failure
+	(*Cause)(nil),                     // 9: keelson.v1.Cause
+	(*Trace)(nil),                     // 10: keelson.v1.Trace
+	(*Tag)(nil),                       // 11: keelson.v1.Tag
+	(*Start)(nil),                     // 12: keelson.v1.Start
+	(*StartResult)(nil),               // 13: keelson.v1.StartResult
+	(*Signal)(nil),                    // 14: keelson.v1.Signal
+	(*SignalResult)(nil),              // 15: keelson.v1.SignalResult
+	(*AnswerUpdate)(nil),              // 16: keelson.v1.AnswerUpdate
+	(*AwaitUpdate)(nil),               // 17: keelson.v1.AwaitUpdate
+	(*UpdateOutcome)(nil),             // 18: keelson.v1.UpdateOutcome
+	(*Source)(nil),                    // 19: keelson.v1.Source
+	(*Control)(nil),                   // 20: keelson.v1.Control
+	(*ReleaseRuns)(nil),               // 21: keelson.v1.ReleaseRuns
+	(*ReleaseRunsResult)(nil),         // 22: keelson.v1.ReleaseRunsResult
+	(*Fork)(nil),                      // 23: keelson.v1.Fork
+	(*Schedule)(nil),                  // 24: keelson.v1.Schedule
+	(*ListSchedules)(nil),             // 25: keelson.v1.ListSchedules
+	(*ListSchedulesResult)(nil),       // 26: keelson.v1.ListSchedulesResult
+	(*OpenStep)(nil),                  // 27: keelson.v1.OpenStep
+	(*RunInfo)(nil),                   // 28: keelson.v1.RunInfo
+	(*DescribeRun)(nil),               // 29: keelson.v1.DescribeRun
+	(*ListRuns)(nil),                  // 30: keelson.v1.ListRuns
+	(*ListRunsResult)(nil),            // 31: keelson.v1.ListRunsResult
+	(*CountRuns)(nil),                 // 32: keelson.v1.CountRuns
+	(*CountRunsResult)(nil),           // 33: keelson.v1.CountRunsResult
+	(*ListSchedulesResult_Entry)(nil), // 34: keelson.v1.ListSchedulesResult.Entry
+	(*CountRunsResult_Entry)(nil),     // 35: keelson.v1.CountRunsResult.Entry
+	(*Error)(nil),                     // 36: keelson.v1.Error
+	(*Limit)(nil),                     // 37: keelson.v1.Limit
 }
 var file_api_runs_proto_depIdxs = []int32{
-	3,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
-	8,  // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
+	4,  // 0: keelson.v1.Failure.kind:type_name -> keelson.v1.Failure.Kind
+	9,  // 1: keelson.v1.Failure.causes:type_name -> keelson.v1.Cause
 	2,  // 2: keelson.v1.Start.if_running:type_name -> keelson.v1.IdPolicy
 	2,  // 3: keelson.v1.Start.if_ended:type_name -> keelson.v1.IdPolicy
-	10, // 4: keelson.v1.Signal.start:type_name -> keelson.v1.Start
-	7,  // 5: keelson.v1.AnswerUpdate.failure:type_name -> keelson.v1.Failure
-	4,  // 6: keelson.v1.UpdateOutcome.status:type_name -> keelson.v1.UpdateOutcome.Status
-	7,  // 7: keelson.v1.UpdateOutcome.failure:type_name -> keelson.v1.Failure
-	34, // 8: keelson.v1.UpdateOutcome.error:type_name -> keelson.v1.Error
-	5,  // 9: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
-	20, // 10: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
-	32, // 11: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
-	6,  // 12: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
-	1,  // 13: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
-	17, // 14: keelson.v1.OpenStep.sources:type_name -> keelson.v1.Source
-	0,  // 15: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
-	7,  // 16: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
-	25, // 17: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
-	9,  // 18: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
-	35, // 19: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
-	0,  // 20: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
-	26, // 21: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
-	33, // 22: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
-	22, // 23: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 4: keelson.v1.Start.tags:type_name -> keelson.v1.Tag
+	12, // 5: keelson.v1.Signal.start:type_name -> keelson.v1.Start
+	8,  // 6: keelson.v1.AnswerUpdate.failure:type_name -> keelson.v1.Failure
+	5,  // 7: keelson.v1.UpdateOutcome.status:type_name -> keelson.v1.UpdateOutcome.Status
+	8,  // 8: keelson.v1.UpdateOutcome.failure:type_name -> keelson.v1.Failure
+	36, // 9: keelson.v1.UpdateOutcome.error:type_name -> keelson.v1.Error
+	6,  // 10: keelson.v1.Control.action:type_name -> keelson.v1.Control.Action
+	22, // 11: keelson.v1.ReleaseRuns.covers:type_name -> keelson.v1.ReleaseRunsResult
+	34, // 12: keelson.v1.ListSchedulesResult.schedules:type_name -> keelson.v1.ListSchedulesResult.Entry
+	7,  // 13: keelson.v1.OpenStep.place:type_name -> keelson.v1.Place
+	1,  // 14: keelson.v1.OpenStep.kind:type_name -> keelson.v1.StepKind
+	19, // 15: keelson.v1.OpenStep.sources:type_name -> keelson.v1.Source
+	0,  // 16: keelson.v1.RunInfo.status:type_name -> keelson.v1.RunStatus
+	8,  // 17: keelson.v1.RunInfo.failure:type_name -> keelson.v1.Failure
+	27, // 18: keelson.v1.RunInfo.open_steps:type_name -> keelson.v1.OpenStep
+	10, // 19: keelson.v1.RunInfo.trace:type_name -> keelson.v1.Trace
+	37, // 20: keelson.v1.RunInfo.held_by:type_name -> keelson.v1.Limit
+	11, // 21: keelson.v1.RunInfo.tags:type_name -> keelson.v1.Tag
+	0,  // 22: keelson.v1.ListRuns.status:type_name -> keelson.v1.RunStatus
+	11, // 23: keelson.v1.ListRuns.tags:type_name -> keelson.v1.Tag
+	3,  // 24: keelson.v1.ListRuns.waiting_for:type_name -> keelson.v1.WaitKind
+	28, // 25: keelson.v1.ListRunsResult.runs:type_name -> keelson.v1.RunInfo
+	35, // 26: keelson.v1.CountRunsResult.workflows:type_name -> keelson.v1.CountRunsResult.Entry
+	24, // 27: keelson.v1.ListSchedulesResult.Entry.schedule:type_name -> keelson.v1.Schedule
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_runs_proto_init() }
@@ -2996,8 +3223,8 @@ func file_api_runs_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_runs_proto_rawDesc), len(file_api_runs_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   28,
+			NumEnums:      7,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

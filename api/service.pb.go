@@ -664,12 +664,56 @@ func (x *ControlRequest) GetUid() string {
 	return ""
 }
 
+type DescribeBulk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeBulk) Reset() {
+	*x = DescribeBulk{}
+	mi := &file_api_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeBulk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeBulk) ProtoMessage() {}
+
+func (x *DescribeBulk) ProtoReflect() protoreflect.Message {
+	mi := &file_api_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeBulk.ProtoReflect.Descriptor instead.
+func (*DescribeBulk) Descriptor() ([]byte, []int) {
+	return file_api_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DescribeBulk) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 var File_api_service_proto protoreflect.FileDescriptor
 
 const file_api_service_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/service.proto\x12\n" +
-	"keelson.v1\x1a\x10api/access.proto\x1a\x11api/cluster.proto\x1a\x11api/command.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"i\n" +
+	"keelson.v1\x1a\x10api/access.proto\x1a\x0eapi/bulk.proto\x1a\x11api/cluster.proto\x1a\x11api/command.proto\x1a\x12api/fairness.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\x1a\x11api/streams.proto\x1a\x11api/workers.proto\"i\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x16\n" +
@@ -722,7 +766,9 @@ const file_api_service_proto_rawDesc = "" +
 	"\x0eControlRequest\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x10\n" +
-	"\x03uid\x18\x03 \x01(\tR\x03uid2\xf9\x02\n" +
+	"\x03uid\x18\x03 \x01(\tR\x03uid\"\x1e\n" +
+	"\fDescribeBulk\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id2\xf9\x02\n" +
 	"\x04Keys\x12,\n" +
 	"\x03Get\x12\x0f.keelson.v1.Get\x1a\x14.keelson.v1.KeyValue\x12-\n" +
 	"\x03Put\x12\x0f.keelson.v1.Put\x1a\x15.keelson.v1.PutResult\x126\n" +
@@ -773,7 +819,12 @@ const file_api_service_proto_rawDesc = "" +
 	"\vStopWaiting\x12\x1a.keelson.v1.ControlRequest\x1a\x11.keelson.v1.Empty\x12+\n" +
 	"\x04Fork\x12\x10.keelson.v1.Fork\x1a\x11.keelson.v1.Empty\x123\n" +
 	"\bSchedule\x12\x14.keelson.v1.Schedule\x1a\x11.keelson.v1.Empty\x12K\n" +
-	"\rListSchedules\x12\x19.keelson.v1.ListSchedules\x1a\x1f.keelson.v1.ListSchedulesResult2\xdf\x01\n" +
+	"\rListSchedules\x12\x19.keelson.v1.ListSchedules\x1a\x1f.keelson.v1.ListSchedulesResult2\xe4\x01\n" +
+	"\x05Bulks\x12/\n" +
+	"\x05Start\x12\x10.keelson.v1.Bulk\x1a\x14.keelson.v1.BulkInfo\x12:\n" +
+	"\bDescribe\x12\x18.keelson.v1.DescribeBulk\x1a\x14.keelson.v1.BulkInfo\x12:\n" +
+	"\x04List\x12\x15.keelson.v1.ListBulks\x1a\x1b.keelson.v1.ListBulksResult\x122\n" +
+	"\x04Stop\x12\x14.keelson.v1.StopBulk\x1a\x14.keelson.v1.BulkInfo2\xdf\x01\n" +
 	"\x06Tokens\x12/\n" +
 	"\x06WhoAmI\x12\x11.keelson.v1.Empty\x1a\x12.keelson.v1.Rights\x127\n" +
 	"\x06Create\x12\x17.keelson.v1.CreateToken\x1a\x14.keelson.v1.NewToken\x120\n" +
@@ -797,7 +848,7 @@ func file_api_service_proto_rawDescGZIP() []byte {
 	return file_api_service_proto_rawDescData
 }
 
-var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_service_proto_goTypes = []any{
 	(*WatchRequest)(nil),        // 0: keelson.v1.WatchRequest
 	(*WatchResponse)(nil),       // 1: keelson.v1.WatchResponse
@@ -808,194 +859,208 @@ var file_api_service_proto_goTypes = []any{
 	(*UpdateRequest)(nil),       // 6: keelson.v1.UpdateRequest
 	(*AwaitRequest)(nil),        // 7: keelson.v1.AwaitRequest
 	(*ControlRequest)(nil),      // 8: keelson.v1.ControlRequest
-	(*Change)(nil),              // 9: keelson.v1.Change
-	(*Condition)(nil),           // 10: keelson.v1.Condition
-	(*Effect)(nil),              // 11: keelson.v1.Effect
-	(*Result)(nil),              // 12: keelson.v1.Result
-	(*Start)(nil),               // 13: keelson.v1.Start
-	(*Get)(nil),                 // 14: keelson.v1.Get
-	(*Put)(nil),                 // 15: keelson.v1.Put
-	(*Delete)(nil),              // 16: keelson.v1.Delete
-	(*Add)(nil),                 // 17: keelson.v1.Add
-	(*Scan)(nil),                // 18: keelson.v1.Scan
-	(*Append)(nil),              // 19: keelson.v1.Append
-	(*DescribeStream)(nil),      // 20: keelson.v1.DescribeStream
-	(*ListStreams)(nil),         // 21: keelson.v1.ListStreams
-	(*ListGroups)(nil),          // 22: keelson.v1.ListGroups
-	(*RetentionChange)(nil),     // 23: keelson.v1.RetentionChange
-	(*SyncGroup)(nil),           // 24: keelson.v1.SyncGroup
-	(*DescribeGroup)(nil),       // 25: keelson.v1.DescribeGroup
-	(*Push)(nil),                // 26: keelson.v1.Push
-	(*Ack)(nil),                 // 27: keelson.v1.Ack
-	(*Extend)(nil),              // 28: keelson.v1.Extend
-	(*Release)(nil),             // 29: keelson.v1.Release
-	(*ListQueues)(nil),          // 30: keelson.v1.ListQueues
-	(*DescribeQueue)(nil),       // 31: keelson.v1.DescribeQueue
-	(*ListDead)(nil),            // 32: keelson.v1.ListDead
-	(*ListLeased)(nil),          // 33: keelson.v1.ListLeased
-	(*Redrive)(nil),             // 34: keelson.v1.Redrive
-	(*EndLease)(nil),            // 35: keelson.v1.EndLease
-	(*Signal)(nil),              // 36: keelson.v1.Signal
-	(*DescribeRun)(nil),         // 37: keelson.v1.DescribeRun
-	(*History)(nil),             // 38: keelson.v1.History
-	(*ListRuns)(nil),            // 39: keelson.v1.ListRuns
-	(*CountRuns)(nil),           // 40: keelson.v1.CountRuns
-	(*Fork)(nil),                // 41: keelson.v1.Fork
-	(*Schedule)(nil),            // 42: keelson.v1.Schedule
-	(*ListSchedules)(nil),       // 43: keelson.v1.ListSchedules
-	(*Empty)(nil),               // 44: keelson.v1.Empty
-	(*CreateToken)(nil),         // 45: keelson.v1.CreateToken
-	(*RevokeToken)(nil),         // 46: keelson.v1.RevokeToken
-	(*LimitChange)(nil),         // 47: keelson.v1.LimitChange
-	(*LimitRemoval)(nil),        // 48: keelson.v1.LimitRemoval
-	(*ListLimits)(nil),          // 49: keelson.v1.ListLimits
-	(*ListUsage)(nil),           // 50: keelson.v1.ListUsage
-	(*KeyValue)(nil),            // 51: keelson.v1.KeyValue
-	(*PutResult)(nil),           // 52: keelson.v1.PutResult
-	(*DeleteResult)(nil),        // 53: keelson.v1.DeleteResult
-	(*AddResult)(nil),           // 54: keelson.v1.AddResult
-	(*ScanResult)(nil),          // 55: keelson.v1.ScanResult
-	(*AppendResult)(nil),        // 56: keelson.v1.AppendResult
-	(*ReadResult)(nil),          // 57: keelson.v1.ReadResult
-	(*StreamInfo)(nil),          // 58: keelson.v1.StreamInfo
-	(*ListStreamsResult)(nil),   // 59: keelson.v1.ListStreamsResult
-	(*ListGroupsResult)(nil),    // 60: keelson.v1.ListGroupsResult
-	(*SyncGroupResult)(nil),     // 61: keelson.v1.SyncGroupResult
-	(*GroupInfo)(nil),           // 62: keelson.v1.GroupInfo
-	(*PushResult)(nil),          // 63: keelson.v1.PushResult
-	(*PopResult)(nil),           // 64: keelson.v1.PopResult
-	(*ListQueuesResult)(nil),    // 65: keelson.v1.ListQueuesResult
-	(*QueueInfo)(nil),           // 66: keelson.v1.QueueInfo
-	(*ListDeadResult)(nil),      // 67: keelson.v1.ListDeadResult
-	(*ListLeasedResult)(nil),    // 68: keelson.v1.ListLeasedResult
-	(*RedriveResult)(nil),       // 69: keelson.v1.RedriveResult
-	(*StartResult)(nil),         // 70: keelson.v1.StartResult
-	(*SignalResult)(nil),        // 71: keelson.v1.SignalResult
-	(*UpdateOutcome)(nil),       // 72: keelson.v1.UpdateOutcome
-	(*RunInfo)(nil),             // 73: keelson.v1.RunInfo
-	(*HistoryResult)(nil),       // 74: keelson.v1.HistoryResult
-	(*ListRunsResult)(nil),      // 75: keelson.v1.ListRunsResult
-	(*CountRunsResult)(nil),     // 76: keelson.v1.CountRunsResult
-	(*ListSchedulesResult)(nil), // 77: keelson.v1.ListSchedulesResult
-	(*Rights)(nil),              // 78: keelson.v1.Rights
-	(*NewToken)(nil),            // 79: keelson.v1.NewToken
-	(*TokenList)(nil),           // 80: keelson.v1.TokenList
-	(*Revocation)(nil),          // 81: keelson.v1.Revocation
-	(*ListLimitsResult)(nil),    // 82: keelson.v1.ListLimitsResult
-	(*ListUsageResult)(nil),     // 83: keelson.v1.ListUsageResult
+	(*DescribeBulk)(nil),        // 9: keelson.v1.DescribeBulk
+	(*Change)(nil),              // 10: keelson.v1.Change
+	(*Condition)(nil),           // 11: keelson.v1.Condition
+	(*Effect)(nil),              // 12: keelson.v1.Effect
+	(*Result)(nil),              // 13: keelson.v1.Result
+	(*Start)(nil),               // 14: keelson.v1.Start
+	(*Get)(nil),                 // 15: keelson.v1.Get
+	(*Put)(nil),                 // 16: keelson.v1.Put
+	(*Delete)(nil),              // 17: keelson.v1.Delete
+	(*Add)(nil),                 // 18: keelson.v1.Add
+	(*Scan)(nil),                // 19: keelson.v1.Scan
+	(*Append)(nil),              // 20: keelson.v1.Append
+	(*DescribeStream)(nil),      // 21: keelson.v1.DescribeStream
+	(*ListStreams)(nil),         // 22: keelson.v1.ListStreams
+	(*ListGroups)(nil),          // 23: keelson.v1.ListGroups
+	(*RetentionChange)(nil),     // 24: keelson.v1.RetentionChange
+	(*SyncGroup)(nil),           // 25: keelson.v1.SyncGroup
+	(*DescribeGroup)(nil),       // 26: keelson.v1.DescribeGroup
+	(*Push)(nil),                // 27: keelson.v1.Push
+	(*Ack)(nil),                 // 28: keelson.v1.Ack
+	(*Extend)(nil),              // 29: keelson.v1.Extend
+	(*Release)(nil),             // 30: keelson.v1.Release
+	(*ListQueues)(nil),          // 31: keelson.v1.ListQueues
+	(*DescribeQueue)(nil),       // 32: keelson.v1.DescribeQueue
+	(*ListDead)(nil),            // 33: keelson.v1.ListDead
+	(*ListLeased)(nil),          // 34: keelson.v1.ListLeased
+	(*Redrive)(nil),             // 35: keelson.v1.Redrive
+	(*EndLease)(nil),            // 36: keelson.v1.EndLease
+	(*Signal)(nil),              // 37: keelson.v1.Signal
+	(*DescribeRun)(nil),         // 38: keelson.v1.DescribeRun
+	(*History)(nil),             // 39: keelson.v1.History
+	(*ListRuns)(nil),            // 40: keelson.v1.ListRuns
+	(*CountRuns)(nil),           // 41: keelson.v1.CountRuns
+	(*Fork)(nil),                // 42: keelson.v1.Fork
+	(*Schedule)(nil),            // 43: keelson.v1.Schedule
+	(*ListSchedules)(nil),       // 44: keelson.v1.ListSchedules
+	(*Bulk)(nil),                // 45: keelson.v1.Bulk
+	(*ListBulks)(nil),           // 46: keelson.v1.ListBulks
+	(*StopBulk)(nil),            // 47: keelson.v1.StopBulk
+	(*Empty)(nil),               // 48: keelson.v1.Empty
+	(*CreateToken)(nil),         // 49: keelson.v1.CreateToken
+	(*RevokeToken)(nil),         // 50: keelson.v1.RevokeToken
+	(*LimitChange)(nil),         // 51: keelson.v1.LimitChange
+	(*LimitRemoval)(nil),        // 52: keelson.v1.LimitRemoval
+	(*ListLimits)(nil),          // 53: keelson.v1.ListLimits
+	(*ListUsage)(nil),           // 54: keelson.v1.ListUsage
+	(*KeyValue)(nil),            // 55: keelson.v1.KeyValue
+	(*PutResult)(nil),           // 56: keelson.v1.PutResult
+	(*DeleteResult)(nil),        // 57: keelson.v1.DeleteResult
+	(*AddResult)(nil),           // 58: keelson.v1.AddResult
+	(*ScanResult)(nil),          // 59: keelson.v1.ScanResult
+	(*AppendResult)(nil),        // 60: keelson.v1.AppendResult
+	(*ReadResult)(nil),          // 61: keelson.v1.ReadResult
+	(*StreamInfo)(nil),          // 62: keelson.v1.StreamInfo
+	(*ListStreamsResult)(nil),   // 63: keelson.v1.ListStreamsResult
+	(*ListGroupsResult)(nil),    // 64: keelson.v1.ListGroupsResult
+	(*SyncGroupResult)(nil),     // 65: keelson.v1.SyncGroupResult
+	(*GroupInfo)(nil),           // 66: keelson.v1.GroupInfo
+	(*PushResult)(nil),          // 67: keelson.v1.PushResult
+	(*PopResult)(nil),           // 68: keelson.v1.PopResult
+	(*ListQueuesResult)(nil),    // 69: keelson.v1.ListQueuesResult
+	(*QueueInfo)(nil),           // 70: keelson.v1.QueueInfo
+	(*ListDeadResult)(nil),      // 71: keelson.v1.ListDeadResult
+	(*ListLeasedResult)(nil),    // 72: keelson.v1.ListLeasedResult
+	(*RedriveResult)(nil),       // 73: keelson.v1.RedriveResult
+	(*StartResult)(nil),         // 74: keelson.v1.StartResult
+	(*SignalResult)(nil),        // 75: keelson.v1.SignalResult
+	(*UpdateOutcome)(nil),       // 76: keelson.v1.UpdateOutcome
+	(*RunInfo)(nil),             // 77: keelson.v1.RunInfo
+	(*HistoryResult)(nil),       // 78: keelson.v1.HistoryResult
+	(*ListRunsResult)(nil),      // 79: keelson.v1.ListRunsResult
+	(*CountRunsResult)(nil),     // 80: keelson.v1.CountRunsResult
+	(*ListSchedulesResult)(nil), // 81: keelson.v1.ListSchedulesResult
+	(*BulkInfo)(nil),            // 82: keelson.v1.BulkInfo
+	(*ListBulksResult)(nil),     // 83: keelson.v1.ListBulksResult
+	(*Rights)(nil),              // 84: keelson.v1.Rights
+	(*NewToken)(nil),            // 85: keelson.v1.NewToken
+	(*TokenList)(nil),           // 86: keelson.v1.TokenList
+	(*Revocation)(nil),          // 87: keelson.v1.Revocation
+	(*ListLimitsResult)(nil),    // 88: keelson.v1.ListLimitsResult
+	(*ListUsageResult)(nil),     // 89: keelson.v1.ListUsageResult
 }
 var file_api_service_proto_depIdxs = []int32{
-	9,  // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
-	10, // 1: keelson.v1.Transaction.conditions:type_name -> keelson.v1.Condition
-	11, // 2: keelson.v1.Transaction.effects:type_name -> keelson.v1.Effect
-	12, // 3: keelson.v1.TransactionResult.results:type_name -> keelson.v1.Result
-	13, // 4: keelson.v1.UpdateRequest.start:type_name -> keelson.v1.Start
-	14, // 5: keelson.v1.Keys.Get:input_type -> keelson.v1.Get
-	15, // 6: keelson.v1.Keys.Put:input_type -> keelson.v1.Put
-	16, // 7: keelson.v1.Keys.Delete:input_type -> keelson.v1.Delete
-	17, // 8: keelson.v1.Keys.Add:input_type -> keelson.v1.Add
-	18, // 9: keelson.v1.Keys.Scan:input_type -> keelson.v1.Scan
+	10, // 0: keelson.v1.WatchResponse.changes:type_name -> keelson.v1.Change
+	11, // 1: keelson.v1.Transaction.conditions:type_name -> keelson.v1.Condition
+	12, // 2: keelson.v1.Transaction.effects:type_name -> keelson.v1.Effect
+	13, // 3: keelson.v1.TransactionResult.results:type_name -> keelson.v1.Result
+	14, // 4: keelson.v1.UpdateRequest.start:type_name -> keelson.v1.Start
+	15, // 5: keelson.v1.Keys.Get:input_type -> keelson.v1.Get
+	16, // 6: keelson.v1.Keys.Put:input_type -> keelson.v1.Put
+	17, // 7: keelson.v1.Keys.Delete:input_type -> keelson.v1.Delete
+	18, // 8: keelson.v1.Keys.Add:input_type -> keelson.v1.Add
+	19, // 9: keelson.v1.Keys.Scan:input_type -> keelson.v1.Scan
 	0,  // 10: keelson.v1.Keys.Poll:input_type -> keelson.v1.WatchRequest
 	0,  // 11: keelson.v1.Keys.Watch:input_type -> keelson.v1.WatchRequest
-	19, // 12: keelson.v1.Streams.Append:input_type -> keelson.v1.Append
+	20, // 12: keelson.v1.Streams.Append:input_type -> keelson.v1.Append
 	2,  // 13: keelson.v1.Streams.Read:input_type -> keelson.v1.ReadRequest
 	2,  // 14: keelson.v1.Streams.Follow:input_type -> keelson.v1.ReadRequest
-	20, // 15: keelson.v1.Streams.Describe:input_type -> keelson.v1.DescribeStream
-	21, // 16: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
-	22, // 17: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
-	23, // 18: keelson.v1.Streams.Retain:input_type -> keelson.v1.RetentionChange
-	24, // 19: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
-	25, // 20: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
-	26, // 21: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
+	21, // 15: keelson.v1.Streams.Describe:input_type -> keelson.v1.DescribeStream
+	22, // 16: keelson.v1.Streams.List:input_type -> keelson.v1.ListStreams
+	23, // 17: keelson.v1.Streams.ListGroups:input_type -> keelson.v1.ListGroups
+	24, // 18: keelson.v1.Streams.Retain:input_type -> keelson.v1.RetentionChange
+	25, // 19: keelson.v1.Streams.SyncGroup:input_type -> keelson.v1.SyncGroup
+	26, // 20: keelson.v1.Streams.DescribeGroup:input_type -> keelson.v1.DescribeGroup
+	27, // 21: keelson.v1.Queues.Push:input_type -> keelson.v1.Push
 	3,  // 22: keelson.v1.Queues.Pop:input_type -> keelson.v1.PopRequest
-	27, // 23: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
-	28, // 24: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
-	29, // 25: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
-	30, // 26: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
-	31, // 27: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
-	32, // 28: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
-	33, // 29: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
-	34, // 30: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
-	35, // 31: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
+	28, // 23: keelson.v1.Queues.Ack:input_type -> keelson.v1.Ack
+	29, // 24: keelson.v1.Queues.Extend:input_type -> keelson.v1.Extend
+	30, // 25: keelson.v1.Queues.Release:input_type -> keelson.v1.Release
+	31, // 26: keelson.v1.Queues.List:input_type -> keelson.v1.ListQueues
+	32, // 27: keelson.v1.Queues.Describe:input_type -> keelson.v1.DescribeQueue
+	33, // 28: keelson.v1.Queues.ListDead:input_type -> keelson.v1.ListDead
+	34, // 29: keelson.v1.Queues.ListLeased:input_type -> keelson.v1.ListLeased
+	35, // 30: keelson.v1.Queues.Redrive:input_type -> keelson.v1.Redrive
+	36, // 31: keelson.v1.Queues.EndLease:input_type -> keelson.v1.EndLease
 	4,  // 32: keelson.v1.Transactions.Commit:input_type -> keelson.v1.Transaction
-	13, // 33: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
-	36, // 34: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
+	14, // 33: keelson.v1.Workflows.Start:input_type -> keelson.v1.Start
+	37, // 34: keelson.v1.Workflows.Signal:input_type -> keelson.v1.Signal
 	6,  // 35: keelson.v1.Workflows.Update:input_type -> keelson.v1.UpdateRequest
-	37, // 36: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
+	38, // 36: keelson.v1.Workflows.Describe:input_type -> keelson.v1.DescribeRun
 	7,  // 37: keelson.v1.Workflows.Await:input_type -> keelson.v1.AwaitRequest
-	38, // 38: keelson.v1.Workflows.History:input_type -> keelson.v1.History
-	39, // 39: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
-	40, // 40: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
+	39, // 38: keelson.v1.Workflows.History:input_type -> keelson.v1.History
+	40, // 39: keelson.v1.Workflows.List:input_type -> keelson.v1.ListRuns
+	41, // 40: keelson.v1.Workflows.Count:input_type -> keelson.v1.CountRuns
 	8,  // 41: keelson.v1.Workflows.Cancel:input_type -> keelson.v1.ControlRequest
 	8,  // 42: keelson.v1.Workflows.Terminate:input_type -> keelson.v1.ControlRequest
 	8,  // 43: keelson.v1.Workflows.Pause:input_type -> keelson.v1.ControlRequest
 	8,  // 44: keelson.v1.Workflows.Resume:input_type -> keelson.v1.ControlRequest
 	8,  // 45: keelson.v1.Workflows.StopWaiting:input_type -> keelson.v1.ControlRequest
-	41, // 46: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
-	42, // 47: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
-	43, // 48: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
-	44, // 49: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
-	45, // 50: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
-	44, // 51: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
-	46, // 52: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
-	47, // 53: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
-	48, // 54: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
-	49, // 55: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
-	50, // 56: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
-	51, // 57: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
-	52, // 58: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
-	53, // 59: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
-	54, // 60: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
-	55, // 61: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
-	1,  // 62: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
-	1,  // 63: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
-	56, // 64: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
-	57, // 65: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
-	57, // 66: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
-	58, // 67: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
-	59, // 68: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
-	60, // 69: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
-	44, // 70: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
-	61, // 71: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
-	62, // 72: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
-	63, // 73: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
-	64, // 74: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
-	44, // 75: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
-	44, // 76: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
-	44, // 77: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
-	65, // 78: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
-	66, // 79: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
-	67, // 80: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
-	68, // 81: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
-	69, // 82: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
-	44, // 83: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
-	5,  // 84: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
-	70, // 85: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
-	71, // 86: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
-	72, // 87: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
-	73, // 88: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
-	73, // 89: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
-	74, // 90: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
-	75, // 91: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
-	76, // 92: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
-	44, // 93: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
-	44, // 94: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
-	44, // 95: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
-	44, // 96: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
-	44, // 97: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
-	44, // 98: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
-	44, // 99: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
-	77, // 100: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
-	78, // 101: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
-	79, // 102: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
-	80, // 103: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
-	81, // 104: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
-	44, // 105: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
-	44, // 106: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
-	82, // 107: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
-	83, // 108: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
-	57, // [57:109] is the sub-list for method output_type
-	5,  // [5:57] is the sub-list for method input_type
+	42, // 46: keelson.v1.Workflows.Fork:input_type -> keelson.v1.Fork
+	43, // 47: keelson.v1.Workflows.Schedule:input_type -> keelson.v1.Schedule
+	44, // 48: keelson.v1.Workflows.ListSchedules:input_type -> keelson.v1.ListSchedules
+	45, // 49: keelson.v1.Bulks.Start:input_type -> keelson.v1.Bulk
+	9,  // 50: keelson.v1.Bulks.Describe:input_type -> keelson.v1.DescribeBulk
+	46, // 51: keelson.v1.Bulks.List:input_type -> keelson.v1.ListBulks
+	47, // 52: keelson.v1.Bulks.Stop:input_type -> keelson.v1.StopBulk
+	48, // 53: keelson.v1.Tokens.WhoAmI:input_type -> keelson.v1.Empty
+	49, // 54: keelson.v1.Tokens.Create:input_type -> keelson.v1.CreateToken
+	48, // 55: keelson.v1.Tokens.List:input_type -> keelson.v1.Empty
+	50, // 56: keelson.v1.Tokens.Revoke:input_type -> keelson.v1.RevokeToken
+	51, // 57: keelson.v1.Limits.Set:input_type -> keelson.v1.LimitChange
+	52, // 58: keelson.v1.Limits.Remove:input_type -> keelson.v1.LimitRemoval
+	53, // 59: keelson.v1.Limits.List:input_type -> keelson.v1.ListLimits
+	54, // 60: keelson.v1.Limits.Usage:input_type -> keelson.v1.ListUsage
+	55, // 61: keelson.v1.Keys.Get:output_type -> keelson.v1.KeyValue
+	56, // 62: keelson.v1.Keys.Put:output_type -> keelson.v1.PutResult
+	57, // 63: keelson.v1.Keys.Delete:output_type -> keelson.v1.DeleteResult
+	58, // 64: keelson.v1.Keys.Add:output_type -> keelson.v1.AddResult
+	59, // 65: keelson.v1.Keys.Scan:output_type -> keelson.v1.ScanResult
+	1,  // 66: keelson.v1.Keys.Poll:output_type -> keelson.v1.WatchResponse
+	1,  // 67: keelson.v1.Keys.Watch:output_type -> keelson.v1.WatchResponse
+	60, // 68: keelson.v1.Streams.Append:output_type -> keelson.v1.AppendResult
+	61, // 69: keelson.v1.Streams.Read:output_type -> keelson.v1.ReadResult
+	61, // 70: keelson.v1.Streams.Follow:output_type -> keelson.v1.ReadResult
+	62, // 71: keelson.v1.Streams.Describe:output_type -> keelson.v1.StreamInfo
+	63, // 72: keelson.v1.Streams.List:output_type -> keelson.v1.ListStreamsResult
+	64, // 73: keelson.v1.Streams.ListGroups:output_type -> keelson.v1.ListGroupsResult
+	48, // 74: keelson.v1.Streams.Retain:output_type -> keelson.v1.Empty
+	65, // 75: keelson.v1.Streams.SyncGroup:output_type -> keelson.v1.SyncGroupResult
+	66, // 76: keelson.v1.Streams.DescribeGroup:output_type -> keelson.v1.GroupInfo
+	67, // 77: keelson.v1.Queues.Push:output_type -> keelson.v1.PushResult
+	68, // 78: keelson.v1.Queues.Pop:output_type -> keelson.v1.PopResult
+	48, // 79: keelson.v1.Queues.Ack:output_type -> keelson.v1.Empty
+	48, // 80: keelson.v1.Queues.Extend:output_type -> keelson.v1.Empty
+	48, // 81: keelson.v1.Queues.Release:output_type -> keelson.v1.Empty
+	69, // 82: keelson.v1.Queues.List:output_type -> keelson.v1.ListQueuesResult
+	70, // 83: keelson.v1.Queues.Describe:output_type -> keelson.v1.QueueInfo
+	71, // 84: keelson.v1.Queues.ListDead:output_type -> keelson.v1.ListDeadResult
+	72, // 85: keelson.v1.Queues.ListLeased:output_type -> keelson.v1.ListLeasedResult
+	73, // 86: keelson.v1.Queues.Redrive:output_type -> keelson.v1.RedriveResult
+	48, // 87: keelson.v1.Queues.EndLease:output_type -> keelson.v1.Empty
+	5,  // 88: keelson.v1.Transactions.Commit:output_type -> keelson.v1.TransactionResult
+	74, // 89: keelson.v1.Workflows.Start:output_type -> keelson.v1.StartResult
+	75, // 90: keelson.v1.Workflows.Signal:output_type -> keelson.v1.SignalResult
+	76, // 91: keelson.v1.Workflows.Update:output_type -> keelson.v1.UpdateOutcome
+	77, // 92: keelson.v1.Workflows.Describe:output_type -> keelson.v1.RunInfo
+	77, // 93: keelson.v1.Workflows.Await:output_type -> keelson.v1.RunInfo
+	78, // 94: keelson.v1.Workflows.History:output_type -> keelson.v1.HistoryResult
+	79, // 95: keelson.v1.Workflows.List:output_type -> keelson.v1.ListRunsResult
+	80, // 96: keelson.v1.Workflows.Count:output_type -> keelson.v1.CountRunsResult
+	48, // 97: keelson.v1.Workflows.Cancel:output_type -> keelson.v1.Empty
+	48, // 98: keelson.v1.Workflows.Terminate:output_type -> keelson.v1.Empty
+	48, // 99: keelson.v1.Workflows.Pause:output_type -> keelson.v1.Empty
+	48, // 100: keelson.v1.Workflows.Resume:output_type -> keelson.v1.Empty
+	48, // 101: keelson.v1.Workflows.StopWaiting:output_type -> keelson.v1.Empty
+	48, // 102: keelson.v1.Workflows.Fork:output_type -> keelson.v1.Empty
+	48, // 103: keelson.v1.Workflows.Schedule:output_type -> keelson.v1.Empty
+	81, // 104: keelson.v1.Workflows.ListSchedules:output_type -> keelson.v1.ListSchedulesResult
+	82, // 105: keelson.v1.Bulks.Start:output_type -> keelson.v1.BulkInfo
+	82, // 106: keelson.v1.Bulks.Describe:output_type -> keelson.v1.BulkInfo
+	83, // 107: keelson.v1.Bulks.List:output_type -> keelson.v1.ListBulksResult
+	82, // 108: keelson.v1.Bulks.Stop:output_type -> keelson.v1.BulkInfo
+	84, // 109: keelson.v1.Tokens.WhoAmI:output_type -> keelson.v1.Rights
+	85, // 110: keelson.v1.Tokens.Create:output_type -> keelson.v1.NewToken
+	86, // 111: keelson.v1.Tokens.List:output_type -> keelson.v1.TokenList
+	87, // 112: keelson.v1.Tokens.Revoke:output_type -> keelson.v1.Revocation
+	48, // 113: keelson.v1.Limits.Set:output_type -> keelson.v1.Empty
+	48, // 114: keelson.v1.Limits.Remove:output_type -> keelson.v1.Empty
+	88, // 115: keelson.v1.Limits.List:output_type -> keelson.v1.ListLimitsResult
+	89, // 116: keelson.v1.Limits.Usage:output_type -> keelson.v1.ListUsageResult
+	61, // [61:117] is the sub-list for method output_type
+	5,  // [5:61] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1007,6 +1072,7 @@ func file_api_service_proto_init() {
 		return
 	}
 	file_api_access_proto_init()
+	file_api_bulk_proto_init()
 	file_api_cluster_proto_init()
 	file_api_command_proto_init()
 	file_api_fairness_proto_init()
@@ -1026,9 +1092,9 @@ func file_api_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_service_proto_rawDesc), len(file_api_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   7,
+			NumServices:   8,
 		},
 		GoTypes:           file_api_service_proto_goTypes,
 		DependencyIndexes: file_api_service_proto_depIdxs,

@@ -31,6 +31,8 @@ const (
 	TransactionsName = "keelson.v1.Transactions"
 	// WorkflowsName is the fully-qualified name of the Workflows service.
 	WorkflowsName = "keelson.v1.Workflows"
+	// BulksName is the fully-qualified name of the Bulks service.
+	BulksName = "keelson.v1.Bulks"
 	// TokensName is the fully-qualified name of the Tokens service.
 	TokensName = "keelson.v1.Tokens"
 	// LimitsName is the fully-qualified name of the Limits service.
@@ -133,6 +135,14 @@ const (
 	WorkflowsScheduleProcedure = "/keelson.v1.Workflows/Schedule"
 	// WorkflowsListSchedulesProcedure is the fully-qualified name of the Workflows's ListSchedules RPC.
 	WorkflowsListSchedulesProcedure = "/keelson.v1.Workflows/ListSchedules"
+	// BulksStartProcedure is the fully-qualified name of the Bulks's Start RPC.
+	BulksStartProcedure = "/keelson.v1.Bulks/Start"
+	// BulksDescribeProcedure is the fully-qualified name of the Bulks's Describe RPC.
+	BulksDescribeProcedure = "/keelson.v1.Bulks/Describe"
+	// BulksListProcedure is the fully-qualified name of the Bulks's List RPC.
+	BulksListProcedure = "/keelson.v1.Bulks/List"
+	// BulksStopProcedure is the fully-qualified name of the Bulks's Stop RPC.
+	BulksStopProcedure = "/keelson.v1.Bulks/Stop"
 	// TokensWhoAmIProcedure is the fully-qualified name of the Tokens's WhoAmI RPC.
 	TokensWhoAmIProcedure = "/keelson.v1.Tokens/WhoAmI"
 	// TokensCreateProcedure is the fully-qualified name of the Tokens's Create RPC.
@@ -1189,7 +1199,7 @@ type WorkflowsClient interface {
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
 	History(context.Context, *api.History) (*api.HistoryResult, error)
 	// List merges all partitions. Runs created in one millisecond are in the order of their ids.
-	// A search that finds little answers after half a second, with what it has and a next page.
+	// A search that finds little answers after about 50 ms, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
 	// Count adds up all partitions.
 	Count(context.Context, *api.CountRuns) (*api.CountRunsResult, error)
@@ -1490,7 +1500,7 @@ type WorkflowsHandler interface {
 	Await(context.Context, *api.AwaitRequest) (*api.RunInfo, error)
 	History(context.Context, *api.History) (*api.HistoryResult, error)
 	// List merges all partitions. Runs created in one millisecond are in the order of their ids.
-	// A search that finds little answers after half a second, with what it has and a next page.
+	// A search that finds little answers after about 50 ms, with what it has and a next page.
 	List(context.Context, *api.ListRuns) (*api.ListRunsResult, error)
 	// Count adds up all partitions.
 	Count(context.Context, *api.CountRuns) (*api.CountRunsResult, error)
@@ -1713,6 +1723,174 @@ func (UnimplementedWorkflowsHandler) Schedule(context.Context, *api.Schedule) (*
 
 func (UnimplementedWorkflowsHandler) ListSchedules(context.Context, *api.ListSchedules) (*api.ListSchedulesResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Workflows.ListSchedules is not implemented"))
+}
+
+// BulksClient is a client for the keelson.v1.Bulks service.
+type BulksClient interface {
+	// Start answers once the action has begun in every partition.
+	Start(context.Context, *api.Bulk) (*api.BulkInfo, error)
+	Describe(context.Context, *api.DescribeBulk) (*api.BulkInfo, error)
+	List(context.Context, *api.ListBulks) (*api.ListBulksResult, error)
+	// Stop answers once the action is over in every partition. It undoes nothing.
+	Stop(context.Context, *api.StopBulk) (*api.BulkInfo, error)
+}
+
+// NewBulksClient constructs a client for the keelson.v1.Bulks service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewBulksClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) BulksClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	bulksMethods := api.File_api_service_proto.Services().ByName("Bulks").Methods()
+	return &bulksClient{
+		start: connect.NewClient[api.Bulk, api.BulkInfo](
+			httpClient,
+			baseURL+BulksStartProcedure,
+			connect.WithSchema(bulksMethods.ByName("Start")),
+			connect.WithClientOptions(opts...),
+		),
+		describe: connect.NewClient[api.DescribeBulk, api.BulkInfo](
+			httpClient,
+			baseURL+BulksDescribeProcedure,
+			connect.WithSchema(bulksMethods.ByName("Describe")),
+			connect.WithClientOptions(opts...),
+		),
+		list: connect.NewClient[api.ListBulks, api.ListBulksResult](
+			httpClient,
+			baseURL+BulksListProcedure,
+			connect.WithSchema(bulksMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		stop: connect.NewClient[api.StopBulk, api.BulkInfo](
+			httpClient,
+			baseURL+BulksStopProcedure,
+			connect.WithSchema(bulksMethods.ByName("Stop")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// bulksClient implements BulksClient.
+type bulksClient struct {
+	start    *connect.Client[api.Bulk, api.BulkInfo]
+	describe *connect.Client[api.DescribeBulk, api.BulkInfo]
+	list     *connect.Client[api.ListBulks, api.ListBulksResult]
+	stop     *connect.Client[api.StopBulk, api.BulkInfo]
+}
+
+// Start calls keelson.v1.Bulks.Start.
+func (c *bulksClient) Start(ctx context.Context, req *api.Bulk) (*api.BulkInfo, error) {
+	response, err := c.start.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Describe calls keelson.v1.Bulks.Describe.
+func (c *bulksClient) Describe(ctx context.Context, req *api.DescribeBulk) (*api.BulkInfo, error) {
+	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// List calls keelson.v1.Bulks.List.
+func (c *bulksClient) List(ctx context.Context, req *api.ListBulks) (*api.ListBulksResult, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Stop calls keelson.v1.Bulks.Stop.
+func (c *bulksClient) Stop(ctx context.Context, req *api.StopBulk) (*api.BulkInfo, error) {
+	response, err := c.stop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// BulksHandler is an implementation of the keelson.v1.Bulks service.
+type BulksHandler interface {
+	// Start answers once the action has begun in every partition.
+	Start(context.Context, *api.Bulk) (*api.BulkInfo, error)
+	Describe(context.Context, *api.DescribeBulk) (*api.BulkInfo, error)
+	List(context.Context, *api.ListBulks) (*api.ListBulksResult, error)
+	// Stop answers once the action is over in every partition. It undoes nothing.
+	Stop(context.Context, *api.StopBulk) (*api.BulkInfo, error)
+}
+
+// NewBulksHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewBulksHandler(svc BulksHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	bulksMethods := api.File_api_service_proto.Services().ByName("Bulks").Methods()
+	bulksStartHandler := connect.NewUnaryHandlerSimple(
+		BulksStartProcedure,
+		svc.Start,
+		connect.WithSchema(bulksMethods.ByName("Start")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulksDescribeHandler := connect.NewUnaryHandlerSimple(
+		BulksDescribeProcedure,
+		svc.Describe,
+		connect.WithSchema(bulksMethods.ByName("Describe")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulksListHandler := connect.NewUnaryHandlerSimple(
+		BulksListProcedure,
+		svc.List,
+		connect.WithSchema(bulksMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	bulksStopHandler := connect.NewUnaryHandlerSimple(
+		BulksStopProcedure,
+		svc.Stop,
+		connect.WithSchema(bulksMethods.ByName("Stop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/keelson.v1.Bulks/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case BulksStartProcedure:
+			bulksStartHandler.ServeHTTP(w, r)
+		case BulksDescribeProcedure:
+			bulksDescribeHandler.ServeHTTP(w, r)
+		case BulksListProcedure:
+			bulksListHandler.ServeHTTP(w, r)
+		case BulksStopProcedure:
+			bulksStopHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedBulksHandler returns CodeUnimplemented from all methods.
+type UnimplementedBulksHandler struct{}
+
+func (UnimplementedBulksHandler) Start(context.Context, *api.Bulk) (*api.BulkInfo, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Bulks.Start is not implemented"))
+}
+
+func (UnimplementedBulksHandler) Describe(context.Context, *api.DescribeBulk) (*api.BulkInfo, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Bulks.Describe is not implemented"))
+}
+
+func (UnimplementedBulksHandler) List(context.Context, *api.ListBulks) (*api.ListBulksResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Bulks.List is not implemented"))
+}
+
+func (UnimplementedBulksHandler) Stop(context.Context, *api.StopBulk) (*api.BulkInfo, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.Bulks.Stop is not implemented"))
 }
 
 // TokensClient is a client for the keelson.v1.Tokens service.

@@ -37,11 +37,11 @@ var routeNeeds = map[access.Need]string{
 	access.Read: `Keys/Get Keys/Scan Keys/Poll Keys/Watch
 		Streams/Read Streams/Follow Streams/Describe Streams/DescribeGroup Streams/List Streams/ListGroups
 		Queues/List Queues/Describe Queues/ListDead Queues/ListLeased Limits/List Limits/Usage
-		Workflows/Describe Workflows/Await Workflows/History Workflows/List Workflows/Count Workflows/ListSchedules`,
+		Workflows/Describe Workflows/Await Workflows/History Workflows/List Workflows/Count Workflows/ListSchedules Bulks/Describe Bulks/List`,
 	access.Write: `Keys/Put Keys/Delete Keys/Add Streams/Append Streams/SyncGroup Transactions/Commit
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
 		Workflows/Start Workflows/Signal Workflows/Cancel Workflows/Schedule`,
-	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork`,
+	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork Bulks/Start Bulks/Stop`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split
 		Backups/Cut Backups/KeepCopies Backups/ListCopy Backups/ReadCopy Backups/Record Backups/Restore Backups/StageCopy Backups/WriteCopy
@@ -54,10 +54,10 @@ var routeNeeds = map[access.Need]string{
 // kindNeeds has the effects and the queries, by their field names.
 var kindNeeds = map[api.Right]string{
 	api.Right_RIGHT_READ: `get scan changes read describe_run describe_queue describe_stream describe_group history
-		list_dead list_leased list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage`,
+		list_dead list_leased list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage list_bulks`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
-	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step`,
-	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control release_runs fork set_limit`,
+	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step tag`,
+	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control release_runs fork set_limit bulk stop_bulk`,
 }
 
 func lookUp[K comparable](t *testing.T, table map[K]string, name string) (need K) {

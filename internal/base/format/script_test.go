@@ -38,7 +38,7 @@ func (s *script) try(text string, args ...any) (*api.Reply, error) {
 	s.Helper()
 	cmd := new(api.Command)
 	parse(s.T, fmt.Sprintf(text, args...), cmd)
-	if cmd.Namespace = namespace; !strings.Contains(text, "set_limit") {
+	if cmd.Namespace = namespace; !strings.Contains(text, "set_limit") && !strings.Contains(text, "bulk {") {
 		cmd.Slot = homeSlot
 	}
 	return s.Do(s.Context(), cmd)
@@ -151,7 +151,7 @@ func (s *script) workflows() {
 	s.do(`signal {run_id: "{here}/run" name: "unread" before_start: true}`)
 	s.send(`trace {traceparent: "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"} effects {push {queue: "orders" run_id: "{here}/run" payload: "input"}}`)
 	h := s.claim()
-	h.step(`kind: STEP_KIND_COMMIT result: "local" sent {add {key: "{there}/sum" delta: 1}}`, `effects {put {key: "{here}/step" value: "done"}}`)
+	h.step(`kind: STEP_KIND_COMMIT result: "local" sent {tag {name: "paid" value: "no"}} sent {add {key: "{there}/sum" delta: 1}}`, `effects {put {key: "{here}/step" value: "done"}}`)
 	h.step(`kind: STEP_KIND_COMMIT result: "remote"`, `effects {append {stream: "{there}/log" records: "three"}}`)
 	h.stepAt("number: 2", `kind: STEP_KIND_CALL retry {error: "later" after_ms: 1}`, "")
 	h.step(`kind: STEP_KIND_CALL result: "called"`, "")
@@ -193,7 +193,10 @@ func (s *script) workflows() {
 	s.send(`step {hold {%v} place {number: 2} name: "refund" kind: STEP_KIND_COMMIT compensating: true}`, h.hold)
 	s.do(`control {run_id: "{here}/payroll" action: ACTION_PAUSE}`)
 	s.do(`control {run_id: "{here}/payroll" action: ACTION_STOP_WAITING}`)
-	s.do(`start {run_id: "{there}/later" workflow: "other" delay_ms: 3600000}`)
+	s.do(`start {run_id: "{there}/later" workflow: "other" delay_ms: 3600000 tags {name: "shipper" value: "acme"}}`)
+	s.do(`bulk {id: "news" filter {tags {name: "shipper" value: "acme"}} action: ACTION_SIGNAL signal: "news" payload: "all" rate: 10}`)
+	s.do(`bulk {id: "stopped" filter {id_prefix: "none"} action: ACTION_CANCEL reason: "why"}`)
+	s.do(`stop_bulk {id: "stopped"}`)
 	s.do(`schedule {name: "yearly" cron: "0 0 1 1 *" workflow: "other"}`)
 }
 

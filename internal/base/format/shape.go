@@ -21,6 +21,11 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.Start.detached":              8,
 	"keelson.v1.Control.ACTION_STOP_WAITING": 8,
 
+	"keelson.v1.Start.tags":       8,
+	"keelson.v1.Effect.tag":       8,
+	"keelson.v1.Effect.bulk":      8,
+	"keelson.v1.Effect.stop_bulk": 8,
+
 	"keelson.v1.Step.then_wait": 8,
 	"keelson.v1.Step.then_name": 8,
 	"keelson.v1.Step.stay":      8,

@@ -17,7 +17,7 @@ import (
 // last item of a page is all that the next page needs, whatever has been split meanwhile.
 
 // searchTime is how long a page goes on looking for items, before it tells how far it has come.
-const searchTime = 500 * time.Millisecond
+const searchTime = 50 * time.Millisecond
 
 type item interface {
 	proto.Message
@@ -52,7 +52,7 @@ type lister[T item] struct {
 	fetch func(ctx context.Context, s span, after T, limit uint32) (page[T], error)
 	// add is set if each partition has a share of the same item.
 	add func(sum, share T)
-	// mayEndShort is set if a page may end short, after searchTime.
+	// mayEndShort is set if a page may end short, after searchTime and a round that has found little.
 	mayEndShort bool
 }
 
@@ -76,7 +76,7 @@ func (l lister[T]) page(ctx context.Context, d *Driver, after T) (merged page[T]
 			bytes += next.SizeVT()
 		}
 		merged.more, merged.next = round.more, round.next
-		if !merged.more || len(merged.items) >= l.limit || l.mayEndShort && time.Since(began) >= searchTime {
+		if !merged.more || len(merged.items) >= l.limit || l.mayEndShort && len(round.items) < int(share) && time.Since(began) >= searchTime {
 			return merged, nil
 		}
 	}

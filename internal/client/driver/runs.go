@@ -49,13 +49,16 @@ func isLastWord(describe *api.DescribeRun, run *api.RunInfo, err error) bool {
 	return run.GetStatus().Ended() || err != nil && (describe.Uid != "" || Refusal(err).GetCode() != api.Code_CODE_NOT_FOUND)
 }
 
-// ListRuns is one page of runs, newest first, and then by id. Its page token names the run that it has come back to.
+// ListRuns is one page of runs, or of their count. A list's page token names the run that it has come to.
 func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListRuns) (*api.ListRunsResult, error) {
+	if list.CountOnly {
+		return d.countPage(ctx, namespace, list)
+	}
 	var after *api.RunInfo
 	if len(list.Page) > 0 {
 		ms, id, ok := api.ParseRunsPage(list.Page)
 		if !ok || !bytes.Equal(list.Page, api.RunsPage(ms, id)) {
-			return nil, api.Errorf(api.Code_CODE_INVALID, "the page token is not from a list of runs")
+			return nil, errRunsPage
 		}
 		after = &api.RunInfo{CreatedAtMs: ms, RunId: id}
 	}
@@ -63,7 +66,9 @@ func (d *Driver) ListRuns(ctx context.Context, namespace string, list *api.ListR
 	result := &api.ListRunsResult{Runs: p.items}
 	if p.more {
 		result.NextPage = api.RunsPage(p.next.CreatedAtMs, p.next.RunId)
-		result.ReachedMs = p.next.CreatedAtMs
+		if !list.ByID() {
+			result.ReachedMs = p.next.CreatedAtMs
+		}
 	}
 	return result, err
 }
@@ -75,8 +80,11 @@ func (d *Driver) Runs(ctx context.Context, namespace string, list *api.ListRuns)
 
 func (d *Driver) runs(namespace string, list *api.ListRuns) lister[*api.RunInfo] {
 	return lister[*api.RunInfo]{
-		span: spanOf(namespace, ""), limit: api.PageLimit(list.Limit), mayEndShort: true,
+		span: spanOf(namespace, list.IdPrefix), limit: api.PageLimit(list.Limit), mayEndShort: true,
 		compare: func(a, b *api.RunInfo) int {
+			if list.ByID() {
+				return cmp.Compare(a.RunId, b.RunId)
+			}
 			return cmp.Or(cmp.Compare(b.CreatedAtMs, a.CreatedAtMs), cmp.Compare(a.RunId, b.RunId))
 		},
 		fetch: func(ctx context.Context, s span, after *api.RunInfo, limit uint32) (page[*api.RunInfo], error) {

@@ -69,5 +69,8 @@ func eachPart[T any](ctx context.Context, d *Driver, s span, fn func(context.Con
 // askSpan is Ask for a query that covers s.
 func (d *Driver) askSpan(ctx context.Context, namespace string, s span, q *api.Query) (*api.Reply, error) {
 	q.Namespace, q.Slot, q.SlotEnd = namespace, s.slot, s.end
+	if refusal := q.CheckFormat(d.Layout().GetFormat()); refusal != nil { // An older node would pass over what it does not know.
+		return nil, refusal
+	}
 	return d.Ask(ctx, q)
 }

@@ -47,6 +47,10 @@ func (p *Partition) browseFirst(now time.Duration, late func() bool, last *outco
 		p.answerOrPark(r, last, now)
 		return
 	}
+	if refusal := r.query.CheckFormat(p.viewsFormat); refusal != nil {
+		p.refuse(r, refusal)
+		return
+	}
 	var reply *api.Reply
 	var topic state.Topic
 	var draft view.Draft

@@ -23,7 +23,8 @@ type pageDraft struct {
 	page  state.Page
 }
 
-func (d *pageDraft) Empty() bool       { return d.page.Bytes() == 0 }
+func (d *pageDraft) Empty() bool { return d.page.Bytes() == 0 && d.reply.GetListRuns().GetCount() == 0 }
+
 func (d *pageDraft) Reply() *api.Reply { return d.reply }
 
 // Browse is Query, but stops soon after it is late. It then gives a draft to go on from, with the same
@@ -82,6 +83,8 @@ func resumeAfter(q *api.Query, reply *api.Reply) {
 		q.GetListLeased().After = kind.ListLeased.After
 	case *api.Reply_ListRuns:
 		q.GetListRuns().Page = kind.ListRuns.NextPage
+	case *api.Reply_ListBulks:
+		q.GetListBulks().After = kind.ListBulks.After
 	case *api.Reply_ListSchedules:
 		q.GetListSchedules().After = kind.ListSchedules.After
 	case *api.Reply_ListUsage:
@@ -112,6 +115,9 @@ func prependItems(earlier, next *api.Reply) {
 		kind.ListLeased.Jobs = append(earlier.GetListLeased().Jobs, kind.ListLeased.Jobs...)
 	case *api.Reply_ListRuns:
 		kind.ListRuns.Runs = append(earlier.GetListRuns().Runs, kind.ListRuns.Runs...)
+		kind.ListRuns.Count += earlier.GetListRuns().Count
+	case *api.Reply_ListBulks:
+		kind.ListBulks.Bulks = append(earlier.GetListBulks().Bulks, kind.ListBulks.Bulks...)
 	case *api.Reply_ListSchedules:
 		kind.ListSchedules.Schedules = append(earlier.GetListSchedules().Schedules, kind.ListSchedules.Schedules...)
 	case *api.Reply_ListUsage:

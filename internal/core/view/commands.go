@@ -164,6 +164,11 @@ func applyToRuns(tx *state.Tx, effect *api.Effect, result *api.Result) *api.Erro
 	case *api.Effect_ReleaseRuns:
 		result.Kind = state.Lend(tx, api.Result_ReleaseRuns{ReleaseRuns: workflow.ReleaseRuns(tx, kind.ReleaseRuns)})
 		return nil
+	case *api.Effect_Bulk:
+		return workflow.StartBulk(tx, kind.Bulk)
+	case *api.Effect_StopBulk:
+		workflow.StopBulk(tx, kind.StopBulk)
+		return nil
 	case *api.Effect_Fork:
 		return workflow.Fork(tx, kind.Fork)
 	case *api.Effect_Schedule:

@@ -84,6 +84,8 @@ func answer(tx *state.Tx, q *api.Query) (*api.Reply, state.Topic, *api.Error) {
 		return &api.Reply{Kind: &api.Reply_CountRuns{CountRuns: workflow.CountRuns(tx, slots, kind.CountRuns)}}, 0, nil
 	case *api.Query_ListSchedules:
 		return &api.Reply{Kind: &api.Reply_ListSchedules{ListSchedules: workflow.ListSchedules(tx, slots, kind.ListSchedules)}}, 0, nil
+	case *api.Query_ListBulks:
+		return &api.Reply{Kind: &api.Reply_ListBulks{ListBulks: workflow.ListBulks(tx, slots, kind.ListBulks)}}, 0, nil
 	case *api.Query_ListLimits:
 		limits, wait := limit.List(tx, kind.ListLimits)
 		return &api.Reply{Kind: &api.Reply_ListLimits{ListLimits: limits}}, wait, nil

@@ -53,6 +53,7 @@ func (w *trial) checkRows(p *partition, quiet bool) {
 			w.fail("ticket", "an item has no owner")
 		}
 	}
+	w.checkSearch(p)
 	if !p.machine.Sweeping() {
 		w.checkCounts(p, jobs, live)
 	}

@@ -24,7 +24,7 @@ const maxRequestBytes = 2 * api.MaxCommandBytes
 // Services are the gRPC services that a node offers to clients.
 var Services = []string{
 	apiconnect.KeysName, apiconnect.StreamsName, apiconnect.QueuesName, apiconnect.TransactionsName, apiconnect.WorkflowsName,
-	apiconnect.LimitsName, apiconnect.ClusterName, apiconnect.TokensName, grpchealth.HealthV1ServiceName,
+	apiconnect.BulksName, apiconnect.LimitsName, apiconnect.ClusterName, apiconnect.TokensName, grpchealth.HealthV1ServiceName,
 }
 
 // Register mounts the services, and gRPC reflection. d fails while the node belongs to no cluster.
@@ -52,6 +52,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
 		"Terminate": admin, "Pause": admin, "Resume": admin, "StopWaiting": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
+	service(access.Methods{"Describe": read, "List": read, "Start": admin, "Stop": admin})(apiconnect.NewBulksHandler(bulks{}, options...))
 	service(access.Methods{"List": read, "Usage": read, "Set": admin, "Remove": admin})(apiconnect.NewLimitsHandler(limits{}, options...))
 
 	reflector := grpcreflect.NewStaticReflector(Services...)

@@ -34,6 +34,7 @@ const (
 	LimitTables    Table = 0x50
 	// MoreWorkflowTables are for those that do not fit in the first sixteen.
 	MoreWorkflowTables Table = 0x60
+	SearchTables       Table = 0x70
 )
 
 // WholePartition stands in for the slot in rows that belong to no one slot, such as counts.

@@ -20,6 +20,9 @@ func (tx *Tx) NamesOriginsAt(ms, marginMs int64) bool {
 	return tx.head.NamedOriginsAfterMs == fromTheStart || ms > tx.head.NamedOriginsAfterMs+marginMs
 }
 
+// RaisedAt is a log time after which no entry has had an older format.
+func (tx *Tx) RaisedAt() int64 { return tx.head.NamedOriginsAfterMs }
+
 func (tx *Tx) noteRaise(at Time) {
 	switch {
 	case tx.head.NamedOriginsAfterMs != 0:

@@ -19,6 +19,9 @@ func (s Slots) Has(slot uint32) bool { return s.From <= slot && slot < s.End }
 //
 // A query's page may be filled in several time slices. To a view, the end of one is like that of the page.
 type Page struct {
+	// Turn is kept from one time slice to the next, for a view that browses several ranges in turn.
+	Turn int
+
 	limit, items, bytes, skipped int
 	full                         bool
 
@@ -83,6 +86,12 @@ func (p *Page) Free(size int) { p.items, p.bytes = p.items-1, p.bytes-size-itemB
 // Bytes is how much of the page is taken.
 func (p *Page) Bytes() int { return p.bytes }
 
+// Charge counts work that takes as long as to pass over so many rows.
+func (p *Page) Charge(rows int) { p.skipped += rows }
+
+// Shrink leaves a new page one part in so many of the rows that it may pass over.
+func (p *Page) Shrink(parts int) { p.skipped = maxSkipped - maxSkipped/parts }
+
 // Consider accounts for a row that a scan has come to, and makes room for it if it is wanted. False
 // means that the answer ends before it.
 func (p *Page) Consider(wanted bool, size int) bool {
@@ -111,7 +120,7 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 				return
 			}
 		}
-		if bytes.Compare(p.scannedTo, from) > 0 {
+		if bytes.Compare(p.scannedTo, from) > 0 && bytes.Compare(p.scannedTo, to) <= 0 {
 			next = p.scannedTo
 		}
 		visit := func(key, value []byte) bool {
@@ -125,6 +134,21 @@ func (tx *Tx) Browse(from, to Key) iter.Seq2[Key, []byte] {
 			}
 			if !p.unbroken && p.pause() {
 				p.scannedTo = next
+				return
+			}
+		}
+	}
+}
+
+// ScanOwn is Browse for an entry. Rows of the other half of a split are like deleted ones to it, and count for no work.
+// So it does not matter when a replica drops them.
+func (tx *Tx) ScanOwn(from, to Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		for key, value := range tx.store.ScanNoFurther(from, to) {
+			if slot := Key(key).Slot(); slot != WholePartition && !tx.Owns(slot) {
+				continue
+			}
+			if tx.meter.countRow(len(key) + len(value)); !yield(key, value) {
 				return
 			}
 		}

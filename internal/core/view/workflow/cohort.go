@@ -1,6 +1,8 @@
 package workflow
 
 import (
+	"math"
+
 	"keelson.dev/keelson/internal/core/view/state"
 )
 
@@ -13,28 +15,38 @@ type cohort struct {
 	live uint64
 	// Every run of the cohort that was created after this is live.
 	liveAfterMs int64
+	// slices has at least the number of live runs that were created in each part of the second. One that is
+	// uncounted stays so. A split leaves them too high.
+	slices [cohortMs / sliceMs]uint8
 }
 
-const cohortMs = 1000
+const (
+	cohortMs  = 1000
+	sliceMs   = 8
+	uncounted = math.MaxUint8
+)
 
 var cohortRows = state.NewKind(cohorts, state.ByNumber, func(now, _ *cohort) state.Sum {
-	return state.Sum(0).Of(now.live, uint64(now.liveAfterMs))
+	return state.Sum(0).Of(now.live, uint64(now.liveAfterMs)).Bytes(now.slices[:])
 })
 
 func cohortOf(tx *state.Tx, createdAtMs int64) *state.Object[cohort] {
 	return cohortRows.Get(tx, state.ID{Namespace: tx.Namespace, Number: uint64(createdAtMs / cohortMs)})
 }
 
-func (*cohort) SizeVT() int { return 8 + 8 }
+func (c *cohort) SizeVT() int { return 8 + 8 + len(c.slices) }
 
 func (c *cohort) MarshalToSizedBufferVT(data []byte) (int, error) {
-	return len(state.Key(data[:0]).Uint(c.live).Uint(uint64(c.liveAfterMs))), nil
+	return len(state.Key(data[:0]).Uint(c.live).Uint(uint64(c.liveAfterMs)).Bytes(c.slices[:]...)), nil
 }
 
 func (c *cohort) UnmarshalVTUnsafe(value []byte) error {
 	numbers := state.Parts(value)
 	c.live = numbers.Uint()
 	c.liveAfterMs = int64(numbers.Uint())
+	for i := copy(c.slices[:], numbers); i < len(c.slices); i++ { // A row of format 5 has none.
+		c.slices[i] = uncounted
+	}
 	return nil
 }
 
@@ -47,22 +59,36 @@ func (r *run) updateCohort(wasLive, isLive bool) {
 	o.Edit()
 	switch c := &o.Value; {
 	case c.live == 0: // Earlier runs of this second may have come and gone.
-		*c = cohort{1, r.CreatedAtMs}
+		*c = cohort{live: 1, liveAfterMs: r.CreatedAtMs}
 	case isLive:
 		c.live++
 	case c.live == 1:
 		o.Delete()
 		return
 	default:
-		*c = cohort{c.live - 1, max(c.liveAfterMs, r.CreatedAtMs)}
+		c.live, c.liveAfterMs = c.live-1, max(c.liveAfterMs, r.CreatedAtMs)
+	}
+	if n := &o.Value.slices[r.CreatedAtMs%cohortMs/sliceMs]; *n != uncounted && isLive {
+		*n++
+	} else if *n != uncounted {
+		*n--
 	}
 	o.Save()
 }
 
-// mayHave tells whether a run of the cohort that was created at this time could be live, or could have ended.
-func (c cohort) mayHave(live bool, createdAtMs int64) bool {
-	if live {
-		return c.live > 0
+// latestLive gives a time up to atMs, after which no live run was created until then.
+func (c *cohort) latestLive(atMs int64) int64 {
+	after := atMs%cohortMs/sliceMs + 1
+	for after > 0 && c.slices[after-1] == 0 {
+		after--
 	}
-	return c.live == 0 || createdAtMs <= c.liveAfterMs
+	return min(atMs, atMs-atMs%cohortMs+after*sliceMs-1)
+}
+
+// latestEnded is latestLive for the runs that have ended.
+func (c *cohort) latestEnded(atMs int64) int64 {
+	if c.live == 0 {
+		return atMs
+	}
+	return min(atMs, c.liveAfterMs)
 }

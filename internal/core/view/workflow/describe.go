@@ -51,7 +51,7 @@ func (r *run) info(w workers) *api.RunInfo {
 		RunId: r.id, Workflow: r.Workflow, Status: r.status(), CreatedAtMs: r.CreatedAtMs, EndedAtMs: r.EndedAtMs,
 		Failure: r.Trouble, OpenSteps: r.lastingOpenSteps(), WakeAtMs: r.WakeAtMs, Steps: r.Steps, CancelRequested: r.Cancel != nil,
 		Worker: w.names[r.Lease], Served: w.served[r.Workflow], ParentRunId: r.parent().GetRunId(), Generation: r.Generation,
-		Trace: r.Trace, FairnessKey: r.FairnessKey, HeldBy: limit.HeldBy(r.tx, r.Permits),
+		Trace: r.Trace, FairnessKey: r.FairnessKey, Tags: r.tagList(), HeldBy: limit.HeldBy(r.tx, r.Permits),
 		Version: r.Version, NeedsVersion: r.NeedsVersion, Unsettled: r.Unsettled || r.Paused && r.mayHaveUnrecordedCall(), LostLeases: r.Losses.GetLeases(),
 		Uid: r.uid(), PreviousUid: r.PreviousUid, UndeliveredSignals: r.UndeliveredSignals, RepeatedStarts: r.RepeatedStarts,
 		UnansweredUpdates: r.TakenUpdates.GetUpdates(),

@@ -26,7 +26,7 @@ func Fork(tx *state.Tx, f *api.Fork) *api.Error {
 	if r.started() {
 		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the run id %q is taken: fork to another", r.id)
 	}
-	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Input: source.readTape(source.Input)}, tx.Origin)
+	r.start(&api.Start{Workflow: source.Workflow, FairnessKey: source.FairnessKey, Tags: source.tagList(), Input: source.readTape(source.Input)}, tx.Origin)
 	r.inheritDoubt(tx.Repetition)
 	for _, event := range events {
 		r.extendHistory(event)

@@ -10,7 +10,7 @@ import (
 
 func (r *run) start(s *api.Start, origin []byte) {
 	r.Workflow = s.Workflow
-	r.FairnessKey = s.FairnessKey
+	r.FairnessKey, r.Tags = s.FairnessKey, withTags("", s.Tags...)
 	r.Incarnation, r.InputDigest = appendIncarnation(r.tx.Scratch(hashBytes), origin, r.id), s.InputDigest
 	r.CreatedAtMs, r.ExpiresAtMs = r.tx.Now, 0
 	r.Wanted, r.Trace = true, r.tx.Trace

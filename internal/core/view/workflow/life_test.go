@@ -208,7 +208,8 @@ func TestRareRunsAreFoundInOneCallAmongMany(t *testing.T) {
 	want(t, "paused runs", len(c.ask(&api.ListRuns{Status: paused}).GetListRuns().Runs), 1)
 	want(t, "running runs", len(c.ask(&api.ListRuns{Status: running}).GetListRuns().Runs), 1)
 	want(t, "ready runs", len(c.ask(&api.ListRuns{Status: ready}).GetListRuns().Runs), api.DefaultPage)
-	none := c.ask(&api.ListRuns{Status: completed}).GetListRuns()
+	want(t, "completed runs, and a next page", c.ask(&api.ListRuns{Status: completed}).GetListRuns().SizeVT(), 0)
+	none := c.ask(&api.ListRuns{IdContains: "none"}).GetListRuns()
 	want(t, "a search of the rest stops early", len(none.Runs) == 0 && len(none.NextPage) > 0, true)
 }
 

@@ -53,6 +53,8 @@ func Deliver(tx *state.Tx, message *pb.Message, execute Executor) {
 		passProbe(tx, kind.Probe, execute)
 	case *pb.Message_Vacated:
 		queue.Vacate(tx, kind.Vacated)
+	case *pb.Message_Bulk:
+		takeBulkOrder(tx, kind.Bulk)
 	case *pb.Message_Recheck:
 		restartRecheck(tx)
 		limit.Probe(tx)

@@ -2,7 +2,6 @@ package workflow
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"keelson.dev/keelson/api"
@@ -46,6 +45,7 @@ type indexState struct {
 	lease, news               uint64
 	columns                   state.Columns
 	lane                      string
+	terms                     string // see tags.go
 }
 
 // live is true from a run's start to its end.
@@ -167,13 +167,16 @@ func (r *run) readIndexState(s *indexState) {
 	s.stored, s.started, s.agenda = true, r.started(), state.Deadlines
 	s.lease, s.news, s.columns = r.Lease, r.News, r.columns()
 	s.lane, s.flow = r.lane(), r.flowName()
+	if r.Tags != "" {
+		s.terms = r.terms()
+	}
 	failing := s.columns&(1<<failingColumn) != 0
 	endsBadly := r.Ending.GetStatus() > api.RunStatus_RUN_STATUS_COMPLETED
 	// A run with a step out must be in HeldRuns or here, so that a recheck finds it.
 	s.troubled = r.Paused || failing || endsBadly || r.Lease == 0 && r.hasRemoteStep()
 	if r.ExpiresAtMs != 0 {
 		s.agenda = state.Chores
-		s.byListing = r.ended() && !s.troubled && r.FirstChildTicket == 0 && r.Scope == 0 &&
+		s.byListing = r.ended() && !s.troubled && r.Tags == "" && r.FirstChildTicket == 0 && r.Scope == 0 &&
 			r.Input.Number == 0 && r.History.Number == 0 && r.Overflow == nil && r.SignalKeys.Number == 0 && r.StartMarks.GetNumber() == 0
 	}
 }
@@ -218,6 +221,10 @@ func (r *run) reindex(now *indexState) {
 	r.updateCohort(r.was.live(), now.live())
 	r.relist(Listed, r.was.started, now.started)
 	r.relist(troubled, r.was.troubled, now.troubled)
+	r.markTimelines(now)
+	if r.was.terms != now.terms {
+		r.retag(r.was.terms, now.terms)
+	}
 }
 
 func (r *run) relist(table state.Table, was, is bool) {
@@ -229,8 +236,10 @@ func (r *run) relist(table state.Table, was, is bool) {
 	}
 }
 
-func (r *run) listing(table state.Table) state.Key {
-	return listKey(r.tx, table, r.CreatedAtMs).Name(r.id).In(r.slot)
+func (r *run) listing(table state.Table) state.Key { return r.listingIn(r.tx.Key(table)) }
+
+func (r *run) listingIn(list state.Key) state.Key {
+	return newestFirst(list, r.CreatedAtMs).Name(r.id).In(r.slot)
 }
 
 // indexedRunID reads the key of a row in HeldRuns, Listed or troubled, which has a number and then the id.
@@ -242,11 +251,6 @@ func indexedRunID(key state.Key) string {
 
 // dueRunID reads the last part of a due row's key, and is valid as long as that.
 func dueRunID(last state.Parts) string { return asText(last[:len(last)-1]) }
-
-// listKey sorts the newest first.
-func listKey(tx *state.Tx, table state.Table, createdAt int64) state.Key {
-	return tx.Key(table).Uint(uint64(math.MaxInt64 - createdAt))
-}
 
 // nextDue is the earliest of the run's times, or 0. So a run is on an agenda once, however many timers it has.
 func (r *run) nextDue() int64 {

@@ -21,6 +21,10 @@ var Schemas = ready.WithLines(readyRuns, "run", state.Schemas{
 	Rechecks:  {Name: "recheck", Parts: "n", Value: new(pb.Recheck)},
 	cohorts:   {Name: "cohorts", Parts: "nu"},
 
+	tagged:    {Name: "tagged", Parts: "nnnun"},
+	Timelines: {Name: "timelines", Parts: "nu"},
+	Bulks:     {Name: "bulks", Parts: "nn", Value: new(pb.Bulk)},
+
 	signalStarts:    {Name: "signal-starts", Parts: "nuu", Value: new(pb.PendingStart)},
 	ClosedMailboxes: {Name: "closed-mailboxes", Parts: "nu", Value: new(pb.ClosedMailbox)},
 	PastRuns:        {Name: "past-runs", Parts: "nnn", Value: new(pb.Run)},

@@ -242,6 +242,9 @@ func (r *run) commit(cmd *api.Command, execute Executor) (*api.StepOutcome, *api
 	if err != nil {
 		return nil, err
 	}
+	if _, err := r.tagsAfter(step.Sent); err != nil {
+		return nil, err
+	}
 	request := state.Borrow[pb.Request](tx)
 	*request = pb.Request{
 		Step: step, Conditions: cmd.Conditions, Effects: cmd.Effects,
@@ -326,6 +329,7 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 		r.save()
 		return
 	}
+	r.setTags(sent)
 	// Saving may end this incarnation.
 	r.answerUpdates(sent)
 	label := stepLabel(event.Name, event.Place)
@@ -342,7 +346,7 @@ func (r *run) recordSuccess(event *api.Event, siteMarks []uint64, sent []*api.Ef
 	r.save()
 	origin = slices.Concat(origin, []byte{sentMark}) // The step's own effects have had the bare one.
 	for i, effect := range sent {
-		if effect.GetAnswerUpdate() == nil {
+		if effect.GetAnswerUpdate() == nil && effect.GetTag() == nil {
 			sendEffect(r.tx, effect, OriginOf(origin, startedBefore, sent, i), execute)
 		}
 	}

@@ -22,7 +22,7 @@ func (r *run) latest() *run {
 	s.predecessor = r
 	s.Workflow, s.FairnessKey, s.Incarnation = next.Start.Workflow, next.Start.FairnessKey, incarnationOf(next.Origin, r.id)
 	s.Input.Tail, s.InputDigest = next.Start.Input, next.Start.InputDigest
-	s.PreviousUid = r.uid()
+	s.PreviousUid, s.Tags = r.uid(), withTags("", next.Start.Tags...)
 	s.Signals, s.SignalsWithStart = r.Signals, r.SignalsWithStart
 	s.catchUp(next)
 	return s

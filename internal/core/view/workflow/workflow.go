@@ -26,7 +26,8 @@
 //     scope.go stops a run's children with it, and origin.go gives the runs that it starts their keys.
 //     flows.go keeps one workflow's timers, or one step's retries, from delaying others.
 //   - remote.go and visit.go take a step to another partition, and recheck.go finds those that a recovery lost.
-//   - describe.go, list.go, cohort.go and census.go answer operators.
+//   - describe.go, list.go and census.go answer operators. search.go finds runs for lists and for bulk.go, with
+//     the help of tags.go, timeline.go and cohort.go.
 //
 // journal/design/workflow-journaling.md, steps-across-partitions.md, fencing.md and timers.md say why.
 package workflow
@@ -68,6 +69,13 @@ const (
 	Updates                                           // run id, name, update's id
 )
 
+// Those of searches.
+const (
+	tagged    = state.SearchTables + iota // name, value, and then as in Listed
+	Timelines                             // trait and span
+	Bulks                                 // id
+)
+
 // Executor applies conditions and effects, all or nothing. It is passed in because effects belong
 // to every view, this one included. The kind says what an operator would give up by refusing them.
 type Executor func(*state.Tx, api.EntryItem_Kind, []*api.Condition, []*api.Effect) ([]*api.Result, *api.Error)
@@ -102,6 +110,10 @@ func Due(tx *state.Tx, row state.Key, at int64, execute Executor) int {
 	case Vacancies:
 		vacancyDue(tx, row)
 		return 1
+	case Timelines:
+		return timelineDue(tx, parts.Uint(), at)
+	case Bulks:
+		return bulkDue(tx, parts.Name(), at)
 	case Rechecks:
 		return recheckDue(tx, at)
 	case Schedules:

@@ -141,6 +141,9 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 				s.Sent = append(s.Sent, effect(g.push(g.route())))
 			}
 		}
+		for _, tag := range g.tags(true) {
+			s.Sent = append(s.Sent, effect(tag))
+		}
 		s.Sent = append(s.Sent, effect(&api.Append{Stream: "{" + g.route() + "}" + SentStream, Records: [][]byte{[]byte(token + " ")}}))
 	}
 }

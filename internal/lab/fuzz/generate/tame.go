@@ -27,6 +27,8 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 		return Lone(&api.Claim{Lease: Pick(g.Dice, leases...), Limit: uint32(1 + g.IntN(4)), Sources: []*api.Claim_Source{{Workflow: "x", Queue: "x", Version: version}, {Workflow: "y", Version: version}}})
 	case n < 64 && len(leases) > 0:
 		return Lone(&api.Renew{Lease: Pick(g.Dice, leases...), LeaseMs: 20000, GiveUp: g.OneIn(5), DozeMs: Pick[int64](g.Dice, 0, 3000)})
+	case n == 64 && g.Format >= api.SearchSince:
+		return g.bulk(p)
 	case n < 69:
 		return Lone(g.start(g.runID()))
 	case n < 77:
@@ -53,6 +55,7 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 
 func (g *Generator) start(id string) *api.Start {
 	s := &api.Start{RunId: id, Workflow: Pick(g.Dice, "x", "x", "x", "y"), Input: Pick(g.Dice, nil, nil, g.pad("in")), FairnessKey: Pick(g.Dice, "", "k", "l")}
+	s.Tags = g.tags(false)
 	if g.OneIn(6) {
 		s.DelayMs = Pick[int64](g.Dice, 5, 900)
 	}

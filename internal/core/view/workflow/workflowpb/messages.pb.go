@@ -37,6 +37,7 @@ type Message struct {
 	//	*Message_Probe
 	//	*Message_Vacated
 	//	*Message_Recheck
+	//	*Message_Bulk
 	Kind isMessage_Kind `protobuf_oneof:"kind"`
 	// Goes with the origin.
 	Trace *api.Trace `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -154,6 +155,15 @@ func (x *Message) GetRecheck() bool {
 	return false
 }
 
+func (x *Message) GetBulk() *BulkOrder {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Bulk); ok {
+			return x.Bulk
+		}
+	}
+	return nil
+}
+
 func (x *Message) GetTrace() *api.Trace {
 	if x != nil {
 		return x.Trace
@@ -209,6 +219,10 @@ type Message_Recheck struct {
 	Recheck bool `protobuf:"varint,31,opt,name=recheck,proto3,oneof"`
 }
 
+type Message_Bulk struct {
+	Bulk *BulkOrder `protobuf:"bytes,160,opt,name=bulk,proto3,oneof"`
+}
+
 func (*Message_Request) isMessage_Kind() {}
 
 func (*Message_Outcome) isMessage_Kind() {}
@@ -222,6 +236,8 @@ func (*Message_Probe) isMessage_Kind() {}
 func (*Message_Vacated) isMessage_Kind() {}
 
 func (*Message_Recheck) isMessage_Kind() {}
+
+func (*Message_Bulk) isMessage_Kind() {}
 
 // Request takes a step from its home to its site.
 type Request struct {
@@ -1193,7 +1209,7 @@ var File_internal_core_view_workflow_workflowpb_messages_proto protoreflect.File
 
 const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\n" +
-	"5internal/core/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\x1a1internal/core/view/workflow/workflowpb/rows.proto\"\x88\x04\n" +
+	"5internal/core/view/workflow/workflowpb/messages.proto\x12\x15keelson.view.workflow\x1a\x11api/command.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a\x11api/workers.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\x1a1internal/core/view/workflow/workflowpb/rows.proto\"\xc1\x04\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\fR\x06origin\x12:\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.keelson.view.workflow.RequestH\x00R\arequest\x12:\n" +
@@ -1203,7 +1219,8 @@ const file_internal_core_view_workflow_workflowpb_messages_proto_rawDesc = "" +
 	"\x05probe\x18\n" +
 	" \x01(\v2\x1c.keelson.view.workflow.ProbeH\x00R\x05probe\x124\n" +
 	"\avacated\x18\x1e \x01(\v2\x18.keelson.view.OrderPlaceH\x00R\avacated\x12\x1a\n" +
-	"\arecheck\x18\x1f \x01(\bH\x00R\arecheck\x12'\n" +
+	"\arecheck\x18\x1f \x01(\bH\x00R\arecheck\x127\n" +
+	"\x04bulk\x18\xa0\x01 \x01(\v2 .keelson.view.workflow.BulkOrderH\x00R\x04bulk\x12'\n" +
 	"\x05trace\x18\x06 \x01(\v2\x11.keelson.v1.TraceR\x05trace\x128\n" +
 	"\n" +
 	"repetition\x18| \x01(\v2\x18.keelson.view.RepetitionR\n" +
@@ -1327,22 +1344,23 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_goTypes = []any{
 	(*Probe)(nil),             // 8: keelson.view.workflow.Probe
 	(*api.Effect)(nil),        // 9: keelson.v1.Effect
 	(*viewpb.OrderPlace)(nil), // 10: keelson.view.OrderPlace
-	(*api.Trace)(nil),         // 11: keelson.v1.Trace
-	(*viewpb.Repetition)(nil), // 12: keelson.view.Repetition
-	(*api.Step)(nil),          // 13: keelson.v1.Step
-	(*api.Condition)(nil),     // 14: keelson.v1.Condition
-	(*api.Event)(nil),         // 15: keelson.v1.Event
-	(*api.Error)(nil),         // 16: keelson.v1.Error
-	(*viewpb.Vouch)(nil),      // 17: keelson.view.Vouch
-	(*Follower)(nil),          // 18: keelson.view.workflow.Follower
-	(*api.Start)(nil),         // 19: keelson.v1.Start
-	(*api.Failure)(nil),       // 20: keelson.v1.Failure
-	(*Arrival)(nil),           // 21: keelson.view.workflow.Arrival
-	(*Rooms)(nil),             // 22: keelson.view.workflow.Rooms
-	(*Membership)(nil),        // 23: keelson.view.workflow.Membership
-	(*viewpb.Permit)(nil),     // 24: keelson.view.Permit
-	(api.Failure_Kind)(0),     // 25: keelson.v1.Failure.Kind
-	(*Winner)(nil),            // 26: keelson.view.workflow.Winner
+	(*BulkOrder)(nil),         // 11: keelson.view.workflow.BulkOrder
+	(*api.Trace)(nil),         // 12: keelson.v1.Trace
+	(*viewpb.Repetition)(nil), // 13: keelson.view.Repetition
+	(*api.Step)(nil),          // 14: keelson.v1.Step
+	(*api.Condition)(nil),     // 15: keelson.v1.Condition
+	(*api.Event)(nil),         // 16: keelson.v1.Event
+	(*api.Error)(nil),         // 17: keelson.v1.Error
+	(*viewpb.Vouch)(nil),      // 18: keelson.view.Vouch
+	(*Follower)(nil),          // 19: keelson.view.workflow.Follower
+	(*api.Start)(nil),         // 20: keelson.v1.Start
+	(*api.Failure)(nil),       // 21: keelson.v1.Failure
+	(*Arrival)(nil),           // 22: keelson.view.workflow.Arrival
+	(*Rooms)(nil),             // 23: keelson.view.workflow.Rooms
+	(*Membership)(nil),        // 24: keelson.view.workflow.Membership
+	(*viewpb.Permit)(nil),     // 25: keelson.view.Permit
+	(api.Failure_Kind)(0),     // 26: keelson.v1.Failure.Kind
+	(*Winner)(nil),            // 27: keelson.view.workflow.Winner
 }
 var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32{
 	1,  // 0: keelson.view.workflow.Message.request:type_name -> keelson.view.workflow.Request
@@ -1351,42 +1369,43 @@ var file_internal_core_view_workflow_workflowpb_messages_proto_depIdxs = []int32
 	4,  // 3: keelson.view.workflow.Message.notice:type_name -> keelson.view.workflow.Notice
 	8,  // 4: keelson.view.workflow.Message.probe:type_name -> keelson.view.workflow.Probe
 	10, // 5: keelson.view.workflow.Message.vacated:type_name -> keelson.view.OrderPlace
-	11, // 6: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
-	12, // 7: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
-	13, // 8: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
-	14, // 9: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
-	9,  // 10: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
-	13, // 11: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
-	15, // 12: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
-	16, // 13: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
-	17, // 14: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
-	13, // 15: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
-	12, // 16: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
-	18, // 17: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
-	19, // 18: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
-	20, // 19: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
-	21, // 20: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
-	6,  // 21: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
-	20, // 22: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
-	5,  // 23: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
-	22, // 24: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
-	23, // 25: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
-	24, // 26: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
-	10, // 27: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
-	12, // 28: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
-	25, // 29: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
-	26, // 30: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
-	7,  // 31: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
-	7,  // 32: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
-	18, // 33: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
-	13, // 34: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
-	3,  // 35: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
-	17, // 36: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	11, // 6: keelson.view.workflow.Message.bulk:type_name -> keelson.view.workflow.BulkOrder
+	12, // 7: keelson.view.workflow.Message.trace:type_name -> keelson.v1.Trace
+	13, // 8: keelson.view.workflow.Message.repetition:type_name -> keelson.view.Repetition
+	14, // 9: keelson.view.workflow.Request.step:type_name -> keelson.v1.Step
+	15, // 10: keelson.view.workflow.Request.conditions:type_name -> keelson.v1.Condition
+	9,  // 11: keelson.view.workflow.Request.effects:type_name -> keelson.v1.Effect
+	14, // 12: keelson.view.workflow.Outcome.step:type_name -> keelson.v1.Step
+	16, // 13: keelson.view.workflow.Outcome.event:type_name -> keelson.v1.Event
+	17, // 14: keelson.view.workflow.Outcome.refusal:type_name -> keelson.v1.Error
+	18, // 15: keelson.view.workflow.Outcome.vouch:type_name -> keelson.view.Vouch
+	14, // 16: keelson.view.workflow.Visit.step:type_name -> keelson.v1.Step
+	13, // 17: keelson.view.workflow.Visit.repetition:type_name -> keelson.view.Repetition
+	19, // 18: keelson.view.workflow.Notice.follower:type_name -> keelson.view.workflow.Follower
+	20, // 19: keelson.view.workflow.Notice.start:type_name -> keelson.v1.Start
+	21, // 20: keelson.view.workflow.Notice.cancel:type_name -> keelson.v1.Failure
+	22, // 21: keelson.view.workflow.Notice.ended:type_name -> keelson.view.workflow.Arrival
+	6,  // 22: keelson.view.workflow.Notice.search:type_name -> keelson.view.workflow.CycleSearch
+	21, // 23: keelson.view.workflow.Notice.order:type_name -> keelson.v1.Failure
+	5,  // 24: keelson.view.workflow.Notice.more_orders:type_name -> keelson.view.workflow.MoreOrders
+	23, // 25: keelson.view.workflow.Notice.needs:type_name -> keelson.view.workflow.Rooms
+	24, // 26: keelson.view.workflow.Notice.membership:type_name -> keelson.view.workflow.Membership
+	25, // 27: keelson.view.workflow.Notice.permits:type_name -> keelson.view.Permit
+	10, // 28: keelson.view.workflow.Notice.order_place:type_name -> keelson.view.OrderPlace
+	13, // 29: keelson.view.workflow.Notice.repetition:type_name -> keelson.view.Repetition
+	26, // 30: keelson.view.workflow.MoreOrders.order:type_name -> keelson.v1.Failure.Kind
+	27, // 31: keelson.view.workflow.MoreOrders.winner:type_name -> keelson.view.workflow.Winner
+	7,  // 32: keelson.view.workflow.CycleSearch.first:type_name -> keelson.view.workflow.Link
+	7,  // 33: keelson.view.workflow.CycleSearch.checkpoint:type_name -> keelson.view.workflow.Link
+	19, // 34: keelson.view.workflow.Link.follower:type_name -> keelson.view.workflow.Follower
+	14, // 35: keelson.view.workflow.Probe.step:type_name -> keelson.v1.Step
+	3,  // 36: keelson.view.workflow.Probe.ended:type_name -> keelson.view.workflow.Visit
+	18, // 37: keelson.view.workflow.Probe.vouch:type_name -> keelson.view.Vouch
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_messages_proto_init() }
@@ -1403,6 +1422,7 @@ func file_internal_core_view_workflow_workflowpb_messages_proto_init() {
 		(*Message_Probe)(nil),
 		(*Message_Vacated)(nil),
 		(*Message_Recheck)(nil),
+		(*Message_Bulk)(nil),
 	}
 	file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_core_view_workflow_workflowpb_messages_proto_msgTypes[4].OneofWrappers = []any{

@@ -183,6 +183,8 @@ type Run struct {
 	SharesLimit bool `protobuf:"varint,260,opt,name=shares_limit,json=sharesLimit,proto3" json:"shares_limit,omitempty"`
 	// With that: it has given up its permits to wait for children, and needs them again before it is claimed.
 	StandsAside bool `protobuf:"varint,261,opt,name=stands_aside,json=standsAside,proto3" json:"stands_aside,omitempty"`
+	// Its tags in the order of their names. Each name and each value ends with a zero byte.
+	Tags string `protobuf:"bytes,360,opt,name=tags,proto3" json:"tags,omitempty"`
 	// The updates that it has taken and not answered, without their payloads. See update.go.
 	TakenUpdates *Mailbox `protobuf:"bytes,270,opt,name=taken_updates,json=takenUpdates,proto3" json:"taken_updates,omitempty"`
 	// One for each race that is decided and not joined. See race.go.
@@ -835,6 +837,13 @@ func (x *Run) GetStandsAside() bool {
 		return x.StandsAside
 	}
 	return false
+}
+
+func (x *Run) GetTags() string {
+	if x != nil {
+		return x.Tags
+	}
+	return ""
 }
 
 func (x *Run) GetTakenUpdates() *Mailbox {
@@ -2877,6 +2886,225 @@ func (x *Schedule) GetMadeUp() uint32 {
 	return 0
 }
 
+// BulkOrder is what a partition knows of a bulk action, and passes on to the next. See bulk.go.
+type BulkOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Bulk  *api.Bulk              `protobuf:"bytes,1,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	// By the first partition's clock. It tells the action from an earlier one with its id.
+	CreatedAtMs int64 `protobuf:"varint,2,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	Stopped     bool  `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// It is over in all slots below this one.
+	OverBelow uint32 `protobuf:"varint,4,opt,name=over_below,json=overBelow,proto3" json:"over_below,omitempty"`
+	// Only in a message: pass it on even if it is no news.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BulkOrder) Reset() {
+	*x = BulkOrder{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BulkOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BulkOrder) ProtoMessage() {}
+
+func (x *BulkOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BulkOrder.ProtoReflect.Descriptor instead.
+func (*BulkOrder) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BulkOrder) GetBulk() *api.Bulk {
+	if x != nil {
+		return x.Bulk
+	}
+	return nil
+}
+
+func (x *BulkOrder) GetCreatedAtMs() int64 {
+	if x != nil {
+		return x.CreatedAtMs
+	}
+	return 0
+}
+
+func (x *BulkOrder) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *BulkOrder) GetOverBelow() uint32 {
+	if x != nil {
+		return x.OverBelow
+	}
+	return 0
+}
+
+func (x *BulkOrder) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
+// Bulk is a partition's share of a bulk action.
+type Bulk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Order *BulkOrder             `protobuf:"bytes,1,opt,name=order,proto3" json:"order,omitempty"`
+	// When the order came. Runs that were created later are left out.
+	CameAtMs int64 `protobuf:"varint,2,opt,name=came_at_ms,json=cameAtMs,proto3" json:"came_at_ms,omitempty"`
+	// Log time has gone on since.
+	Begun bool `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
+	// The ids that the search has found, and that have yet to be judged.
+	Found []string `protobuf:"bytes,4,rep,name=found,proto3" json:"found,omitempty"`
+	// Where the search goes on, unless it has come to its end.
+	Page     []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	Searched bool   `protobuf:"varint,6,opt,name=searched,proto3" json:"searched,omitempty"`
+	// When the rate allows the next run.
+	NextUs      int64 `protobuf:"varint,7,opt,name=next_us,json=nextUs,proto3" json:"next_us,omitempty"`
+	ScheduledMs int64 `protobuf:"varint,8,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
+	// The first slot of the partition that has made the counts below. After a split they are the lower half's.
+	Slot          uint32 `protobuf:"varint,9,opt,name=slot,proto3" json:"slot,omitempty"`
+	Treated       uint64 `protobuf:"varint,10,opt,name=treated,proto3" json:"treated,omitempty"`
+	Refused       uint64 `protobuf:"varint,11,opt,name=refused,proto3" json:"refused,omitempty"`
+	Refusal       string `protobuf:"bytes,12,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bulk) Reset() {
+	*x = Bulk{}
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bulk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bulk) ProtoMessage() {}
+
+func (x *Bulk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bulk.ProtoReflect.Descriptor instead.
+func (*Bulk) Descriptor() ([]byte, []int) {
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Bulk) GetOrder() *BulkOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *Bulk) GetCameAtMs() int64 {
+	if x != nil {
+		return x.CameAtMs
+	}
+	return 0
+}
+
+func (x *Bulk) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *Bulk) GetFound() []string {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Bulk) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *Bulk) GetSearched() bool {
+	if x != nil {
+		return x.Searched
+	}
+	return false
+}
+
+func (x *Bulk) GetNextUs() int64 {
+	if x != nil {
+		return x.NextUs
+	}
+	return 0
+}
+
+func (x *Bulk) GetScheduledMs() int64 {
+	if x != nil {
+		return x.ScheduledMs
+	}
+	return 0
+}
+
+func (x *Bulk) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Bulk) GetTreated() uint64 {
+	if x != nil {
+		return x.Treated
+	}
+	return 0
+}
+
+func (x *Bulk) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Bulk) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Recheck is the search, after a recovery, for runs that wait for a message which was lost.
 type Recheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2891,7 +3119,7 @@ type Recheck struct {
 
 func (x *Recheck) Reset() {
 	*x = Recheck{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2903,7 +3131,7 @@ func (x *Recheck) String() string {
 func (*Recheck) ProtoMessage() {}
 
 func (x *Recheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[25]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2916,7 +3144,7 @@ func (x *Recheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recheck.ProtoReflect.Descriptor instead.
 func (*Recheck) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Recheck) GetFrom() []byte {
@@ -2954,7 +3182,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3194,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[26]
+	mi := &file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3207,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Release) GetLossSeen() uint64 {
@@ -3007,7 +3235,7 @@ var File_internal_core_view_workflow_workflowpb_rows_proto protoreflect.FileDesc
 
 const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xe3\x1c\n" +
+	"1internal/core/view/workflow/workflowpb/rows.proto\x12\x15keelson.view.workflow\x1a\x0eapi/bulk.proto\x1a\x10api/errors.proto\x1a\x0eapi/runs.proto\x1a%internal/core/view/viewpb/entry.proto\x1a&internal/core/view/viewpb/limits.proto\x1a&internal/core/view/viewpb/queues.proto\"\xf8\x1c\n" +
 	"\x03Run\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12\"\n" +
@@ -3108,7 +3336,8 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"startMarks\x12\x19\n" +
 	"\afilling\x18\xe6\x01 \x01(\bR\afilling\x12\"\n" +
 	"\fshares_limit\x18\x84\x02 \x01(\bR\vsharesLimit\x12\"\n" +
-	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAside\x12D\n" +
+	"\fstands_aside\x18\x85\x02 \x01(\bR\vstandsAside\x12\x13\n" +
+	"\x04tags\x18\xe8\x02 \x01(\tR\x04tags\x12D\n" +
 	"\rtaken_updates\x18\x8e\x02 \x01(\v2\x1e.keelson.view.workflow.MailboxR\ftakenUpdates\x128\n" +
 	"\awinners\x18\x8f\x02 \x03(\v2\x1d.keelson.view.workflow.WinnerR\awinnersB\x10\n" +
 	"\x0e_seen_by_newerB\x10\n" +
@@ -3285,7 +3514,29 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fset_aging_ms\x18\v \x01(\x03R\n" +
 	"setAgingMs\x12\x18\n" +
 	"\acrontab\x18\f \x01(\bR\acrontab\x12\x17\n" +
-	"\amade_up\x18\r \x01(\rR\x06madeUp\"c\n" +
+	"\amade_up\x18\r \x01(\rR\x06madeUp\"\xa4\x01\n" +
+	"\tBulkOrder\x12$\n" +
+	"\x04bulk\x18\x01 \x01(\v2\x10.keelson.v1.BulkR\x04bulk\x12\"\n" +
+	"\rcreated_at_ms\x18\x02 \x01(\x03R\vcreatedAtMs\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1d\n" +
+	"\n" +
+	"over_below\x18\x04 \x01(\rR\toverBelow\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"\xd6\x02\n" +
+	"\x04Bulk\x126\n" +
+	"\x05order\x18\x01 \x01(\v2 .keelson.view.workflow.BulkOrderR\x05order\x12\x1c\n" +
+	"\n" +
+	"came_at_ms\x18\x02 \x01(\x03R\bcameAtMs\x12\x14\n" +
+	"\x05begun\x18\x03 \x01(\bR\x05begun\x12\x14\n" +
+	"\x05found\x18\x04 \x03(\tR\x05found\x12\x12\n" +
+	"\x04page\x18\x05 \x01(\fR\x04page\x12\x1a\n" +
+	"\bsearched\x18\x06 \x01(\bR\bsearched\x12\x17\n" +
+	"\anext_us\x18\a \x01(\x03R\x06nextUs\x12!\n" +
+	"\fscheduled_ms\x18\b \x01(\x03R\vscheduledMs\x12\x12\n" +
+	"\x04slot\x18\t \x01(\rR\x04slot\x12\x18\n" +
+	"\atreated\x18\n" +
+	" \x01(\x04R\atreated\x12\x18\n" +
+	"\arefused\x18\v \x01(\x04R\arefused\x12\x18\n" +
+	"\arefusal\x18\f \x01(\tR\arefusal\"c\n" +
 	"\aRecheck\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12!\n" +
 	"\fscheduled_ms\x18\x02 \x01(\x03R\vscheduledMs\x12!\n" +
@@ -3307,7 +3558,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_rawDescGZIP() []byte
 	return file_internal_core_view_workflow_workflowpb_rows_proto_rawDescData
 }
 
-var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_core_view_workflow_workflowpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Run)(nil),                   // 0: keelson.view.workflow.Run
 	(*Winner)(nil),                // 1: keelson.view.workflow.Winner
@@ -3334,24 +3585,27 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_goTypes = []any{
 	(*Lease)(nil),                 // 22: keelson.view.workflow.Lease
 	(*Cursor)(nil),                // 23: keelson.view.workflow.Cursor
 	(*Schedule)(nil),              // 24: keelson.view.workflow.Schedule
-	(*Recheck)(nil),               // 25: keelson.view.workflow.Recheck
-	(*Release)(nil),               // 26: keelson.view.workflow.Release
-	(*viewpb.Doubt)(nil),          // 27: keelson.view.Doubt
-	(*api.Failure)(nil),           // 28: keelson.v1.Failure
-	(*viewpb.Permit)(nil),         // 29: keelson.view.Permit
-	(*viewpb.OrderPlace)(nil),     // 30: keelson.view.OrderPlace
-	(*api.Trace)(nil),             // 31: keelson.v1.Trace
-	(*viewpb.Loss)(nil),           // 32: keelson.view.Loss
-	(*api.UpdateOutcome)(nil),     // 33: keelson.v1.UpdateOutcome
-	(*api.Place)(nil),             // 34: keelson.v1.Place
-	(api.RunStatus)(0),            // 35: keelson.v1.RunStatus
-	(*api.Start)(nil),             // 36: keelson.v1.Start
-	(*viewpb.Repetition)(nil),     // 37: keelson.view.Repetition
-	(*api.OpenStep)(nil),          // 38: keelson.v1.OpenStep
-	(*api.Error)(nil),             // 39: keelson.v1.Error
-	(api.Failure_Kind)(0),         // 40: keelson.v1.Failure.Kind
-	(*api.Schedule)(nil),          // 41: keelson.v1.Schedule
-	(*api.ReleaseRunsResult)(nil), // 42: keelson.v1.ReleaseRunsResult
+	(*BulkOrder)(nil),             // 25: keelson.view.workflow.BulkOrder
+	(*Bulk)(nil),                  // 26: keelson.view.workflow.Bulk
+	(*Recheck)(nil),               // 27: keelson.view.workflow.Recheck
+	(*Release)(nil),               // 28: keelson.view.workflow.Release
+	(*viewpb.Doubt)(nil),          // 29: keelson.view.Doubt
+	(*api.Failure)(nil),           // 30: keelson.v1.Failure
+	(*viewpb.Permit)(nil),         // 31: keelson.view.Permit
+	(*viewpb.OrderPlace)(nil),     // 32: keelson.view.OrderPlace
+	(*api.Trace)(nil),             // 33: keelson.v1.Trace
+	(*viewpb.Loss)(nil),           // 34: keelson.view.Loss
+	(*api.UpdateOutcome)(nil),     // 35: keelson.v1.UpdateOutcome
+	(*api.Place)(nil),             // 36: keelson.v1.Place
+	(api.RunStatus)(0),            // 37: keelson.v1.RunStatus
+	(*api.Start)(nil),             // 38: keelson.v1.Start
+	(*viewpb.Repetition)(nil),     // 39: keelson.view.Repetition
+	(*api.OpenStep)(nil),          // 40: keelson.v1.OpenStep
+	(*api.Error)(nil),             // 41: keelson.v1.Error
+	(api.Failure_Kind)(0),         // 42: keelson.v1.Failure.Kind
+	(*api.Schedule)(nil),          // 43: keelson.v1.Schedule
+	(*api.Bulk)(nil),              // 44: keelson.v1.Bulk
+	(*api.ReleaseRunsResult)(nil), // 45: keelson.v1.ReleaseRunsResult
 }
 var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	10, // 0: keelson.view.workflow.Run.input:type_name -> keelson.view.workflow.Tape
@@ -3362,55 +3616,57 @@ var file_internal_core_view_workflow_workflowpb_rows_proto_depIdxs = []int32{
 	6,  // 5: keelson.view.workflow.Run.signals_with_start:type_name -> keelson.view.workflow.Mailbox
 	11, // 6: keelson.view.workflow.Run.branches:type_name -> keelson.view.workflow.Branch
 	21, // 7: keelson.view.workflow.Run.followers:type_name -> keelson.view.workflow.Follower
-	27, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
+	29, // 8: keelson.view.workflow.Run.wake_doubt:type_name -> keelson.view.Doubt
 	4,  // 9: keelson.view.workflow.Run.kept_timeouts:type_name -> keelson.view.workflow.KeptTimeout
-	28, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
-	28, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
+	30, // 10: keelson.view.workflow.Run.trouble:type_name -> keelson.v1.Failure
+	30, // 11: keelson.view.workflow.Run.cancel:type_name -> keelson.v1.Failure
 	13, // 12: keelson.view.workflow.Run.ending:type_name -> keelson.view.workflow.Ending
-	29, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
-	30, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
-	31, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
+	31, // 13: keelson.view.workflow.Run.permits:type_name -> keelson.view.Permit
+	32, // 14: keelson.view.workflow.Run.order_place:type_name -> keelson.view.OrderPlace
+	33, // 15: keelson.view.workflow.Run.trace:type_name -> keelson.v1.Trace
 	9,  // 16: keelson.view.workflow.Run.successor:type_name -> keelson.view.workflow.PendingStart
 	5,  // 17: keelson.view.workflow.Run.losses:type_name -> keelson.view.workflow.Losses
-	32, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
+	34, // 18: keelson.view.workflow.Run.doubts:type_name -> keelson.view.Loss
 	10, // 19: keelson.view.workflow.Run.overflow:type_name -> keelson.view.workflow.Tape
 	3,  // 20: keelson.view.workflow.Run.refused_places:type_name -> keelson.view.workflow.RefusedPlace
 	20, // 21: keelson.view.workflow.Run.membership:type_name -> keelson.view.workflow.Membership
 	10, // 22: keelson.view.workflow.Run.start_marks:type_name -> keelson.view.workflow.Tape
 	6,  // 23: keelson.view.workflow.Run.taken_updates:type_name -> keelson.view.workflow.Mailbox
 	1,  // 24: keelson.view.workflow.Run.winners:type_name -> keelson.view.workflow.Winner
-	33, // 25: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
-	34, // 26: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
-	27, // 27: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
-	34, // 28: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
+	35, // 25: keelson.view.workflow.Update.outcome:type_name -> keelson.v1.UpdateOutcome
+	36, // 26: keelson.view.workflow.RefusedPlace.place:type_name -> keelson.v1.Place
+	29, // 27: keelson.view.workflow.KeptTimeout.doubt:type_name -> keelson.view.Doubt
+	36, // 28: keelson.view.workflow.Losses.interrupted:type_name -> keelson.v1.Place
 	10, // 29: keelson.view.workflow.Mailbox.keys:type_name -> keelson.view.workflow.Tape
-	35, // 30: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
-	36, // 31: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
-	31, // 32: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
+	37, // 30: keelson.view.workflow.ClosedMailbox.status:type_name -> keelson.v1.RunStatus
+	38, // 31: keelson.view.workflow.PendingStart.start:type_name -> keelson.v1.Start
+	33, // 32: keelson.view.workflow.PendingStart.trace:type_name -> keelson.v1.Trace
 	21, // 33: keelson.view.workflow.PendingStart.parent:type_name -> keelson.view.workflow.Follower
-	37, // 34: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
+	39, // 34: keelson.view.workflow.PendingStart.repetition:type_name -> keelson.view.Repetition
 	0,  // 35: keelson.view.workflow.PendingStart.meanwhile:type_name -> keelson.view.workflow.Run
 	20, // 36: keelson.view.workflow.PendingStart.membership:type_name -> keelson.view.workflow.Membership
-	38, // 37: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
-	39, // 38: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
-	27, // 39: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
-	35, // 40: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
-	28, // 41: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
-	28, // 42: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
-	31, // 43: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
+	40, // 37: keelson.view.workflow.Open.step:type_name -> keelson.v1.OpenStep
+	41, // 38: keelson.view.workflow.Open.refusal:type_name -> keelson.v1.Error
+	29, // 39: keelson.view.workflow.Open.doubt:type_name -> keelson.view.Doubt
+	37, // 40: keelson.view.workflow.Ending.status:type_name -> keelson.v1.RunStatus
+	30, // 41: keelson.view.workflow.Ending.failure:type_name -> keelson.v1.Failure
+	30, // 42: keelson.view.workflow.Arrival.failure:type_name -> keelson.v1.Failure
+	33, // 43: keelson.view.workflow.Arrival.trace:type_name -> keelson.v1.Trace
 	10, // 44: keelson.view.workflow.Child.end:type_name -> keelson.view.workflow.Tape
 	16, // 45: keelson.view.workflow.Child.needs:type_name -> keelson.view.workflow.Rooms
 	17, // 46: keelson.view.workflow.Rooms.rooms:type_name -> keelson.view.workflow.Room
 	20, // 47: keelson.view.workflow.Scope.membership:type_name -> keelson.view.workflow.Membership
-	40, // 48: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
+	42, // 48: keelson.view.workflow.Member.order:type_name -> keelson.v1.Failure.Kind
 	23, // 49: keelson.view.workflow.Lease.cursors:type_name -> keelson.view.workflow.Cursor
-	41, // 50: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
-	42, // 51: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	43, // 50: keelson.view.workflow.Schedule.schedule:type_name -> keelson.v1.Schedule
+	44, // 51: keelson.view.workflow.BulkOrder.bulk:type_name -> keelson.v1.Bulk
+	25, // 52: keelson.view.workflow.Bulk.order:type_name -> keelson.view.workflow.BulkOrder
+	45, // 53: keelson.view.workflow.Release.covers:type_name -> keelson.v1.ReleaseRunsResult
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_view_workflow_workflowpb_rows_proto_init() }
@@ -3425,7 +3681,7 @@ func file_internal_core_view_workflow_workflowpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc), len(file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

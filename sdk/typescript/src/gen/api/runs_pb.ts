@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/runs.proto.
  */
 export const file_api_runs: GenFile = /*@__PURE__*/
-  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAki2gEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDBIQCghkZXRhY2hlZBgJIAEoCCIrCgtTdGFydFJlc3VsdBIPCgdjcmVhdGVkGAEgASgIEgsKA3VpZBgCIAEoCSK0AQoGU2lnbmFsEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg8KB3BheWxvYWQYAyABKAwSCwoDa2V5GAQgASgJEhQKDGJlZm9yZV9zdGFydBgFIAEoCBILCgN1aWQYBiABKAkSIAoFc3RhcnQYByABKAsyES5rZWVsc29uLnYxLlN0YXJ0EhEKCXVwZGF0ZV9pZBgIIAEoCRIWCg5wYXlsb2FkX2RpZ2VzdBgJIAEoDCIxCgxTaWduYWxSZXN1bHQSEAoIYWNjZXB0ZWQYASABKAgSDwoHc3RhcnRlZBgCIAEoCCJlCgxBbnN3ZXJVcGRhdGUSDAoEbmFtZRgBIAEoCRIRCgl1cGRhdGVfaWQYAiABKAkSDgoGcmVzdWx0GAMgASgMEiQKB2ZhaWx1cmUYBCABKAsyEy5rZWVsc29uLnYxLkZhaWx1cmUiPgoLQXdhaXRVcGRhdGUSDgoGcnVuX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSEQoJdXBkYXRlX2lkGAMgASgJIrUCCg1VcGRhdGVPdXRjb21lEjAKBnN0YXR1cxgBIAEoDjIgLmtlZWxzb24udjEuVXBkYXRlT3V0Y29tZS5TdGF0dXMSEQoJdXBkYXRlX2lkGAIgASgJEg4KBnJlc3VsdBgDIAEoDBIkCgdmYWlsdXJlGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEiAKBWVycm9yGAUgASgLMhEua2VlbHNvbi52MS5FcnJvciKGAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhEKDVNUQVRVU19VTlJFQUQQARIQCgxTVEFUVVNfVEFLRU4QAhITCg9TVEFUVVNfQU5TV0VSRUQQAxITCg9TVEFUVVNfUkVKRUNURUQQBBIVChFTVEFUVVNfVU5BTlNXRVJFRBAFIkEKBlNvdXJjZRIOCgZzaWduYWwYASABKAkSFAoMY2hpbGRfcnVuX2lkGAIgASgJEhEKCWNoaWxkX3VpZBgDIAEoCSLsAQoHQ29udHJvbBIOCgZydW5faWQYASABKAkSKgoGYWN0aW9uGAIgASgOMhoua2VlbHNvbi52MS5Db250cm9sLkFjdGlvbhIOCgZyZWFzb24YAyABKAkSCwoDdWlkGDIgASgJIocBCgZBY3Rpb24SFgoSQUNUSU9OX1VOU1BFQ0lGSUVEEAASEQoNQUNUSU9OX0NBTkNFTBABEhQKEEFDVElPTl9URVJNSU5BVEUQAhIQCgxBQ1RJT05fUEFVU0UQAxIRCg1BQ1RJT05fUkVTVU1FEAQSFwoTQUNUSU9OX1NUT1BfV0FJVElORxAFIk4KC1JlbGVhc2VSdW5zEhAKCHdvcmtmbG93GAEgASgJEi0KBmNvdmVycxgCIAMoCzIdLmtlZWxzb24udjEuUmVsZWFzZVJ1bnNSZXN1bHQiNAoRUmVsZWFzZVJ1bnNSZXN1bHQSEAoIc2xvdF9lbmQYASABKA0SDQoFdXBfdG8YAiABKAQiPQoERm9yaxIOCgZydW5faWQYASABKAkSEgoKbmV3X3J1bl9pZBgCIAEoCRIRCglmcm9tX3N0ZXAYAyABKA0iRwoIU2NoZWR1bGUSDAoEbmFtZRgBIAEoCRIMCgRjcm9uGAIgASgJEhAKCHdvcmtmbG93GAMgASgJEg0KBWlucHV0GAQgASgMIi0KDUxpc3RTY2hlZHVsZXMSDQoFYWZ0ZXIYASABKAkSDQoFbGltaXQYAiABKA0isQEKE0xpc3RTY2hlZHVsZXNSZXN1bHQSOAoJc2NoZWR1bGVzGAEgAygLMiUua2VlbHNvbi52MS5MaXN0U2NoZWR1bGVzUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkaQwoFRW50cnkSJgoIc2NoZWR1bGUYASABKAsyFC5rZWVsc29uLnYxLlNjaGVkdWxlEhIKCm5leHRfYXRfbXMYAiABKAMirQIKCE9wZW5TdGVwEiAKBXBsYWNlGAEgASgLMhEua2VlbHNvbi52MS5QbGFjZRIMCgRuYW1lGAIgASgJEiIKBGtpbmQYAyABKA4yFC5rZWVsc29uLnYxLlN0ZXBLaW5kEg4KBnNpZ25hbBgEIAEoCRIUCgxjaGlsZF9ydW5faWQYBSABKAkSEgoKd2FrZV9hdF9tcxgGIAEoAxIQCghhdHRlbXB0cxgHIAEoDRISCgpsYXN0X2Vycm9yGAggASgJEg4KBnJlbW90ZRgJIAEoCBIPCgd2ZXJzaW9uGEYgASgNEhEKCWNoaWxkX3VpZBgyIAEoCRIUCgxjb21wZW5zYXRpbmcYbiABKAgSIwoHc291cmNlcxh4IAMoCzISLmtlZWxzb24udjEuU291cmNlIvcFCgdSdW5JbmZvEg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIlCgZzdGF0dXMYAyABKA4yFS5rZWVsc29uLnYxLlJ1blN0YXR1cxIVCg1jcmVhdGVkX2F0X21zGAQgASgDEhMKC2VuZGVkX2F0X21zGAUgASgDEg4KBnJlc3VsdBgGIAEoDBIkCgdmYWlsdXJlGAcgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlEigKCm9wZW5fc3RlcHMYCCADKAsyFC5rZWVsc29uLnYxLk9wZW5TdGVwEhIKCndha2VfYXRfbXMYCSABKAMSDQoFc3RlcHMYCiABKA0SGAoQY2FuY2VsX3JlcXVlc3RlZBgLIAEoCBIOCgZ3b3JrZXIYDCABKAkSDgoGc2VydmVkGA0gASgIEhUKDXBhcmVudF9ydW5faWQYDiABKAkSEgoKZ2VuZXJhdGlvbhgPIAEoDRIgCgV0cmFjZRgUIAEoCzIRLmtlZWxzb24udjEuVHJhY2USFAoMZmFpcm5lc3Nfa2V5GBAgASgJEiIKB2hlbGRfYnkYESABKAsyES5rZWVsc29uLnYxLkxpbWl0EhYKDnVucmVhZF9zaWduYWxzGBIgAygJEg8KB3ZlcnNpb24YRiABKA0SFQoNbmVlZHNfdmVyc2lvbhhHIAEoDRIRCgl1bnNldHRsZWQYSCABKAgSEwoLbG9zdF9sZWFzZXMYPCABKA0SCwoDdWlkGDIgASgJEhQKDHByZXZpb3VzX3VpZBgzIAEoCRIbChN1bmRlbGl2ZXJlZF9zaWduYWxzGDQgASgNEhcKD3JlcGVhdGVkX3N0YXJ0cxg1IAEoDRIcChN1bmZpbmlzaGVkX2NoaWxkcmVuGMgBIAEoDRIdChR1bmZpbmlzaGVkX2NoaWxkX2lkcxjJASADKAkSGAoPYXdhaXRzX2NoaWxkcmVuGMoBIAEoCBIbChJ1bmFuc3dlcmVkX3VwZGF0ZXMY0gEgASgNIioKC0Rlc2NyaWJlUnVuEg4KBnJ1bl9pZBgBIAEoCRILCgN1aWQYAiABKAkiygEKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJIloKDkxpc3RSdW5zUmVzdWx0EiEKBHJ1bnMYASADKAsyEy5rZWVsc29uLnYxLlJ1bkluZm8SEQoJbmV4dF9wYWdlGAIgASgMEhIKCnJlYWNoZWRfbXMYAyABKAMiKQoJQ291bnRSdW5zEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIoYCCg9Db3VudFJ1bnNSZXN1bHQSNAoJd29ya2Zsb3dzGAEgAygLMiEua2VlbHNvbi52MS5Db3VudFJ1bnNSZXN1bHQuRW50cnkSDAoEbW9yZRgCIAEoCBINCgVhZnRlchgDIAEoCRqfAQoFRW50cnkSEAoId29ya2Zsb3cYASABKAkSDQoFcmVhZHkYAiABKAQSDwoHcnVubmluZxgDIAEoBBIPCgd3YWl0aW5nGAQgASgEEg4KBnBhdXNlZBgFIAEoBBIPCgdmYWlsaW5nGAYgASgEEg4KBnNlcnZlZBgHIAEoCBINCgVzdHVjaxgIIAEoBBITCgtvdmVyY291bnRlZBgJIAEoCCrpAQoJUnVuU3RhdHVzEhoKFlJVTl9TVEFUVVNfVU5TUEVDSUZJRUQQABIUChBSVU5fU1RBVFVTX1JFQURZEAESFgoSUlVOX1NUQVRVU19SVU5OSU5HEAISFgoSUlVOX1NUQVRVU19XQUlUSU5HEAMSFQoRUlVOX1NUQVRVU19QQVVTRUQQBBIYChRSVU5fU1RBVFVTX0NPTVBMRVRFRBAFEhUKEVJVTl9TVEFUVVNfRkFJTEVEEAYSFwoTUlVOX1NUQVRVU19DQU5DRUxFRBAHEhkKFVJVTl9TVEFUVVNfVEVSTUlOQVRFRBAIKs0BCghTdGVwS2luZBIZChVTVEVQX0tJTkRfVU5TUEVDSUZJRUQQABIUChBTVEVQX0tJTkRfQ09NTUlUEAESEgoOU1RFUF9LSU5EX0NBTEwQAhISCg5TVEVQX0tJTkRfV0FJVBADEhMKD1NURVBfS0lORF9WQUxVRRAEEhMKD1NURVBfS0lORF9DSElMRBAGEhIKDlNURVBfS0lORF9KT0lOEAcSFwoTU1RFUF9LSU5EX1NFVF9BU0lERRAKEhEKDVNURVBfS0lORF9XSU4QCyqNAQoISWRQb2xpY3kSGQoVSURfUE9MSUNZX1VOU1BFQ0lGSUVEEAASGgoWSURfUE9MSUNZX1VTRV9FWElTVElORxABEhIKDklEX1BPTElDWV9GQUlMEAISFQoRSURfUE9MSUNZX1JFUExBQ0UQAxIfChtJRF9QT0xJQ1lfUkVQTEFDRV9JRl9GQUlMRUQQBEIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_errors, file_api_fairness]);
+  fileDesc("Cg5hcGkvcnVucy5wcm90bxIKa2VlbHNvbi52MSInCgVQbGFjZRIOCgZicmFuY2gYASABKAkSDgoGbnVtYmVyGAIgASgNIpYCCgdGYWlsdXJlEiYKBGtpbmQYASABKA4yGC5rZWVsc29uLnYxLkZhaWx1cmUuS2luZBIPCgdtZXNzYWdlGAIgASgJEg8KB2RldGFpbHMYAyABKAwSIQoGY2F1c2VzGFAgAygLMhEua2VlbHNvbi52MS5DYXVzZSKdAQoES2luZBIUChBLSU5EX0FQUExJQ0FUSU9OEAASEAoMS0lORF9USU1FT1VUEAESEQoNS0lORF9DQU5DRUxFRBACEhMKD0tJTkRfVEVSTUlOQVRFRBADEhAKDEtJTkRfUkVGVVNFRBAEEg4KCktJTkRfUEFOSUMQBRIRCg1LSU5EX01JU01BVENIEAYSEAoMS0lORF9DUkFTSEVEEAoiJgoFQ2F1c2USDAoEY29kZRgBIAEoCRIPCgdkZXRhaWxzGAIgASgMIjAKBVRyYWNlEhMKC3RyYWNlcGFyZW50GAEgASgJEhIKCnRyYWNlc3RhdGUYAiABKAkiIgoDVGFnEgwKBG5hbWUYASABKAkSDQoFdmFsdWUYAiABKAki+QEKBVN0YXJ0Eg4KBnJ1bl9pZBgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRINCgVpbnB1dBgDIAEoDBIQCghkZWxheV9tcxgEIAEoAxIUCgxmYWlybmVzc19rZXkYBSABKAkSKAoKaWZfcnVubmluZxgGIAEoDjIULmtlZWxzb24udjEuSWRQb2xpY3kSJgoIaWZfZW5kZWQYByABKA4yFC5rZWVsc29uLnYxLklkUG9saWN5EhQKDGlucHV0X2RpZ2VzdBgIIAEoDBIQCghkZXRhY2hlZBgJIAEoCBIdCgR0YWdzGA8gAygLMg8ua2VlbHNvbi52MS5UYWciKwoLU3RhcnRSZXN1bHQSDwoHY3JlYXRlZBgBIAEoCBILCgN1aWQYAiABKAkitAEKBlNpZ25hbBIOCgZydW5faWQYASABKAkSDAoEbmFtZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgMEgsKA2tleRgEIAEoCRIUCgxiZWZvcmVfc3RhcnQYBSABKAgSCwoDdWlkGAYgASgJEiAKBXN0YXJ0GAcgASgLMhEua2VlbHNvbi52MS5TdGFydBIRCgl1cGRhdGVfaWQYCCABKAkSFgoOcGF5bG9hZF9kaWdlc3QYCSABKAwiMQoMU2lnbmFsUmVzdWx0EhAKCGFjY2VwdGVkGAEgASgIEg8KB3N0YXJ0ZWQYAiABKAgiZQoMQW5zd2VyVXBkYXRlEgwKBG5hbWUYASABKAkSEQoJdXBkYXRlX2lkGAIgASgJEg4KBnJlc3VsdBgDIAEoDBIkCgdmYWlsdXJlGAQgASgLMhMua2VlbHNvbi52MS5GYWlsdXJlIj4KC0F3YWl0VXBkYXRlEg4KBnJ1bl9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEhEKCXVwZGF0ZV9pZBgDIAEoCSK1AgoNVXBkYXRlT3V0Y29tZRIwCgZzdGF0dXMYASABKA4yIC5rZWVsc29uLnYxLlVwZGF0ZU91dGNvbWUuU3RhdHVzEhEKCXVwZGF0ZV9pZBgCIAEoCRIOCgZyZXN1bHQYAyABKAwSJAoHZmFpbHVyZRgEIAEoCzITLmtlZWxzb24udjEuRmFpbHVyZRIgCgVlcnJvchgFIAEoCzIRLmtlZWxzb24udjEuRXJyb3IihgEKBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABIRCg1TVEFUVVNfVU5SRUFEEAESEAoMU1RBVFVTX1RBS0VOEAISEwoPU1RBVFVTX0FOU1dFUkVEEAMSEwoPU1RBVFVTX1JFSkVDVEVEEAQSFQoRU1RBVFVTX1VOQU5TV0VSRUQQBSJBCgZTb3VyY2USDgoGc2lnbmFsGAEgASgJEhQKDGNoaWxkX3J1bl9pZBgCIAEoCRIRCgljaGlsZF91aWQYAyABKAki7AEKB0NvbnRyb2wSDgoGcnVuX2lkGAEgASgJEioKBmFjdGlvbhgCIAEoDjIaLmtlZWxzb24udjEuQ29udHJvbC5BY3Rpb24SDgoGcmVhc29uGAMgASgJEgsKA3VpZBgyIAEoCSKHAQoGQWN0aW9uEhYKEkFDVElPTl9VTlNQRUNJRklFRBAAEhEKDUFDVElPTl9DQU5DRUwQARIUChBBQ1RJT05fVEVSTUlOQVRFEAISEAoMQUNUSU9OX1BBVVNFEAMSEQoNQUNUSU9OX1JFU1VNRRAEEhcKE0FDVElPTl9TVE9QX1dBSVRJTkcQBSJOCgtSZWxlYXNlUnVucxIQCgh3b3JrZmxvdxgBIAEoCRItCgZjb3ZlcnMYAiADKAsyHS5rZWVsc29uLnYxLlJlbGVhc2VSdW5zUmVzdWx0IjQKEVJlbGVhc2VSdW5zUmVzdWx0EhAKCHNsb3RfZW5kGAEgASgNEg0KBXVwX3RvGAIgASgEIj0KBEZvcmsSDgoGcnVuX2lkGAEgASgJEhIKCm5ld19ydW5faWQYAiABKAkSEQoJZnJvbV9zdGVwGAMgASgNIkcKCFNjaGVkdWxlEgwKBG5hbWUYASABKAkSDAoEY3JvbhgCIAEoCRIQCgh3b3JrZmxvdxgDIAEoCRINCgVpbnB1dBgEIAEoDCItCg1MaXN0U2NoZWR1bGVzEg0KBWFmdGVyGAEgASgJEg0KBWxpbWl0GAIgASgNIrEBChNMaXN0U2NoZWR1bGVzUmVzdWx0EjgKCXNjaGVkdWxlcxgBIAMoCzIlLmtlZWxzb24udjEuTGlzdFNjaGVkdWxlc1Jlc3VsdC5FbnRyeRIMCgRtb3JlGAIgASgIEg0KBWFmdGVyGAMgASgJGkMKBUVudHJ5EiYKCHNjaGVkdWxlGAEgASgLMhQua2VlbHNvbi52MS5TY2hlZHVsZRISCgpuZXh0X2F0X21zGAIgASgDIq0CCghPcGVuU3RlcBIgCgVwbGFjZRgBIAEoCzIRLmtlZWxzb24udjEuUGxhY2USDAoEbmFtZRgCIAEoCRIiCgRraW5kGAMgASgOMhQua2VlbHNvbi52MS5TdGVwS2luZBIOCgZzaWduYWwYBCABKAkSFAoMY2hpbGRfcnVuX2lkGAUgASgJEhIKCndha2VfYXRfbXMYBiABKAMSEAoIYXR0ZW1wdHMYByABKA0SEgoKbGFzdF9lcnJvchgIIAEoCRIOCgZyZW1vdGUYCSABKAgSDwoHdmVyc2lvbhhGIAEoDRIRCgljaGlsZF91aWQYMiABKAkSFAoMY29tcGVuc2F0aW5nGG4gASgIEiMKB3NvdXJjZXMYeCADKAsyEi5rZWVsc29uLnYxLlNvdXJjZSKXBgoHUnVuSW5mbxIOCgZydW5faWQYASABKAkSEAoId29ya2Zsb3cYAiABKAkSJQoGc3RhdHVzGAMgASgOMhUua2VlbHNvbi52MS5SdW5TdGF0dXMSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxITCgtlbmRlZF9hdF9tcxgFIAEoAxIOCgZyZXN1bHQYBiABKAwSJAoHZmFpbHVyZRgHIAEoCzITLmtlZWxzb24udjEuRmFpbHVyZRIoCgpvcGVuX3N0ZXBzGAggAygLMhQua2VlbHNvbi52MS5PcGVuU3RlcBISCgp3YWtlX2F0X21zGAkgASgDEg0KBXN0ZXBzGAogASgNEhgKEGNhbmNlbF9yZXF1ZXN0ZWQYCyABKAgSDgoGd29ya2VyGAwgASgJEg4KBnNlcnZlZBgNIAEoCBIVCg1wYXJlbnRfcnVuX2lkGA4gASgJEhIKCmdlbmVyYXRpb24YDyABKA0SIAoFdHJhY2UYFCABKAsyES5rZWVsc29uLnYxLlRyYWNlEhQKDGZhaXJuZXNzX2tleRgQIAEoCRIiCgdoZWxkX2J5GBEgASgLMhEua2VlbHNvbi52MS5MaW1pdBIWCg51bnJlYWRfc2lnbmFscxgSIAMoCRIPCgd2ZXJzaW9uGEYgASgNEhUKDW5lZWRzX3ZlcnNpb24YRyABKA0SEQoJdW5zZXR0bGVkGEggASgIEhMKC2xvc3RfbGVhc2VzGDwgASgNEgsKA3VpZBgyIAEoCRIUCgxwcmV2aW91c191aWQYMyABKAkSGwoTdW5kZWxpdmVyZWRfc2lnbmFscxg0IAEoDRIXCg9yZXBlYXRlZF9zdGFydHMYNSABKA0SHAoTdW5maW5pc2hlZF9jaGlsZHJlbhjIASABKA0SHQoUdW5maW5pc2hlZF9jaGlsZF9pZHMYyQEgAygJEhgKD2F3YWl0c19jaGlsZHJlbhjKASABKAgSHgoEdGFncxigASADKAsyDy5rZWVsc29uLnYxLlRhZxIbChJ1bmFuc3dlcmVkX3VwZGF0ZXMY0gEgASgNIioKC0Rlc2NyaWJlUnVuEg4KBnJ1bl9pZBgBIAEoCRILCgN1aWQYAiABKAki5wIKCExpc3RSdW5zEhAKCHdvcmtmbG93GAEgASgJEiUKBnN0YXR1cxgCIAEoDjIVLmtlZWxzb24udjEuUnVuU3RhdHVzEhgKEGNyZWF0ZWRfYWZ0ZXJfbXMYAyABKAMSGQoRY3JlYXRlZF9iZWZvcmVfbXMYBCABKAMSDAoEcGFnZRgFIAEoDBINCgVsaW1pdBgGIAEoDRIPCgdmYWlsaW5nGAcgASgIEg0KBXN0dWNrGAggASgIEhMKC2lkX2NvbnRhaW5zGBQgASgJEhEKCWlkX3ByZWZpeBgVIAEoCRIdCgR0YWdzGBYgAygLMg8ua2VlbHNvbi52MS5UYWcSKQoLd2FpdGluZ19mb3IYFyABKA4yFC5rZWVsc29uLnYxLldhaXRLaW5kEhYKDmF3YWl0ZWRfc2lnbmFsGBggASgJEhIKCnVuZmluaXNoZWQYGSABKAgSEgoKY291bnRfb25seRgaIAEoCCJpCg5MaXN0UnVuc1Jlc3VsdBIhCgRydW5zGAEgAygLMhMua2VlbHNvbi52MS5SdW5JbmZvEhEKCW5leHRfcGFnZRgCIAEoDBISCgpyZWFjaGVkX21zGAMgASgDEg0KBWNvdW50GAQgASgEIikKCUNvdW50UnVucxINCgVhZnRlchgBIAEoCRINCgVsaW1pdBgCIAEoDSKGAgoPQ291bnRSdW5zUmVzdWx0EjQKCXdvcmtmbG93cxgBIAMoCzIhLmtlZWxzb24udjEuQ291bnRSdW5zUmVzdWx0LkVudHJ5EgwKBG1vcmUYAiABKAgSDQoFYWZ0ZXIYAyABKAkanwEKBUVudHJ5EhAKCHdvcmtmbG93GAEgASgJEg0KBXJlYWR5GAIgASgEEg8KB3J1bm5pbmcYAyABKAQSDwoHd2FpdGluZxgEIAEoBBIOCgZwYXVzZWQYBSABKAQSDwoHZmFpbGluZxgGIAEoBBIOCgZzZXJ2ZWQYByABKAgSDQoFc3R1Y2sYCCABKAQSEwoLb3ZlcmNvdW50ZWQYCSABKAgq6QEKCVJ1blN0YXR1cxIaChZSVU5fU1RBVFVTX1VOU1BFQ0lGSUVEEAASFAoQUlVOX1NUQVRVU19SRUFEWRABEhYKElJVTl9TVEFUVVNfUlVOTklORxACEhYKElJVTl9TVEFUVVNfV0FJVElORxADEhUKEVJVTl9TVEFUVVNfUEFVU0VEEAQSGAoUUlVOX1NUQVRVU19DT01QTEVURUQQBRIVChFSVU5fU1RBVFVTX0ZBSUxFRBAGEhcKE1JVTl9TVEFUVVNfQ0FOQ0VMRUQQBxIZChVSVU5fU1RBVFVTX1RFUk1JTkFURUQQCCrNAQoIU3RlcEtpbmQSGQoVU1RFUF9LSU5EX1VOU1BFQ0lGSUVEEAASFAoQU1RFUF9LSU5EX0NPTU1JVBABEhIKDlNURVBfS0lORF9DQUxMEAISEgoOU1RFUF9LSU5EX1dBSVQQAxITCg9TVEVQX0tJTkRfVkFMVUUQBBITCg9TVEVQX0tJTkRfQ0hJTEQQBhISCg5TVEVQX0tJTkRfSk9JThAHEhcKE1NURVBfS0lORF9TRVRfQVNJREUQChIRCg1TVEVQX0tJTkRfV0lOEAsqjQEKCElkUG9saWN5EhkKFUlEX1BPTElDWV9VTlNQRUNJRklFRBAAEhoKFklEX1BPTElDWV9VU0VfRVhJU1RJTkcQARISCg5JRF9QT0xJQ1lfRkFJTBACEhUKEUlEX1BPTElDWV9SRVBMQUNFEAMSHwobSURfUE9MSUNZX1JFUExBQ0VfSUZfRkFJTEVEEAQqjwEKCFdhaXRLaW5kEhkKFVdBSVRfS0lORF9VTlNQRUNJRklFRBAAEhQKEFdBSVRfS0lORF9TSUdOQUwQARITCg9XQUlUX0tJTkRfVElNRVIQAhITCg9XQUlUX0tJTkRfQ0hJTEQQAxITCg9XQUlUX0tJTkRfUkVUUlkQBBITCg9XQUlUX0tJTkRfTElNSVQQBUIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z", [file_api_errors, file_api_fairness]);
 
 /**
  * Place is where a step stands in its run. Each place is written once.
@@ -192,6 +192,31 @@ export const TraceSchema: GenMessage<Trace> = /*@__PURE__*/
   messageDesc(file_api_runs, 3);
 
 /**
+ * Tag is a name and a value by which a run is found. Among a step's sent effects, it is set on the step's own run, in
+ * the entry that records the step. An empty value then removes it.
+ *
+ * @generated from message keelson.v1.Tag
+ */
+export type Tag = Message<"keelson.v1.Tag"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string value = 2;
+   */
+  value: string;
+};
+
+/**
+ * Describes the message keelson.v1.Tag.
+ * Use `create(TagSchema)` to create a new message.
+ */
+export const TagSchema: GenMessage<Tag> = /*@__PURE__*/
+  messageDesc(file_api_runs, 4);
+
+/**
  * Start begins a run.
  *
  * @generated from message keelson.v1.Start
@@ -251,6 +276,13 @@ export type Start = Message<"keelson.v1.Start"> & {
    * @generated from field: bool detached = 9;
    */
   detached: boolean;
+
+  /**
+   * A start that finds an existing run leaves that one's tags as they are.
+   *
+   * @generated from field: repeated keelson.v1.Tag tags = 15;
+   */
+  tags: Tag[];
 };
 
 /**
@@ -258,7 +290,7 @@ export type Start = Message<"keelson.v1.Start"> & {
  * Use `create(StartSchema)` to create a new message.
  */
 export const StartSchema: GenMessage<Start> = /*@__PURE__*/
-  messageDesc(file_api_runs, 4);
+  messageDesc(file_api_runs, 5);
 
 /**
  * @generated from message keelson.v1.StartResult
@@ -282,7 +314,7 @@ export type StartResult = Message<"keelson.v1.StartResult"> & {
  * Use `create(StartResultSchema)` to create a new message.
  */
 export const StartResultSchema: GenMessage<StartResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 5);
+  messageDesc(file_api_runs, 6);
 
 /**
  * Signal is kept until the run waits for its name. Once it is accepted, exactly one run reads it, or it
@@ -358,7 +390,7 @@ export type Signal = Message<"keelson.v1.Signal"> & {
  * Use `create(SignalSchema)` to create a new message.
  */
 export const SignalSchema: GenMessage<Signal> = /*@__PURE__*/
-  messageDesc(file_api_runs, 6);
+  messageDesc(file_api_runs, 7);
 
 /**
  * @generated from message keelson.v1.SignalResult
@@ -384,7 +416,7 @@ export type SignalResult = Message<"keelson.v1.SignalResult"> & {
  * Use `create(SignalResultSchema)` to create a new message.
  */
 export const SignalResultSchema: GenMessage<SignalResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 7);
+  messageDesc(file_api_runs, 8);
 
 /**
  * AnswerUpdate gives an update its outcome. Only a step of the run that has taken the update can send it, and only the first counts.
@@ -420,7 +452,7 @@ export type AnswerUpdate = Message<"keelson.v1.AnswerUpdate"> & {
  * Use `create(AnswerUpdateSchema)` to create a new message.
  */
 export const AnswerUpdateSchema: GenMessage<AnswerUpdate> = /*@__PURE__*/
-  messageDesc(file_api_runs, 8);
+  messageDesc(file_api_runs, 9);
 
 /**
  * AwaitUpdate can wait until an update has its outcome. That is kept for the retention of idempotency keys.
@@ -449,7 +481,7 @@ export type AwaitUpdate = Message<"keelson.v1.AwaitUpdate"> & {
  * Use `create(AwaitUpdateSchema)` to create a new message.
  */
 export const AwaitUpdateSchema: GenMessage<AwaitUpdate> = /*@__PURE__*/
-  messageDesc(file_api_runs, 9);
+  messageDesc(file_api_runs, 10);
 
 /**
  * @generated from message keelson.v1.UpdateOutcome
@@ -492,7 +524,7 @@ export type UpdateOutcome = Message<"keelson.v1.UpdateOutcome"> & {
  * Use `create(UpdateOutcomeSchema)` to create a new message.
  */
 export const UpdateOutcomeSchema: GenMessage<UpdateOutcome> = /*@__PURE__*/
-  messageDesc(file_api_runs, 10);
+  messageDesc(file_api_runs, 11);
 
 /**
  * @generated from enum keelson.v1.UpdateOutcome.Status
@@ -541,7 +573,7 @@ export enum UpdateOutcome_Status {
  * Describes the enum keelson.v1.UpdateOutcome.Status.
  */
 export const UpdateOutcome_StatusSchema: GenEnum<UpdateOutcome_Status> = /*@__PURE__*/
-  enumDesc(file_api_runs, 10, 0);
+  enumDesc(file_api_runs, 11, 0);
 
 /**
  * Source is one of the things that a wait is for: signals and updates of one name, or else a child's end.
@@ -572,7 +604,7 @@ export type Source = Message<"keelson.v1.Source"> & {
  * Use `create(SourceSchema)` to create a new message.
  */
 export const SourceSchema: GenMessage<Source> = /*@__PURE__*/
-  messageDesc(file_api_runs, 11);
+  messageDesc(file_api_runs, 12);
 
 /**
  * @generated from message keelson.v1.Control
@@ -606,7 +638,7 @@ export type Control = Message<"keelson.v1.Control"> & {
  * Use `create(ControlSchema)` to create a new message.
  */
 export const ControlSchema: GenMessage<Control> = /*@__PURE__*/
-  messageDesc(file_api_runs, 12);
+  messageDesc(file_api_runs, 13);
 
 /**
  * @generated from enum keelson.v1.Control.Action
@@ -653,7 +685,7 @@ export enum Control_Action {
  * Describes the enum keelson.v1.Control.Action.
  */
 export const Control_ActionSchema: GenEnum<Control_Action> = /*@__PURE__*/
-  enumDesc(file_api_runs, 12, 0);
+  enumDesc(file_api_runs, 13, 0);
 
 /**
  * ReleaseRuns says that no more runs are to be paused because a restore, a recovery or a vouch up to now has put their
@@ -683,7 +715,7 @@ export type ReleaseRuns = Message<"keelson.v1.ReleaseRuns"> & {
  * Use `create(ReleaseRunsSchema)` to create a new message.
  */
 export const ReleaseRunsSchema: GenMessage<ReleaseRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 13);
+  messageDesc(file_api_runs, 14);
 
 /**
  * @generated from message keelson.v1.ReleaseRunsResult
@@ -709,7 +741,7 @@ export type ReleaseRunsResult = Message<"keelson.v1.ReleaseRunsResult"> & {
  * Use `create(ReleaseRunsResultSchema)` to create a new message.
  */
 export const ReleaseRunsResultSchema: GenMessage<ReleaseRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 14);
+  messageDesc(file_api_runs, 15);
 
 /**
  * Fork starts a new run with a stopped run's input and its history before one step of the main line.
@@ -741,7 +773,7 @@ export type Fork = Message<"keelson.v1.Fork"> & {
  * Use `create(ForkSchema)` to create a new message.
  */
 export const ForkSchema: GenMessage<Fork> = /*@__PURE__*/
-  messageDesc(file_api_runs, 15);
+  messageDesc(file_api_runs, 16);
 
 /**
  * Schedule starts a run at each time that a cron expression names, in UTC. It replaces any
@@ -776,7 +808,7 @@ export type Schedule = Message<"keelson.v1.Schedule"> & {
  * Use `create(ScheduleSchema)` to create a new message.
  */
 export const ScheduleSchema: GenMessage<Schedule> = /*@__PURE__*/
-  messageDesc(file_api_runs, 16);
+  messageDesc(file_api_runs, 17);
 
 /**
  * @generated from message keelson.v1.ListSchedules
@@ -800,7 +832,7 @@ export type ListSchedules = Message<"keelson.v1.ListSchedules"> & {
  * Use `create(ListSchedulesSchema)` to create a new message.
  */
 export const ListSchedulesSchema: GenMessage<ListSchedules> = /*@__PURE__*/
-  messageDesc(file_api_runs, 17);
+  messageDesc(file_api_runs, 18);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult
@@ -829,7 +861,7 @@ export type ListSchedulesResult = Message<"keelson.v1.ListSchedulesResult"> & {
  * Use `create(ListSchedulesResultSchema)` to create a new message.
  */
 export const ListSchedulesResultSchema: GenMessage<ListSchedulesResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 18);
+  messageDesc(file_api_runs, 19);
 
 /**
  * @generated from message keelson.v1.ListSchedulesResult.Entry
@@ -851,7 +883,7 @@ export type ListSchedulesResult_Entry = Message<"keelson.v1.ListSchedulesResult.
  * Use `create(ListSchedulesResult_EntrySchema)` to create a new message.
  */
 export const ListSchedulesResult_EntrySchema: GenMessage<ListSchedulesResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 18, 0);
+  messageDesc(file_api_runs, 19, 0);
 
 /**
  * OpenStep is a step that has begun and has no outcome yet.
@@ -944,7 +976,7 @@ export type OpenStep = Message<"keelson.v1.OpenStep"> & {
  * Use `create(OpenStepSchema)` to create a new message.
  */
 export const OpenStepSchema: GenMessage<OpenStep> = /*@__PURE__*/
-  messageDesc(file_api_runs, 19);
+  messageDesc(file_api_runs, 20);
 
 /**
  * @generated from message keelson.v1.RunInfo
@@ -1137,6 +1169,13 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
   awaitsChildren: boolean;
 
   /**
+   * In the order of their names.
+   *
+   * @generated from field: repeated keelson.v1.Tag tags = 160;
+   */
+  tags: Tag[];
+
+  /**
    * How many updates it has taken and not answered.
    *
    * @generated from field: uint32 unanswered_updates = 210;
@@ -1149,7 +1188,7 @@ export type RunInfo = Message<"keelson.v1.RunInfo"> & {
  * Use `create(RunInfoSchema)` to create a new message.
  */
 export const RunInfoSchema: GenMessage<RunInfo> = /*@__PURE__*/
-  messageDesc(file_api_runs, 20);
+  messageDesc(file_api_runs, 21);
 
 /**
  * DescribeRun can wait until the run has ended, also for a run that has not started yet. While it
@@ -1176,10 +1215,12 @@ export type DescribeRun = Message<"keelson.v1.DescribeRun"> & {
  * Use `create(DescribeRunSchema)` to create a new message.
  */
 export const DescribeRunSchema: GenMessage<DescribeRun> = /*@__PURE__*/
-  messageDesc(file_api_runs, 21);
+  messageDesc(file_api_runs, 22);
 
 /**
- * ListRuns lists one slot range's runs, newest first. An answer may be short, or empty, and still have a next page.
+ * ListRuns lists those of one slot range's runs that meet all of its conditions. An answer may be short, or empty, and still have a next page.
+ * The newest come first. But a list with id_prefix is in the order of the ids, unless it has tags, or is of runs that are
+ * failing, stuck, paused, failed, canceled or terminated.
  *
  * @generated from message keelson.v1.ListRuns
  */
@@ -1234,6 +1275,46 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
    * @generated from field: string id_contains = 20;
    */
   idContains: string;
+
+  /**
+   * The fields from here on need format 8.
+   *
+   * @generated from field: string id_prefix = 21;
+   */
+  idPrefix: string;
+
+  /**
+   * Only runs that have all of these.
+   *
+   * @generated from field: repeated keelson.v1.Tag tags = 22;
+   */
+  tags: Tag[];
+
+  /**
+   * @generated from field: keelson.v1.WaitKind waiting_for = 23;
+   */
+  waitingFor: WaitKind;
+
+  /**
+   * Only runs that wait for the signal with this name.
+   *
+   * @generated from field: string awaited_signal = 24;
+   */
+  awaitedSignal: string;
+
+  /**
+   * Only runs that have not ended.
+   *
+   * @generated from field: bool unfinished = 25;
+   */
+  unfinished: boolean;
+
+  /**
+   * Answer with a count in place of the runs. The counts of all pages add up to the total.
+   *
+   * @generated from field: bool count_only = 26;
+   */
+  countOnly: boolean;
 };
 
 /**
@@ -1241,7 +1322,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
  * Use `create(ListRunsSchema)` to create a new message.
  */
 export const ListRunsSchema: GenMessage<ListRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 22);
+  messageDesc(file_api_runs, 23);
 
 /**
  * @generated from message keelson.v1.ListRunsResult
@@ -1260,11 +1341,18 @@ export type ListRunsResult = Message<"keelson.v1.ListRunsResult"> & {
   nextPage: Uint8Array;
 
   /**
-   * With next_page: the list has come back to the runs that were created at this time.
+   * With next_page: the list has come back to the runs that were created at this time. It is 0 in the order of ids.
    *
    * @generated from field: int64 reached_ms = 3;
    */
   reachedMs: bigint;
+
+  /**
+   * For count_only.
+   *
+   * @generated from field: uint64 count = 4;
+   */
+  count: bigint;
 };
 
 /**
@@ -1272,7 +1360,7 @@ export type ListRunsResult = Message<"keelson.v1.ListRunsResult"> & {
  * Use `create(ListRunsResultSchema)` to create a new message.
  */
 export const ListRunsResultSchema: GenMessage<ListRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 23);
+  messageDesc(file_api_runs, 24);
 
 /**
  * CountRuns lists by name the workflows that have runs in one partition which have not ended.
@@ -1298,7 +1386,7 @@ export type CountRuns = Message<"keelson.v1.CountRuns"> & {
  * Use `create(CountRunsSchema)` to create a new message.
  */
 export const CountRunsSchema: GenMessage<CountRuns> = /*@__PURE__*/
-  messageDesc(file_api_runs, 24);
+  messageDesc(file_api_runs, 25);
 
 /**
  * @generated from message keelson.v1.CountRunsResult
@@ -1327,7 +1415,7 @@ export type CountRunsResult = Message<"keelson.v1.CountRunsResult"> & {
  * Use `create(CountRunsResultSchema)` to create a new message.
  */
 export const CountRunsResultSchema: GenMessage<CountRunsResult> = /*@__PURE__*/
-  messageDesc(file_api_runs, 25);
+  messageDesc(file_api_runs, 26);
 
 /**
  * @generated from message keelson.v1.CountRunsResult.Entry
@@ -1392,7 +1480,7 @@ export type CountRunsResult_Entry = Message<"keelson.v1.CountRunsResult.Entry"> 
  * Use `create(CountRunsResult_EntrySchema)` to create a new message.
  */
 export const CountRunsResult_EntrySchema: GenMessage<CountRunsResult_Entry> = /*@__PURE__*/
-  messageDesc(file_api_runs, 25, 0);
+  messageDesc(file_api_runs, 26, 0);
 
 /**
  * @generated from enum keelson.v1.RunStatus
@@ -1578,4 +1666,53 @@ export enum IdPolicy {
  */
 export const IdPolicySchema: GenEnum<IdPolicy> = /*@__PURE__*/
   enumDesc(file_api_runs, 2);
+
+/**
+ * WaitKind is what a run that has not ended can wait for. It may wait for several things at once.
+ *
+ * @generated from enum keelson.v1.WaitKind
+ */
+export enum WaitKind {
+  /**
+   * @generated from enum value: WAIT_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: WAIT_KIND_SIGNAL = 1;
+   */
+  SIGNAL = 1,
+
+  /**
+   * A sleep or a delayed start, and not the time-out of another wait.
+   *
+   * @generated from enum value: WAIT_KIND_TIMER = 2;
+   */
+  TIMER = 2,
+
+  /**
+   * @generated from enum value: WAIT_KIND_CHILD = 3;
+   */
+  CHILD = 3,
+
+  /**
+   * The next attempt at a step that has failed.
+   *
+   * @generated from enum value: WAIT_KIND_RETRY = 4;
+   */
+  RETRY = 4,
+
+  /**
+   * Room under a limit.
+   *
+   * @generated from enum value: WAIT_KIND_LIMIT = 5;
+   */
+  LIMIT = 5,
+}
+
+/**
+ * Describes the enum keelson.v1.WaitKind.
+ */
+export const WaitKindSchema: GenEnum<WaitKind> = /*@__PURE__*/
+  enumDesc(file_api_runs, 3);
 

@@ -1,0 +1,257 @@
+package workflow
+
+import (
+	"bytes"
+	"cmp"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
+)
+
+// A bulk action is a row in each partition, with a deadline. Its place in the search moves in the entry that treats the runs,
+// and both halves of a split go on from that place, so each run is treated once.
+//
+// An order goes around the partitions in the order of their slots, from the first, which takes the command. Orders only
+// ever add to what is known, so they may be repeated and may overtake each other. The first round begins the action. Another
+// collects the news that it is over, and a last one tells that to all, whose rows then begin their retention.
+
+const (
+	// bulkPauseMs lies between two turns of an action, each of which judges at most state.StepRows runs.
+	bulkPauseMs = 10
+	// bulkSearchShare is the part of a query's budget that one turn may search for.
+	bulkSearchShare = 4
+	// bulkRepeatMs is how often the first partition repeats its order once it has done its share, since a recovery may lose one.
+	bulkRepeatMs = 60_000
+	// bulkGraceMs is how much longer than the first partition the others keep their shares. A list goes by the first.
+	bulkGraceMs = 60_000
+)
+
+// bulk is one operation's draft of a partition's share.
+type bulk struct {
+	pb.Bulk
+	tx        *state.Tx
+	key       state.Key
+	wasAgenda state.Table
+}
+
+// loadBulk gives one without an order if there is no row.
+func loadBulk(tx *state.Tx, id string) *bulk {
+	b := &bulk{tx: tx, key: tx.Key(Bulks).Name(id).In(state.WholePartition)}
+	tx.Load(b.key, &b.Bulk)
+	if slot := tx.Config().Slot; b.Slot != slot {
+		b.Slot, b.Treated, b.Refused, b.Refusal = slot, 0, 0, ""
+	}
+	b.wasAgenda = b.agenda()
+	return b
+}
+
+func (b *bulk) completed() bool      { return b.Searched && len(b.Found) == 0 }
+func (b *bulk) over() bool           { return b.completed() || b.Order.Stopped }
+func (b *bulk) overEverywhere() bool { return b.Order.GetOverBelow() == api.Slots }
+
+func (b *bulk) agenda() state.Table {
+	if b.overEverywhere() {
+		return state.Chores
+	}
+	return state.Deadlines
+}
+
+// StartBulk begins a bulk action, unless it is a repeat. It is for the first partition.
+func StartBulk(tx *state.Tx, request *api.Bulk) *api.Error {
+	known := loadBulk(tx, request.Id).Order.GetBulk()
+	if known == nil {
+		takeBulkOrder(tx, &pb.BulkOrder{Bulk: request, CreatedAtMs: tx.Now})
+		return nil
+	}
+	if sameDigest(known.PayloadDigest, request.PayloadDigest) || bytes.Equal(known.Payload, request.Payload) {
+		known.Payload, known.PayloadDigest = request.Payload, request.PayloadDigest
+	}
+	if !bytes.Equal(api.Encode(known), api.Encode(request)) {
+		return api.Errorf(api.Code_CODE_ALREADY_EXISTS, "the id %q is taken by another bulk action: use a new one", request.Id)
+	}
+	return nil
+}
+
+// StopBulk does nothing where the action has yet to come. The first partition's order will stop it there.
+func StopBulk(tx *state.Tx, stop *api.StopBulk) {
+	if order := loadBulk(tx, stop.Id).Order; order != nil {
+		order.Stopped = true
+		takeBulkOrder(tx, order)
+	}
+}
+
+func takeBulkOrder(tx *state.Tx, order *pb.BulkOrder) {
+	b := loadBulk(tx, order.Bulk.Id)
+	switch known := b.Order; {
+	case known == nil || known.CreatedAtMs < order.CreatedAtMs:
+		b.Bulk = pb.Bulk{
+			Order: &pb.BulkOrder{Bulk: order.Bulk, CreatedAtMs: order.CreatedAtMs}, CameAtMs: tx.Now, ScheduledMs: b.ScheduledMs, Slot: b.Slot,
+		}
+	case known.CreatedAtMs > order.CreatedAtMs, b.overEverywhere(),
+		!order.Again && order.OverBelow <= known.OverBelow && (known.Stopped || !order.Stopped):
+		return
+	}
+	b.Order.OverBelow = max(b.Order.OverBelow, order.OverBelow)
+	// A share that is not over although all are said to be was set back by a recovery, and has no way to say so.
+	b.Order.Stopped = b.Order.Stopped || order.Stopped || b.overEverywhere() && !b.completed()
+	b.save()
+	b.passOn(order.Again)
+}
+
+// passOn sends the order to the next partition. The last sends the first only the news that all is over.
+func (b *bulk) passOn(again bool) {
+	config := b.tx.Config()
+	order := &pb.BulkOrder{Bulk: b.Order.Bulk, CreatedAtMs: b.Order.CreatedAtMs, Stopped: b.Order.Stopped, Again: again}
+	switch {
+	case b.overEverywhere():
+		order.OverBelow = api.Slots
+	case b.over() && b.Order.OverBelow == config.Slot:
+		order.OverBelow = config.SlotEnd
+	}
+	if config.SlotEnd < api.Slots || order.OverBelow == api.Slots && !b.overEverywhere() {
+		send(b.tx, config.SlotEnd%api.Slots, &pb.Message{Kind: &pb.Message_Bulk{Bulk: order}})
+	}
+}
+
+func (b *bulk) save() {
+	tx, first := b.tx, b.Slot == 0
+	tx.Reschedule(b.wasAgenda, b.key, b.ScheduledMs, 0)
+	switch {
+	case b.overEverywhere() && first:
+		b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs)
+	case b.overEverywhere():
+		b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs + bulkGraceMs)
+	case !b.over():
+		b.ScheduledMs = max(tx.Now+bulkPauseMs, b.NextUs/1000)
+	case first:
+		b.ScheduledMs = tx.Now + bulkRepeatMs
+	default:
+		b.ScheduledMs = 0
+	}
+	tx.Reschedule(b.agenda(), b.key, 0, b.ScheduledMs)
+	tx.Save(b.key, &b.Bulk)
+}
+
+func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
+	b := loadBulk(tx, id)
+	if b.ScheduledMs != at {
+		return 1
+	}
+	if b.ScheduledMs = 0; b.overEverywhere() {
+		tx.Delete(b.key)
+		return 1
+	}
+	wasOver := b.over()
+	if !wasOver {
+		rows = b.takeTurn()
+	}
+	if b.save(); b.over() {
+		b.passOn(wasOver)
+	}
+	return 1 + rows
+}
+
+// takeTurn treats the runs that the last turn has found, and finds the next. So their rows can be fetched in between.
+func (b *bulk) takeTurn() (rows int) {
+	tx, filter := b.tx, proto.CloneOf(b.Order.Bulk.Filter)
+	filter.Unfinished, filter.Page, filter.Limit = true, b.Page, state.StepRows
+	filter.CreatedBeforeMs = min(cmp.Or(filter.CreatedBeforeMs, b.CameAtMs+1), b.CameAtMs+1)
+	s, r := newSearch(tx, state.Slots{From: tx.Config().Slot, End: tx.Config().SlotEnd}, filter), state.Borrow[run](tx)
+
+	b.Begun, b.NextUs = true, max(b.NextUs, b.CameAtMs*1000, (tx.Now-4*bulkPauseMs)*1000) // A late turn makes up for little.
+	for ; len(b.Found) > 0 && b.NextUs/1000 <= tx.Now && !tx.ShouldYield(); b.Found = b.Found[1:] {
+		id := b.Found[0]
+		if rows++; tx.Owns(api.NameSlot(tx.Namespace, id)) && s.matches(r.reload(tx, id)) && !r.endDecided() {
+			b.treat(id)
+		}
+	}
+	if len(b.Found) > 0 || b.Searched {
+		return rows
+	}
+	s.scan = tx.ScanOwn
+	s.page.Shrink(bulkSearchShare)
+	s.walk(func(id string) bool {
+		fits := s.page.Consider(true, len(id))
+		if fits {
+			b.Found = append(b.Found, strings.Clone(id))
+		}
+		return fits
+	})
+	b.Page, b.Searched = s.at, !s.page.Cut()
+	if tx.Cold() {
+		for _, id := range b.Found {
+			tx.WantNamed(Runs, id)
+		}
+	}
+	return rows
+}
+
+func (b *bulk) treat(id string) {
+	what := b.Order.Bulk
+	err := b.tx.Atomically(func() (err *api.Error) {
+		if what.Action != api.Bulk_ACTION_SIGNAL {
+			return Control(b.tx, &api.Control{RunId: id, Action: api.Control_Action(what.Action), Reason: what.Reason})
+		}
+		_, err = Signal(b.tx, &api.Signal{RunId: id, Name: what.Signal, Payload: what.Payload})
+		return err
+	})
+	if err != nil {
+		b.Refused, b.Refusal = b.Refused+1, err.Message
+	} else {
+		b.Treated++
+	}
+	b.NextUs += b.microsPerRun()
+}
+
+// microsPerRun gives the partition its slots' share of the rate, or all of it if the runs can lie in only one slot.
+func (b *bulk) microsPerRun() int64 {
+	what, config := b.Order.Bulk, b.tx.Config()
+	slots := int64(config.SlotEnd - config.Slot)
+	if prefix := what.Filter.IdPrefix; api.SingleRoute(b.tx.Namespace) || api.Route(prefix) != prefix {
+		slots = api.Slots
+	}
+	share := int64(cmp.Or(what.Rate, api.DefaultBulkRate)) * slots
+	return (1_000_000*api.Slots + share - 1) / share
+}
+
+// ListBulks gives some slots' share of each bulk action. Only that of the first slot has more of the request than its id.
+func ListBulks(tx *state.Tx, slots state.Slots, q *api.ListBulks) *api.ListBulksResult {
+	result, page := &api.ListBulksResult{After: q.After}, tx.Page(q.Limit)
+	from, to := tx.Key(Bulks).Named(q.Id, q.After)
+	if q.Id != "" {
+		to = tx.Key(Bulks).Name(q.Id).End()
+	}
+	for key, value := range tx.Browse(from, to) {
+		if !page.Consider(true, len(value)) {
+			break
+		}
+		parts := key.Parts()
+		result.After = parts.Name()
+		result.Bulks = append(result.Bulks, loadBulk(tx, result.After).info(slots))
+	}
+	result.More, result.After = page.End(result.After)
+	return result
+}
+
+func (b *bulk) info(slots state.Slots) *api.BulkInfo {
+	info := &api.BulkInfo{Bulk: b.Order.Bulk, Status: api.BulkInfo_STATUS_RUNNING, CreatedAtMs: b.Order.CreatedAtMs}
+	if info.Bulk.Payload, info.Bulk.PayloadDigest = nil, nil; slots.From != 0 {
+		info.Bulk = &api.Bulk{Id: info.Bulk.Id}
+	}
+	if slots.Has(b.Slot) {
+		info.Treated, info.Refused, info.Refusal = b.Treated, b.Refused, b.Refusal
+	}
+	if b.Begun || b.over() {
+		info.SlotsBegun = slots.End - slots.From
+	}
+	if b.completed() {
+		info.Status, info.SlotsOver = api.BulkInfo_STATUS_COMPLETED, info.SlotsBegun
+	} else if b.over() {
+		info.Status, info.SlotsOver = api.BulkInfo_STATUS_STOPPED, info.SlotsBegun
+	}
+	return info
+}
