@@ -47,6 +47,7 @@ func TestScripts(t *testing.T) {
 			worker := keelson.NewWorker(client, keelson.WorkerOptions{})
 			keelson.NewWorkflow[string, string]("greet").Handle(worker, greet)
 			keelson.NewWorkflow[string, string]("panic").Handle(worker, func(_ *keelson.Run, why string) (string, error) { panic(why) })
+			keelson.NewWorkflow[int, int]("halve").Handle(worker, halve)
 			ctx, stop := context.WithCancel(t.Context())
 			var running sync.WaitGroup
 			running.Go(func() {
@@ -67,6 +68,19 @@ func greet(run *keelson.Run, name string) (string, error) {
 	})
 	greeting, waited := keelson.NewSignal[string]("greeting").Wait(run, time.Hour)
 	return greeting + ", " + name, errors.Join(err, waited)
+}
+
+// halve answers updates until a greeting comes.
+func halve(run *keelson.Run, _ int) (_ int, err error) {
+	for err == nil {
+		err = keelson.Select(run, "next", keelson.NewUpdate[int, int]("half").Case(func(r keelson.Request[int, int]) error {
+			if r.Input%2 != 0 {
+				return r.Reject(run, errors.New("it is odd"))
+			}
+			return r.Answer(run, r.Input/2)
+		}), keelson.NewSignal[string]("greeting").Case(errors.New))
+	}
+	return 0, err
 }
 
 // capture NAME stdout|stderr PATTERN sets a variable to the pattern's group in the last command's output.

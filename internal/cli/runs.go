@@ -39,6 +39,7 @@ func runFields(run *api.RunInfo) []field {
 	return append(fields, []field{
 		{"problem", choose(unserved(run), "no live worker serves this workflow", "")},
 		{"unread signals", printable([]byte(strings.Join(run.UnreadSignals, ", ")))},
+		{"unanswered updates", unlessZero(run.UnansweredUpdates)},
 		{"undelivered", choose(run.UndeliveredSignals > 0, fmt.Sprint(run.UndeliveredSignals, " of its signals: see `keelson workflow undelivered`"), "")},
 		{"compensations", choose(run.AwaitsChildren, "wait for its children to end; `keelson workflow stop-waiting` lets them go ahead", "")},
 		{"unfinished children", childrenText(run)},
@@ -92,6 +93,9 @@ func awaited(step *api.OpenStep) string {
 	if step.ChildRunId != "" {
 		reasons = append(reasons, fmt.Sprintf("child %q", step.ChildRunId))
 	}
+	for _, source := range step.Sources {
+		reasons = append(reasons, source.Describe())
+	}
 	if step.Remote {
 		reasons = append(reasons, "its outcome in another partition")
 	}
@@ -120,6 +124,9 @@ func (g *globals) workflowHistory() *cobra.Command {
 				func(e *api.Event) []any {
 					outcome := choose(e.Failure == nil, brief(e.Result), "failed: "+brief([]byte(failureText(e.Failure))))
 					outcome = choose(e.ResultApart == 0, outcome, "(a result that is kept apart)")
+					if e.Source != nil {
+						outcome = e.Source.Describe() + ": " + outcome
+					}
 					return []any{placeName(e.Place), e.Name, enumName(e.Kind, "STEP_KIND_"), stamp(e.TimeMs), outcome, effectsText(e.Effects)}
 				})
 		})
@@ -145,7 +152,7 @@ func effectsText(effects []*api.EffectRecord) string {
 	for i, e := range effects {
 		texts[i] = e.Kind + " " + e.Name
 		switch {
-		case e.Sent:
+		case e.Sent && e.Kind != "answer_update":
 			texts[i] += " (sent)"
 		case e.Kind == "put":
 			texts[i] += fmt.Sprintf(" (version %d)", e.Position)

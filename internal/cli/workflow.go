@@ -15,7 +15,8 @@ import (
 
 func (g *globals) workflowCommand() *cobra.Command {
 	cmd := noun("workflow", "Start, inspect and steer runs of workflows",
-		g.workflowStart(), g.workflowSignal(), withUID(g.workflowAwait()), withUID(g.workflowDescribe()), withUID(g.workflowHistory()),
+		g.workflowStart(), g.workflowSignal(), g.workflowUpdate(),
+		withUID(g.workflowAwait()), withUID(g.workflowDescribe()), withUID(g.workflowHistory()),
 		g.workflowList(), g.workflowUndelivered(),
 		g.controlVerb("cancel", "Fail the waits and further steps of a run and its children, so that it compensates and ends", api.Control_ACTION_CANCEL),
 		g.workflowTerminate(), g.workflowStopWaiting(),
@@ -70,43 +71,28 @@ func withUID(cmd *cobra.Command) *cobra.Command {
 func (s *session) uid() string { return s.cmd.Flag("uid").Value.String() }
 
 func (g *globals) workflowSignal() *cobra.Command {
-	var signal api.Signal
-	var workflow, input string
+	var signal signalFlags
 	cmd := g.verb("signal RUN NAME [PAYLOAD]", cobra.RangeArgs(2, 3), "Send a run a signal; a PAYLOAD of - is standard input",
 		`  keelson workflow signal b1 accepted '{"Carrier":"Northway"}' --key offer-17
   keelson workflow signal cart-7 add '"lamp"' --start cart --input '{}'`,
-		func(s *session, args []string) (err error) {
-			signal.RunId, signal.Name, signal.Uid = args[0], args[1], s.uid()
-			if signal.Payload, err = s.valueIfAny(args[2:]); err != nil {
-				return err
-			}
-			if workflow != "" || input != "" {
-				signal.Start = &api.Start{Workflow: workflow, Input: []byte(input)}
-			}
-			result, err := s.apply(&api.Effect{Kind: &api.Effect_Signal{Signal: &signal}})
+		func(s *session, args []string) error {
+			sent, err := signal.send(s, args)
 			if err != nil {
 				return err
 			}
-			sent := result.GetSignal()
 			return s.print(sent, "%s", choose(sent.Accepted, choose(sent.Started, "accepted, and started a run", "accepted"),
 				"a duplicate: a signal with this key has been read, or waits to be"))
 		})
 	cmd.Flags().StringVar(&signal.Key, "key", "", "makes it safe to repeat: a second signal with this name and key is dropped, or refused if its payload differs")
 	cmd.Flags().BoolVar(&signal.BeforeStart, "before-start", false, "keep the signal if the run has not started yet")
-	cmd.Flags().StringVar(&workflow, "start", "", "start a run of this `workflow` if there is no live one to read the signal")
-	cmd.Flags().StringVar(&input, "input", "", "the input of that run")
-	return withUID(cmd)
+	return signal.addTo(cmd)
 }
 
 func (g *globals) workflowAwait() *cobra.Command {
 	cmd := g.verb("await RUN", cobra.ExactArgs(1), "Wait for a run to end, and print its result; fail unless it completed",
 		"  keelson workflow await b1\n  keelson workflow await b1 --timeout 1m",
 		func(s *session, args []string) error {
-			wait := api.MaxDuration // The default time-out is for a request, and not for a run.
-			if s.cmd.Flags().Changed("timeout") {
-				wait = 0
-			}
-			ctx, cancel := s.bounded(wait)
+			ctx, cancel := s.waitingForRun()
 			defer cancel()
 			run, err := s.AwaitRun(ctx, s.namespace, args[0], s.uid())
 			if errors.Is(err, context.DeadlineExceeded) {

@@ -40,7 +40,7 @@ var routeNeeds = map[access.Need]string{
 		Workflows/Describe Workflows/Await Workflows/History Workflows/List Workflows/Count Workflows/ListSchedules Bulks/Describe Bulks/List`,
 	access.Write: `Keys/Put Keys/Delete Keys/Add Streams/Append Streams/SyncGroup Transactions/Commit
 		Queues/Push Queues/Pop Queues/Ack Queues/Extend Queues/Release
-		Workflows/Start Workflows/Signal Workflows/Cancel Workflows/Schedule`,
+		Workflows/Start Workflows/Signal Workflows/Update Workflows/Cancel Workflows/Schedule`,
 	access.Admin:   `Streams/Retain Queues/Redrive Queues/EndLease Limits/Set Limits/Remove Workflows/Terminate Workflows/Pause Workflows/Resume Workflows/StopWaiting Workflows/Fork Bulks/Start Bulks/Stop`,
 	access.Monitor: `Cluster/Status Cluster/LocalStatus Cluster/GetLayout Cluster/ListOperations /metrics`,
 	access.ClusterAdmin: `Cluster/Init Cluster/Configure Cluster/Vouch Cluster/VouchAll Cluster/Scrub Cluster/HandOver Cluster/SetDuty Cluster/SetReplicas Cluster/Split

@@ -193,6 +193,12 @@ func (s *script) workflows() {
 	s.send(`step {hold {%v} place {number: 2} name: "refund" kind: STEP_KIND_COMMIT compensating: true}`, h.hold)
 	s.do(`control {run_id: "{here}/payroll" action: ACTION_PAUSE}`)
 	s.do(`control {run_id: "{here}/payroll" action: ACTION_STOP_WAITING}`)
+	s.do(`signal {run_id: "{here}/tender" name: "accept" update_id: "u" payload_digest: "digest" start {workflow: "flow"}}`)
+	h = s.claim()
+	h.step(fmt.Sprintf(`kind: STEP_KIND_WAIT wait {sources {signal: "accept"} sources {child_run_id: "{there}/wage" child_uid: "%032d"}}`, 0), "")
+	h.step(`kind: STEP_KIND_COMMIT sent {answer_update {name: "accept" update_id: "u" result: "won"}}
+		sent {answer_update {name: "accept" update_id: "v" failure {message: "lost"}}}`, "")
+	h.stepAt(`branch: "2.0/"`, `kind: STEP_KIND_WIN`, "")
 	s.do(`start {run_id: "{there}/later" workflow: "other" delay_ms: 3600000 tags {name: "shipper" value: "acme"}}`)
 	s.do(`bulk {id: "news" filter {tags {name: "shipper" value: "acme"}} action: ACTION_SIGNAL signal: "news" payload: "all" rate: 10}`)
 	s.do(`bulk {id: "stopped" filter {id_prefix: "none"} action: ACTION_CANCEL reason: "why"}`)

@@ -293,6 +293,6 @@ func tellsOfSteps(reply *api.Reply) bool {
 	event := reply.GetStep().GetEvent()
 	endsWait := event.GetKind() == api.StepKind_STEP_KIND_WAIT || reply.GetStep().GetWaitEvent() != nil
 	hasEnded := func(run *api.RunInfo) bool { return run.GetStatus().Ended() }
-	return len(event.GetEffects()) > 0 || endsWait || reply.GetHistory() != nil ||
+	return len(event.GetEffects()) > 0 || endsWait || reply.GetHistory() != nil || reply.GetUpdate() != nil ||
 		hasEnded(reply.GetRun()) || slices.ContainsFunc(reply.GetListRuns().GetRuns(), hasEnded) || reply.GetCountRuns() != nil
 }

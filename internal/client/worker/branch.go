@@ -88,7 +88,11 @@ func (b *Branch) InputVersion() *uint32 { return b.run.InputVersion }
 func (b *Branch) Canceled() bool { return b.run.canceled.Load() }
 
 // BeginCompensating makes all further steps compensations, which a cancel does not stop.
-func (b *Branch) BeginCompensating() { b.compensating, b.race = true, nil }
+func (b *Branch) BeginCompensating() {
+	if !b.compensating {
+		b.compensating, b.race = true, nil
+	}
+}
 
 // Compensating tells whether the branch's steps are compensations.
 func (b *Branch) Compensating() bool { return b.compensating }

@@ -49,7 +49,7 @@ func Register(mux *access.Mux, d func() (*driver.Driver, error)) {
 	service(access.Methods{"Commit": write})(apiconnect.NewTransactionsHandler(transactions{}, options...))
 	service(access.Methods{
 		"Describe": read, "Await": read, "History": read, "List": read, "Count": read, "ListSchedules": read,
-		"Start": write, "Signal": write, "Cancel": write, "Schedule": write,
+		"Start": write, "Signal": write, "Update": write, "Cancel": write, "Schedule": write,
 		"Terminate": admin, "Pause": admin, "Resume": admin, "StopWaiting": admin, "Fork": admin,
 	})(apiconnect.NewWorkflowsHandler(workflows{}, options...))
 	service(access.Methods{"Describe": read, "List": read, "Start": admin, "Stop": admin})(apiconnect.NewBulksHandler(bulks{}, options...))
