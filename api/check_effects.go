@@ -126,6 +126,7 @@ func (k *checker) loneEffect(namespace string, e *Effect) {
 	case *Effect_Renew:
 		k.leaseTime(kind.Renew.LeaseMs, MaxMemberLease)
 		k.leaseTime(kind.Renew.DozeMs, MaxMemberLease)
+		k.leaseTime(kind.Renew.RouseMs, MaxMemberLease)
 		k.optionalName("worker", kind.Renew.Worker)
 		k.atMost("workflows of one worker", len(kind.Renew.Workflows), MaxOperations)
 		for _, workflow := range kind.Renew.Workflows {

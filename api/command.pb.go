@@ -2601,7 +2601,9 @@ type Answer struct {
 	// Only between nodes: in the answer to a CutOrder, the leader's term.
 	Term uint64 `protobuf:"varint,15,opt,name=term,proto3" json:"term,omitempty"`
 	// With the first layout: the time, as far as the node knows. A client whose clock differs has one of the two wrong.
-	TimeMs        int64 `protobuf:"varint,72,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,72,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// With the first layout: how many other connections the node serves. A client may then look for a node with fewer.
+	Clients       uint32 `protobuf:"varint,73,opt,name=clients,proto3" json:"clients,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2737,6 +2739,13 @@ func (x *Answer) GetTerm() uint64 {
 func (x *Answer) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Answer) GetClients() uint32 {
+	if x != nil {
+		return x.Clients
 	}
 	return 0
 }
@@ -2941,7 +2950,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x05relay\x18\x06 \x01(\fR\x05relay\x12\x16\n" +
 	"\x06client\x18\r \x01(\x04R\x06client\x12\x10\n" +
 	"\x03cut\x18\x0e \x01(\fR\x03cut\x12'\n" +
-	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\x9e\x03\n" +
+	"\x05grant\x18\x0f \x01(\v2\x11.keelson.v1.GrantR\x05grant\"\xb8\x03\n" +
 	"\x06Answer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x14\n" +
@@ -2958,7 +2967,8 @@ const file_api_command_proto_rawDesc = "" +
 	"\x04node\x18\f \x01(\rR\x04node\x12\x17\n" +
 	"\acut_off\x18\r \x01(\bR\x06cutOff\x12\x12\n" +
 	"\x04term\x18\x0f \x01(\x04R\x04term\x12\x17\n" +
-	"\atime_ms\x18H \x01(\x03R\x06timeMs*X\n" +
+	"\atime_ms\x18H \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\aclients\x18I \x01(\rR\aclients*X\n" +
 	"\vConsistency\x12\x1c\n" +
 	"\x18CONSISTENCY_LINEARIZABLE\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_STALE\x10\x01\x12\x14\n" +

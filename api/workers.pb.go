@@ -92,6 +92,9 @@ type Renew struct {
 	// If the lease holds no run, it dozes: it is kept for this much longer than lease_ms, which the worker must
 	// not count on. A claim that takes a run ends the doze, and leaves at least a third of lease_ms for a renewal.
 	DozeMs int64 `protobuf:"varint,8,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	// With doze_ms: from now on the lease dozes for that long whenever it holds no run, without being asked to.
+	// A claim that ends a doze leaves it this long, and says so in its renewal.
+	RouseMs int64 `protobuf:"varint,9,opt,name=rouse_ms,json=rouseMs,proto3" json:"rouse_ms,omitempty"`
 	// A random number that the worker keeps for as long as its code stays the same, over all of its leases. A run
 	// that it has yielded as blocked is not offered to it again before the run's back-off is over. Read only when opening.
 	CodeId        uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
@@ -185,6 +188,13 @@ func (x *Renew) GetDozeMs() int64 {
 	return 0
 }
 
+func (x *Renew) GetRouseMs() int64 {
+	if x != nil {
+		return x.RouseMs
+	}
+	return 0
+}
+
 func (x *Renew) GetCodeId() uint64 {
 	if x != nil {
 		return x.CodeId
@@ -201,7 +211,9 @@ type RenewResult struct {
 	// split, and the same request must go to this slot as well.
 	SlotEnd uint32 `protobuf:"varint,2,opt,name=slot_end,json=slotEnd,proto3" json:"slot_end,omitempty"`
 	// The lease was opened, and the partition had fewer than CrewSize others of the crew.
-	ShortHanded   bool `protobuf:"varint,3,opt,name=short_handed,json=shortHanded,proto3" json:"short_handed,omitempty"`
+	ShortHanded bool `protobuf:"varint,3,opt,name=short_handed,json=shortHanded,proto3" json:"short_handed,omitempty"`
+	// For a lease with rouse_ms: its end without any doze, on a clock of the partition that never runs faster than real time.
+	EndsMs        int64 `protobuf:"varint,5,opt,name=ends_ms,json=endsMs,proto3" json:"ends_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +274,13 @@ func (x *RenewResult) GetShortHanded() bool {
 		return x.ShortHanded
 	}
 	return false
+}
+
+func (x *RenewResult) GetEndsMs() int64 {
+	if x != nil {
+		return x.EndsMs
+	}
+	return 0
 }
 
 // Claim takes ready runs, and turns jobs into runs. Alone in a command, it can wait for work.
@@ -499,8 +518,11 @@ type ClaimResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Runs  []*Activation          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
 	// If keys were prefetched: the entry after which they were read, and whose log that is.
-	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Partition     uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Index     uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Partition uint32 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Set if the claim has roused a lease with rouse_ms. Unless its slot_end shows a split, the lease
+	// outlasts what any granted Renew has given by the difference of their ends_ms.
+	Renewal       *RenewResult `protobuf:"bytes,9,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +576,13 @@ func (x *ClaimResult) GetPartition() uint32 {
 		return x.Partition
 	}
 	return 0
+}
+
+func (x *ClaimResult) GetRenewal() *RenewResult {
+	if x != nil {
+		return x.Renewal
+	}
+	return nil
 }
 
 // Hold proves that a worker holds a run. Every claim raises the epoch, which fences the last holder.
@@ -2230,7 +2259,7 @@ var File_api_workers_proto protoreflect.FileDescriptor
 const file_api_workers_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/workers.proto\x12\n" +
-	"keelson.v1\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xe3\x01\n" +
+	"keelson.v1\x1a\x10api/errors.proto\x1a\x0eapi/keys.proto\x1a\x10api/queues.proto\x1a\x0eapi/runs.proto\"\xfe\x01\n" +
 	"\x05Renew\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\x03R\aleaseMs\x12\x17\n" +
@@ -2239,13 +2268,15 @@ const file_api_workers_proto_rawDesc = "" +
 	"\tworkflows\x18\x05 \x03(\tR\tworkflows\x12\x12\n" +
 	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x14\n" +
 	"\x05spare\x18\a \x01(\bR\x05spare\x12\x17\n" +
-	"\adoze_ms\x18\b \x01(\x03R\x06dozeMs\x12\x17\n" +
-	"\acode_id\x18F \x01(\x06R\x06codeId\"u\n" +
+	"\adoze_ms\x18\b \x01(\x03R\x06dozeMs\x12\x19\n" +
+	"\brouse_ms\x18\t \x01(\x03R\arouseMs\x12\x17\n" +
+	"\acode_id\x18F \x01(\x06R\x06codeId\"\x8e\x01\n" +
 	"\vRenewResult\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x19\n" +
 	"\bslot_end\x18\x02 \x01(\rR\aslotEnd\x12!\n" +
-	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\"\x83\x02\n" +
+	"\fshort_handed\x18\x03 \x01(\bR\vshortHanded\x12\x17\n" +
+	"\aends_ms\x18\x05 \x01(\x03R\x06endsMs\"\x83\x02\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x122\n" +
 	"\asources\x18\x02 \x03(\v2\x18.keelson.v1.Claim.SourceR\asources\x12\x14\n" +
@@ -2267,11 +2298,12 @@ const file_api_workers_proto_rawDesc = "" +
 	"Prefetched\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.keelson.v1.KeyValueR\x03key\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\x04R\x04turn\x12\x18\n" +
-	"\afollows\x18\x03 \x01(\x04R\afollows\"m\n" +
+	"\afollows\x18\x03 \x01(\x04R\afollows\"\xa0\x01\n" +
 	"\vClaimResult\x12*\n" +
 	"\x04runs\x18\x01 \x03(\v2\x16.keelson.v1.ActivationR\x04runs\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\rR\tpartition\"3\n" +
+	"\tpartition\x18\x03 \x01(\rR\tpartition\x121\n" +
+	"\arenewal\x18\t \x01(\v2\x17.keelson.v1.RenewResultR\arenewal\"3\n" +
 	"\x04Hold\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\tR\x05runId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xab\a\n" +
@@ -2474,39 +2506,40 @@ var file_api_workers_proto_depIdxs = []int32{
 	4,  // 1: keelson.v1.Claim.prefetch:type_name -> keelson.v1.Prefetch
 	24, // 2: keelson.v1.Prefetched.key:type_name -> keelson.v1.KeyValue
 	8,  // 3: keelson.v1.ClaimResult.runs:type_name -> keelson.v1.Activation
-	7,  // 4: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
-	12, // 5: keelson.v1.Activation.history:type_name -> keelson.v1.Event
-	25, // 6: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
-	9,  // 7: keelson.v1.Activation.probation:type_name -> keelson.v1.ProbationTerms
-	26, // 8: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
-	5,  // 9: keelson.v1.Activation.prefetched:type_name -> keelson.v1.Prefetched
-	0,  // 10: keelson.v1.ProbationTerms.isolation:type_name -> keelson.v1.ProbationTerms.Isolation
-	7,  // 11: keelson.v1.Probation.hold:type_name -> keelson.v1.Hold
-	23, // 12: keelson.v1.Probation.attempt:type_name -> keelson.v1.Probation.Attempt
-	27, // 13: keelson.v1.Event.place:type_name -> keelson.v1.Place
-	28, // 14: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
-	29, // 15: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
-	13, // 16: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
-	26, // 17: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
-	30, // 18: keelson.v1.Event.source:type_name -> keelson.v1.Source
-	31, // 19: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
-	30, // 20: keelson.v1.Wait.sources:type_name -> keelson.v1.Source
-	12, // 21: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
-	32, // 22: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
-	12, // 23: keelson.v1.StepOutcome.wait_event:type_name -> keelson.v1.Event
-	7,  // 24: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
-	27, // 25: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
-	7,  // 26: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
-	29, // 27: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
-	7,  // 28: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
-	29, // 29: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
-	33, // 30: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
-	12, // 31: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	2,  // 4: keelson.v1.ClaimResult.renewal:type_name -> keelson.v1.RenewResult
+	7,  // 5: keelson.v1.Activation.hold:type_name -> keelson.v1.Hold
+	12, // 6: keelson.v1.Activation.history:type_name -> keelson.v1.Event
+	25, // 7: keelson.v1.Activation.open_steps:type_name -> keelson.v1.OpenStep
+	9,  // 8: keelson.v1.Activation.probation:type_name -> keelson.v1.ProbationTerms
+	26, // 9: keelson.v1.Activation.trace:type_name -> keelson.v1.Trace
+	5,  // 10: keelson.v1.Activation.prefetched:type_name -> keelson.v1.Prefetched
+	0,  // 11: keelson.v1.ProbationTerms.isolation:type_name -> keelson.v1.ProbationTerms.Isolation
+	7,  // 12: keelson.v1.Probation.hold:type_name -> keelson.v1.Hold
+	23, // 13: keelson.v1.Probation.attempt:type_name -> keelson.v1.Probation.Attempt
+	27, // 14: keelson.v1.Event.place:type_name -> keelson.v1.Place
+	28, // 15: keelson.v1.Event.kind:type_name -> keelson.v1.StepKind
+	29, // 16: keelson.v1.Event.failure:type_name -> keelson.v1.Failure
+	13, // 17: keelson.v1.Event.effects:type_name -> keelson.v1.EffectRecord
+	26, // 18: keelson.v1.Event.trace:type_name -> keelson.v1.Trace
+	30, // 19: keelson.v1.Event.source:type_name -> keelson.v1.Source
+	31, // 20: keelson.v1.EffectRecord.jobs:type_name -> keelson.v1.Job
+	30, // 21: keelson.v1.Wait.sources:type_name -> keelson.v1.Source
+	12, // 22: keelson.v1.StepOutcome.event:type_name -> keelson.v1.Event
+	32, // 23: keelson.v1.StepOutcome.refusal:type_name -> keelson.v1.Error
+	12, // 24: keelson.v1.StepOutcome.wait_event:type_name -> keelson.v1.Event
+	7,  // 25: keelson.v1.AwaitStep.hold:type_name -> keelson.v1.Hold
+	27, // 26: keelson.v1.AwaitStep.place:type_name -> keelson.v1.Place
+	7,  // 27: keelson.v1.Yield.hold:type_name -> keelson.v1.Hold
+	29, // 28: keelson.v1.Yield.blocked:type_name -> keelson.v1.Failure
+	7,  // 29: keelson.v1.Finish.hold:type_name -> keelson.v1.Hold
+	29, // 30: keelson.v1.Finish.failure:type_name -> keelson.v1.Failure
+	33, // 31: keelson.v1.HistoryResult.run:type_name -> keelson.v1.RunInfo
+	12, // 32: keelson.v1.HistoryResult.events:type_name -> keelson.v1.Event
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_api_workers_proto_init() }

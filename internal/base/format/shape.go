@@ -18,6 +18,8 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.Retain.keep_max_age":    8,
 	"keelson.v1.Retain.keep_max_bytes":  8,
 
+	"keelson.v1.Renew.rouse_ms": 8,
+
 	"keelson.v1.Start.detached":              8,
 	"keelson.v1.Control.ACTION_STOP_WAITING": 8,
 

@@ -3741,8 +3741,11 @@ func (d *Decoder) apiRenew(s string) *api.Renew {
 		case 8<<3 | 0:
 			d.formats |= fieldFormats[410]
 			m.DozeMs = int64(v)
-		case 70<<3 | 1:
+		case 9<<3 | 0:
 			d.formats |= fieldFormats[411]
+			m.RouseMs = int64(v)
+		case 70<<3 | 1:
+			d.formats |= fieldFormats[412]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -3774,22 +3777,22 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[412]
+			d.formats |= fieldFormats[413]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[413]
+			d.formats |= fieldFormats[414]
 			choice := d.pools.api_Yield_Waiting.Take(d.round)
 			choice.Waiting, m.Reason = v, choice
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[414]
+			d.formats |= fieldFormats[415]
 			choice := d.pools.api_Yield_HandBack.Take(d.round)
 			choice.HandBack, m.Reason = v != 0, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[415]
+			d.formats |= fieldFormats[416]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Reason != nil {
 				return nil
@@ -3797,7 +3800,7 @@ func (d *Decoder) apiYield(s string) *api.Yield {
 			choice := d.pools.api_Yield_Blocked.Take(d.round)
 			choice.Blocked, m.Reason = inner, choice
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[416]
+			d.formats |= fieldFormats[417]
 			m.Settled = v != 0
 		default:
 			return nil
@@ -3826,18 +3829,18 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[417]
+			d.formats |= fieldFormats[418]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[418]
+			d.formats |= fieldFormats[419]
 			choice := d.pools.api_Finish_Result.Take(d.round)
 			choice.Result, m.Outcome = raw(body), choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[419]
+			d.formats |= fieldFormats[420]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Outcome != nil {
 				return nil
@@ -3845,11 +3848,11 @@ func (d *Decoder) apiFinish(s string) *api.Finish {
 			choice := d.pools.api_Finish_Failure.Take(d.round)
 			choice.Failure, m.Outcome = inner, choice
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[420]
+			d.formats |= fieldFormats[421]
 			choice := d.pools.api_Finish_ContinueAsNew.Take(d.round)
 			choice.ContinueAsNew, m.Outcome = raw(body), choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[421]
+			d.formats |= fieldFormats[422]
 			m.HasCompensations = v != 0
 		default:
 			return nil
@@ -3878,18 +3881,18 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[422]
+			d.formats |= fieldFormats[423]
 			inner := d.apiHold(body)
 			if inner == nil || m.Hold != nil {
 				return nil
 			}
 			m.Hold = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[423]
+			d.formats |= fieldFormats[424]
 			choice := d.pools.api_Probation_Begin.Take(d.round)
 			choice.Begin, m.Stage = v != 0, choice
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[424]
+			d.formats |= fieldFormats[425]
 			inner := d.apiProbation_Attempt(body)
 			if inner == nil || m.Stage != nil {
 				return nil
@@ -3897,11 +3900,11 @@ func (d *Decoder) apiProbation(s string) *api.Probation {
 			choice := d.pools.api_Probation_Attempt_.Take(d.round)
 			choice.Attempt, m.Stage = inner, choice
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[425]
+			d.formats |= fieldFormats[426]
 			choice := d.pools.api_Probation_Survived.Take(d.round)
 			choice.Survived, m.Stage = v != 0, choice
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[426]
+			d.formats |= fieldFormats[427]
 			m.Crowded = v != 0
 		default:
 			return nil
@@ -3930,19 +3933,19 @@ func (d *Decoder) apiRetain(s string) *api.Retain {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[427]
+			d.formats |= fieldFormats[428]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[428]
+			d.formats |= fieldFormats[429]
 			m.MaxAgeMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[429]
+			d.formats |= fieldFormats[430]
 			m.MaxBytes = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[430]
+			d.formats |= fieldFormats[431]
 			m.KeepMaxAge = v != 0
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[431]
+			d.formats |= fieldFormats[432]
 			m.KeepMaxBytes = v != 0
 		default:
 			return nil
@@ -3971,36 +3974,36 @@ func (d *Decoder) apiSyncGroup(s string) *api.SyncGroup {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[432]
+			d.formats |= fieldFormats[433]
 			m.Group = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[433]
+			d.formats |= fieldFormats[434]
 			m.Member = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[434]
+			d.formats |= fieldFormats[435]
 			m.AddStreams = d.pools.string.Append(d.round, m.AddStreams, body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[435]
+			d.formats |= fieldFormats[436]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Holding = d.pools.to_api_Position.Append(d.round, m.Holding, inner)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[436]
+			d.formats |= fieldFormats[437]
 			inner := d.apiPosition(body)
 			if inner == nil {
 				return nil
 			}
 			m.Releasing = d.pools.to_api_Position.Append(d.round, m.Releasing, inner)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[437]
+			d.formats |= fieldFormats[438]
 			m.LeaseMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[438]
+			d.formats |= fieldFormats[439]
 			m.Leave = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[439]
+			d.formats |= fieldFormats[440]
 			m.Stopping = v != 0
 		default:
 			return nil
@@ -4029,26 +4032,26 @@ func (d *Decoder) apiRedrive(s string) *api.Redrive {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[440]
+			d.formats |= fieldFormats[441]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[441]
+			d.formats |= fieldFormats[442]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[442]
+			d.formats |= fieldFormats[443]
 			m.Limit = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[443]
+			d.formats |= fieldFormats[444]
 			m.Discard = v != 0
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[444]
+			d.formats |= fieldFormats[445]
 			inner := d.apiRedriveCursor(body)
 			if inner == nil || m.Next != nil {
 				return nil
 			}
 			m.Next = inner
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[445]
+			d.formats |= fieldFormats[446]
 			m.SlotEnd = uint32(v)
 		default:
 			return nil
@@ -4077,13 +4080,13 @@ func (d *Decoder) apiEndLease(s string) *api.EndLease {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[446]
+			d.formats |= fieldFormats[447]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[447]
+			d.formats |= fieldFormats[448]
 			m.JobId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[448]
+			d.formats |= fieldFormats[449]
 			m.FencingToken = v
 		default:
 			return nil
@@ -4112,19 +4115,19 @@ func (d *Decoder) apiControl(s string) *api.Control {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[449]
+			d.formats |= fieldFormats[450]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[450]
+			d.formats |= fieldFormats[451]
 			if !d.knows(enumFormats[7], v) {
 				return nil
 			}
 			m.Action = api.Control_Action(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[451]
+			d.formats |= fieldFormats[452]
 			m.Reason = body
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[452]
+			d.formats |= fieldFormats[453]
 			m.Uid = body
 		default:
 			return nil
@@ -4153,10 +4156,10 @@ func (d *Decoder) apiReleaseRuns(s string) *api.ReleaseRuns {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[453]
+			d.formats |= fieldFormats[454]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[454]
+			d.formats |= fieldFormats[455]
 			inner := d.apiReleaseRunsResult(body)
 			if inner == nil {
 				return nil
@@ -4189,13 +4192,13 @@ func (d *Decoder) apiFork(s string) *api.Fork {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[455]
+			d.formats |= fieldFormats[456]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[456]
+			d.formats |= fieldFormats[457]
 			m.NewRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[457]
+			d.formats |= fieldFormats[458]
 			m.FromStep = uint32(v)
 		default:
 			return nil
@@ -4224,16 +4227,16 @@ func (d *Decoder) apiSchedule(s string) *api.Schedule {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[458]
+			d.formats |= fieldFormats[459]
 			m.Name = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[459]
+			d.formats |= fieldFormats[460]
 			m.Cron = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[460]
+			d.formats |= fieldFormats[461]
 			m.Workflow = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[461]
+			d.formats |= fieldFormats[462]
 			m.Input = raw(body)
 		default:
 			return nil
@@ -4262,38 +4265,38 @@ func (d *Decoder) apiLimit(s string) *api.Limit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[462]
+			d.formats |= fieldFormats[463]
 			inner := d.apiLimitScope(body)
 			if inner == nil || m.Scope != nil {
 				return nil
 			}
 			m.Scope = inner
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[463]
+			d.formats |= fieldFormats[464]
 			m.Concurrency = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[464]
+			d.formats |= fieldFormats[465]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
 			m.Rate = double(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[465]
+			d.formats |= fieldFormats[466]
 			m.Burst = uint32(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[466]
+			d.formats |= fieldFormats[467]
 			m.KeepConcurrency = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[467]
+			d.formats |= fieldFormats[468]
 			m.KeepRate = v != 0
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[468]
+			d.formats |= fieldFormats[469]
 			m.KeepBurst = v != 0
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[469]
+			d.formats |= fieldFormats[470]
 			m.Backlog = uint32(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[470]
+			d.formats |= fieldFormats[471]
 			m.KeepBacklog = v != 0
 		default:
 			return nil
@@ -4322,35 +4325,35 @@ func (d *Decoder) apiBulk(s string) *api.Bulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[471]
+			d.formats |= fieldFormats[472]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[472]
+			d.formats |= fieldFormats[473]
 			inner := d.apiListRuns(body)
 			if inner == nil || m.Filter != nil {
 				return nil
 			}
 			m.Filter = inner
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[473]
+			d.formats |= fieldFormats[474]
 			if !d.knows(enumFormats[8], v) {
 				return nil
 			}
 			m.Action = api.Bulk_Action(v)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[474]
+			d.formats |= fieldFormats[475]
 			m.Reason = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[475]
+			d.formats |= fieldFormats[476]
 			m.Signal = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[476]
+			d.formats |= fieldFormats[477]
 			m.Payload = raw(body)
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[477]
+			d.formats |= fieldFormats[478]
 			m.PayloadDigest = raw(body)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[478]
+			d.formats |= fieldFormats[479]
 			m.Rate = uint32(v)
 		default:
 			return nil
@@ -4379,7 +4382,7 @@ func (d *Decoder) apiStopBulk(s string) *api.StopBulk {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[479]
+			d.formats |= fieldFormats[480]
 			m.Id = body
 		default:
 			return nil
@@ -4408,10 +4411,10 @@ func (d *Decoder) apiHold(s string) *api.Hold {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[480]
+			d.formats |= fieldFormats[481]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[481]
+			d.formats |= fieldFormats[482]
 			m.Epoch = v
 		default:
 			return nil
@@ -4440,10 +4443,10 @@ func (d *Decoder) apiPlace(s string) *api.Place {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[482]
+			d.formats |= fieldFormats[483]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[483]
+			d.formats |= fieldFormats[484]
 			m.Number = uint32(v)
 		default:
 			return nil
@@ -4472,19 +4475,19 @@ func (d *Decoder) apiFailure(s string) *api.Failure {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[484]
+			d.formats |= fieldFormats[485]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Kind = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[485]
+			d.formats |= fieldFormats[486]
 			m.Message = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[486]
+			d.formats |= fieldFormats[487]
 			m.Details = raw(body)
 		case 80<<3 | 2:
-			d.formats |= fieldFormats[487]
+			d.formats |= fieldFormats[488]
 			inner := d.apiCause(body)
 			if inner == nil {
 				return nil
@@ -4517,24 +4520,24 @@ func (d *Decoder) apiWait(s string) *api.Wait {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[488]
+			d.formats |= fieldFormats[489]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[489]
+			d.formats |= fieldFormats[490]
 			m.ChildRunId = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[490]
+			d.formats |= fieldFormats[491]
 			m.UntilMs = d.pools.int64.Take(d.round)
 			*m.UntilMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[491]
+			d.formats |= fieldFormats[492]
 			m.ForMs = d.pools.int64.Take(d.round)
 			*m.ForMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[492]
+			d.formats |= fieldFormats[493]
 			m.ChildUid = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[493]
+			d.formats |= fieldFormats[494]
 			inner := d.apiSource(body)
 			if inner == nil {
 				return nil
@@ -4567,13 +4570,13 @@ func (d *Decoder) apiRetry(s string) *api.Retry {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[494]
+			d.formats |= fieldFormats[495]
 			m.Error = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[495]
+			d.formats |= fieldFormats[496]
 			m.AfterMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[496]
+			d.formats |= fieldFormats[497]
 			m.Postponed = v != 0
 		default:
 			return nil
@@ -4602,16 +4605,16 @@ func (d *Decoder) apiLimitScope(s string) *api.LimitScope {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[497]
+			d.formats |= fieldFormats[498]
 			m.Queue = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[498]
+			d.formats |= fieldFormats[499]
 			m.Workflow = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[499]
+			d.formats |= fieldFormats[500]
 			m.Key = body
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[500]
+			d.formats |= fieldFormats[501]
 			m.EachKey = v != 0
 		default:
 			return nil
@@ -4640,34 +4643,34 @@ func (d *Decoder) apiSettings(s string) *api.Settings {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[501]
+			d.formats |= fieldFormats[502]
 			m.WatchWindowMs = int64(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[502]
+			d.formats |= fieldFormats[503]
 			m.IdempotencyRetentionMs = int64(v)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[503]
+			d.formats |= fieldFormats[504]
 			m.RunRetentionMs = int64(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[504]
+			d.formats |= fieldFormats[505]
 			m.StreamRetentionMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[505]
+			d.formats |= fieldFormats[506]
 			m.ReplaceAfterMs = int64(v)
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[506]
+			d.formats |= fieldFormats[507]
 			m.BalanceAfterMs = int64(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[507]
+			d.formats |= fieldFormats[508]
 			m.SplitAfterMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[508]
+			d.formats |= fieldFormats[509]
 			m.SplitCommandsPerS = int64(v)
 		case 9<<3 | 0:
-			d.formats |= fieldFormats[509]
+			d.formats |= fieldFormats[510]
 			m.SplitBytes = int64(v)
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[510]
+			d.formats |= fieldFormats[511]
 			m.LeaderZones = d.pools.string.Append(d.round, m.LeaderZones, body)
 		default:
 			return nil
@@ -4696,13 +4699,13 @@ func (d *Decoder) viewpbRecount(s string) *viewpb.Recount {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[511]
+			d.formats |= fieldFormats[512]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[512]
+			d.formats |= fieldFormats[513]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[513]
+			d.formats |= fieldFormats[514]
 			m.From = raw(body)
 		default:
 			return nil
@@ -4731,10 +4734,10 @@ func (d *Decoder) viewpbDeduction(s string) *viewpb.Deduction {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[514]
+			d.formats |= fieldFormats[515]
 			m.Key = raw(body)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[515]
+			d.formats |= fieldFormats[516]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = varint(body, at); at == 0 {
 					return nil
@@ -4768,81 +4771,81 @@ func (d *Decoder) apiEvent(s string) *api.Event {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[516]
+			d.formats |= fieldFormats[517]
 			inner := d.apiPlace(body)
 			if inner == nil || m.Place != nil {
 				return nil
 			}
 			m.Place = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[517]
+			d.formats |= fieldFormats[518]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[518]
+			d.formats |= fieldFormats[519]
 			if !d.knows(enumFormats[3], v) {
 				return nil
 			}
 			m.Kind = api.StepKind(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[519]
+			d.formats |= fieldFormats[520]
 			m.TimeMs = int64(v)
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[520]
+			d.formats |= fieldFormats[521]
 			m.Result = raw(body)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[521]
+			d.formats |= fieldFormats[522]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[522]
+			d.formats |= fieldFormats[523]
 			inner := d.apiEffectRecord(body)
 			if inner == nil {
 				return nil
 			}
 			m.Effects = d.pools.to_api_EffectRecord.Append(d.round, m.Effects, inner)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[523]
+			d.formats |= fieldFormats[524]
 			m.Compensating = v != 0
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[524]
+			d.formats |= fieldFormats[525]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[525]
+			d.formats |= fieldFormats[526]
 			m.BeganMs = int64(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[526]
+			d.formats |= fieldFormats[527]
 			m.Version = uint32(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[527]
+			d.formats |= fieldFormats[528]
 			m.SignalKey = body
 		case 51<<3 | 0:
-			d.formats |= fieldFormats[528]
+			d.formats |= fieldFormats[529]
 			m.DeadlineMs = int64(v)
 		case 52<<3 | 0:
-			d.formats |= fieldFormats[529]
+			d.formats |= fieldFormats[530]
 			m.FromChild = v != 0
 		case 53<<3 | 2:
-			d.formats |= fieldFormats[530]
+			d.formats |= fieldFormats[531]
 			m.Signal = body
 		case 54<<3 | 0:
-			d.formats |= fieldFormats[531]
+			d.formats |= fieldFormats[532]
 			m.ResultApart = uint32(v)
 		case 55<<3 | 2:
-			d.formats |= fieldFormats[532]
+			d.formats |= fieldFormats[533]
 			inner := d.apiSource(body)
 			if inner == nil || m.Source != nil {
 				return nil
 			}
 			m.Source = inner
 		case 56<<3 | 2:
-			d.formats |= fieldFormats[533]
+			d.formats |= fieldFormats[534]
 			m.UpdateId = body
 		default:
 			return nil
@@ -4871,50 +4874,50 @@ func (d *Decoder) apiError(s string) *api.Error {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[534]
+			d.formats |= fieldFormats[535]
 			if !d.knows(enumFormats[10], v) {
 				return nil
 			}
 			m.Code = api.Code(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[535]
+			d.formats |= fieldFormats[536]
 			m.Message = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[536]
+			d.formats |= fieldFormats[537]
 			m.OutcomeUnknown = v != 0
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[537]
+			d.formats |= fieldFormats[538]
 			inner := d.apiKeyValue(body)
 			if inner == nil || m.Current != nil {
 				return nil
 			}
 			m.Current = inner
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[538]
+			d.formats |= fieldFormats[539]
 			m.Offset = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[539]
+			d.formats |= fieldFormats[540]
 			m.TimeMs = int64(v)
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[540]
+			d.formats |= fieldFormats[541]
 			m.Epoch = v
 		case 41<<3 | 0:
-			d.formats |= fieldFormats[541]
+			d.formats |= fieldFormats[542]
 			m.ValueOmitted = v != 0
 		case 50<<3 | 0:
-			d.formats |= fieldFormats[542]
+			d.formats |= fieldFormats[543]
 			m.ClocksDisagree = v != 0
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[543]
+			d.formats |= fieldFormats[544]
 			m.NeedsFormat = uint32(v)
 		case 70<<3 | 0:
-			d.formats |= fieldFormats[544]
+			d.formats |= fieldFormats[545]
 			m.ConditionsHeld = v != 0
 		case 80<<3 | 0:
-			d.formats |= fieldFormats[545]
+			d.formats |= fieldFormats[546]
 			m.BacklogFull = v != 0
 		case 81<<3 | 0:
-			d.formats |= fieldFormats[546]
+			d.formats |= fieldFormats[547]
 			m.LeaderCommits = v != 0
 		default:
 			return nil
@@ -4935,13 +4938,13 @@ func (d *Decoder) viewpbVouch(s string) *viewpb.Vouch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[547]
+			d.formats |= fieldFormats[548]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[548]
+			d.formats |= fieldFormats[549]
 			m.SlotEnd = uint32(v)
 		case 3<<3 | 1:
-			d.formats |= fieldFormats[549]
+			d.formats |= fieldFormats[550]
 			if v, i = fixed64(s, i-1); i == 0 {
 				return nil
 			}
@@ -4973,31 +4976,31 @@ func (d *Decoder) workflowpbFollower(s string) *workflowpb.Follower {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[550]
+			d.formats |= fieldFormats[551]
 			m.RunId = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[551]
+			d.formats |= fieldFormats[552]
 			m.Ticket = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[552]
+			d.formats |= fieldFormats[553]
 			m.ChildUid = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[553]
+			d.formats |= fieldFormats[554]
 			m.Incarnation = raw(body)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[554]
+			d.formats |= fieldFormats[555]
 			m.Gone = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[555]
+			d.formats |= fieldFormats[556]
 			m.LossMark = v
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[556]
+			d.formats |= fieldFormats[557]
 			m.Asked = v != 0
 		case 8<<3 | 2:
-			d.formats |= fieldFormats[557]
+			d.formats |= fieldFormats[558]
 			m.KnownId = body
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[558]
+			d.formats |= fieldFormats[559]
 			m.KnownUid = body
 		default:
 			return nil
@@ -5026,39 +5029,39 @@ func (d *Decoder) workflowpbArrival(s string) *workflowpb.Arrival {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[559]
+			d.formats |= fieldFormats[560]
 			m.TimeMs = int64(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[560]
+			d.formats |= fieldFormats[561]
 			m.Result = raw(body)
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[561]
+			d.formats |= fieldFormats[562]
 			inner := d.apiFailure(body)
 			if inner == nil || m.Failure != nil {
 				return nil
 			}
 			m.Failure = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[562]
+			d.formats |= fieldFormats[563]
 			inner := d.apiTrace(body)
 			if inner == nil || m.Trace != nil {
 				return nil
 			}
 			m.Trace = inner
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[563]
+			d.formats |= fieldFormats[564]
 			m.Key = body
 		case 51<<3 | 2:
-			d.formats |= fieldFormats[564]
+			d.formats |= fieldFormats[565]
 			m.UpdateId = body
 		case 60<<3 | 0:
-			d.formats |= fieldFormats[565]
+			d.formats |= fieldFormats[566]
 			m.UncertainUpToMs = int64(v)
 		case 61<<3 | 0:
-			d.formats |= fieldFormats[566]
+			d.formats |= fieldFormats[567]
 			m.AgingMs = int64(v)
 		case 62<<3 | 0:
-			d.formats |= fieldFormats[567]
+			d.formats |= fieldFormats[568]
 			m.NearLogTime = v != 0
 		default:
 			return nil
@@ -5087,20 +5090,20 @@ func (d *Decoder) workflowpbCycleSearch(s string) *workflowpb.CycleSearch {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[568]
+			d.formats |= fieldFormats[569]
 			m.Height = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[569]
+			d.formats |= fieldFormats[570]
 			m.Hops = v
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[570]
+			d.formats |= fieldFormats[571]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.First != nil {
 				return nil
 			}
 			m.First = inner
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[571]
+			d.formats |= fieldFormats[572]
 			inner := d.workflowpbLink(body)
 			if inner == nil || m.Checkpoint != nil {
 				return nil
@@ -5133,26 +5136,26 @@ func (d *Decoder) workflowpbMoreOrders(s string) *workflowpb.MoreOrders {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[572]
+			d.formats |= fieldFormats[573]
 			if !d.knows(enumFormats[9], v) {
 				return nil
 			}
 			m.Order = api.Failure_Kind(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[573]
+			d.formats |= fieldFormats[574]
 			m.From = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[574]
+			d.formats |= fieldFormats[575]
 			m.End = v
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[575]
+			d.formats |= fieldFormats[576]
 			inner := d.workflowpbWinner(body)
 			if inner == nil || m.Winner != nil {
 				return nil
 			}
 			m.Winner = inner
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[576]
+			d.formats |= fieldFormats[577]
 			m.Incarnation = raw(body)
 		default:
 			return nil
@@ -5181,14 +5184,14 @@ func (d *Decoder) workflowpbRooms(s string) *workflowpb.Rooms {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[577]
+			d.formats |= fieldFormats[578]
 			inner := d.workflowpbRoom(body)
 			if inner == nil {
 				return nil
 			}
 			m.Rooms = d.pools.to_workflowpb_Room.Append(d.round, m.Rooms, inner)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[578]
+			d.formats |= fieldFormats[579]
 			m.OnlyStarted = v != 0
 		default:
 			return nil
@@ -5209,13 +5212,13 @@ func (d *Decoder) workflowpbMembership(s string) *workflowpb.Membership {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[579]
+			d.formats |= fieldFormats[580]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[580]
+			d.formats |= fieldFormats[581]
 			m.Scope = v
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[581]
+			d.formats |= fieldFormats[582]
 			m.Number = v
 		default:
 			return nil
@@ -5244,36 +5247,36 @@ func (d *Decoder) workflowpbVisit(s string) *workflowpb.Visit {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[582]
+			d.formats |= fieldFormats[583]
 			inner := d.apiStep(body)
 			if inner == nil || m.Step != nil {
 				return nil
 			}
 			m.Step = inner
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[583]
+			d.formats |= fieldFormats[584]
 			m.Origin = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[584]
+			d.formats |= fieldFormats[585]
 			m.Room = uint32(v)
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[585]
+			d.formats |= fieldFormats[586]
 			m.UntilMs = int64(v)
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[586]
+			d.formats |= fieldFormats[587]
 			m.Began = v
 		case 30<<3 | 0:
-			d.formats |= fieldFormats[587]
+			d.formats |= fieldFormats[588]
 			m.Request = v
 		case 124<<3 | 2:
-			d.formats |= fieldFormats[588]
+			d.formats |= fieldFormats[589]
 			inner := d.viewpbRepetition(body)
 			if inner == nil || m.Repetition != nil {
 				return nil
 			}
 			m.Repetition = inner
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[589]
+			d.formats |= fieldFormats[590]
 			for at := uint(0); at < uint(len(body)); {
 				if v, at = fixed32(body, at); at == 0 {
 					return nil
@@ -5299,10 +5302,10 @@ func (d *Decoder) viewpbLoss(s string) *viewpb.Loss {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[590]
+			d.formats |= fieldFormats[591]
 			m.Slot = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[591]
+			d.formats |= fieldFormats[592]
 			m.Number = v
 		default:
 			return nil
@@ -5331,13 +5334,13 @@ func (d *Decoder) apiClaim_Source(s string) *api.Claim_Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[592]
+			d.formats |= fieldFormats[593]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[593]
+			d.formats |= fieldFormats[594]
 			m.Queue = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[594]
+			d.formats |= fieldFormats[595]
 			m.Version = uint32(v)
 		default:
 			return nil
@@ -5366,22 +5369,22 @@ func (d *Decoder) apiPrefetch(s string) *api.Prefetch {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[595]
+			d.formats |= fieldFormats[596]
 			m.Workflow = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[596]
+			d.formats |= fieldFormats[597]
 			m.First = v != 0
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[597]
+			d.formats |= fieldFormats[598]
 			m.Before = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[598]
+			d.formats |= fieldFormats[599]
 			m.After = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[599]
+			d.formats |= fieldFormats[600]
 			m.WholeId = v != 0
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[600]
+			d.formats |= fieldFormats[601]
 			m.Swaps = v != 0
 		default:
 			return nil
@@ -5410,10 +5413,10 @@ func (d *Decoder) apiProbation_Attempt(s string) *api.Probation_Attempt {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[601]
+			d.formats |= fieldFormats[602]
 			m.Step = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[602]
+			d.formats |= fieldFormats[603]
 			m.Last = v != 0
 		default:
 			return nil
@@ -5442,20 +5445,20 @@ func (d *Decoder) apiPosition(s string) *api.Position {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[603]
+			d.formats |= fieldFormats[604]
 			m.Stream = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[604]
+			d.formats |= fieldFormats[605]
 			m.Offset = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[605]
+			d.formats |= fieldFormats[606]
 			m.Begun = v != 0
 		case 10<<3 | 0:
-			d.formats |= fieldFormats[606]
+			d.formats |= fieldFormats[607]
 			m.Epoch = d.pools.uint64.Take(d.round)
 			*m.Epoch = v
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[607]
+			d.formats |= fieldFormats[608]
 			m.Provenance = body
 		default:
 			return nil
@@ -5476,10 +5479,10 @@ func (d *Decoder) apiRedriveCursor(s string) *api.RedriveCursor {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[608]
+			d.formats |= fieldFormats[609]
 			m.After = v
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[609]
+			d.formats |= fieldFormats[610]
 			m.DiedBefore = v
 		default:
 			return nil
@@ -5500,10 +5503,10 @@ func (d *Decoder) apiReleaseRunsResult(s string) *api.ReleaseRunsResult {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[610]
+			d.formats |= fieldFormats[611]
 			m.SlotEnd = uint32(v)
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[611]
+			d.formats |= fieldFormats[612]
 			m.UpTo = v
 		default:
 			return nil
@@ -5532,10 +5535,10 @@ func (d *Decoder) apiCause(s string) *api.Cause {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[612]
+			d.formats |= fieldFormats[613]
 			m.Code = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[613]
+			d.formats |= fieldFormats[614]
 			m.Details = raw(body)
 		default:
 			return nil
@@ -5564,13 +5567,13 @@ func (d *Decoder) apiSource(s string) *api.Source {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[614]
+			d.formats |= fieldFormats[615]
 			m.Signal = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[615]
+			d.formats |= fieldFormats[616]
 			m.ChildRunId = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[616]
+			d.formats |= fieldFormats[617]
 			m.ChildUid = body
 		default:
 			return nil
@@ -5599,29 +5602,29 @@ func (d *Decoder) apiEffectRecord(s string) *api.EffectRecord {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[617]
+			d.formats |= fieldFormats[618]
 			m.Kind = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[618]
+			d.formats |= fieldFormats[619]
 			m.Name = body
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[619]
+			d.formats |= fieldFormats[620]
 			m.Sent = v != 0
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[620]
+			d.formats |= fieldFormats[621]
 			m.Position = v
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[621]
+			d.formats |= fieldFormats[622]
 			m.Number = int64(v)
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[622]
+			d.formats |= fieldFormats[623]
 			inner := d.apiJob(body)
 			if inner == nil {
 				return nil
 			}
 			m.Jobs = d.pools.to_api_Job.Append(d.round, m.Jobs, inner)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[623]
+			d.formats |= fieldFormats[624]
 			m.Uid = body
 		default:
 			return nil
@@ -5650,16 +5653,16 @@ func (d *Decoder) apiKeyValue(s string) *api.KeyValue {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[624]
+			d.formats |= fieldFormats[625]
 			m.Key = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[625]
+			d.formats |= fieldFormats[626]
 			m.Value = raw(body)
 		case 3<<3 | 0:
-			d.formats |= fieldFormats[626]
+			d.formats |= fieldFormats[627]
 			m.Version = v
 		case 4<<3 | 0:
-			d.formats |= fieldFormats[627]
+			d.formats |= fieldFormats[628]
 			m.ExpiresAtMs = int64(v)
 		default:
 			return nil
@@ -5688,10 +5691,10 @@ func (d *Decoder) workflowpbLink(s string) *workflowpb.Link {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[628]
+			d.formats |= fieldFormats[629]
 			m.RunId = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[629]
+			d.formats |= fieldFormats[630]
 			inner := d.workflowpbFollower(body)
 			if inner == nil || m.Follower != nil {
 				return nil
@@ -5724,10 +5727,10 @@ func (d *Decoder) workflowpbWinner(s string) *workflowpb.Winner {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[630]
+			d.formats |= fieldFormats[631]
 			m.Branch = body
 		case 2<<3 | 0:
-			d.formats |= fieldFormats[631]
+			d.formats |= fieldFormats[632]
 			m.Compensating = v != 0
 		default:
 			return nil
@@ -5756,10 +5759,10 @@ func (d *Decoder) workflowpbRoom(s string) *workflowpb.Room {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[632]
+			d.formats |= fieldFormats[633]
 			m.Workflow = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[633]
+			d.formats |= fieldFormats[634]
 			m.Key = body
 		default:
 			return nil
@@ -5788,43 +5791,43 @@ func (d *Decoder) apiJob(s string) *api.Job {
 		}
 		switch tag {
 		case 1<<3 | 2:
-			d.formats |= fieldFormats[634]
+			d.formats |= fieldFormats[635]
 			m.Id = body
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[635]
+			d.formats |= fieldFormats[636]
 			m.Queue = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[636]
+			d.formats |= fieldFormats[637]
 			m.Payload = raw(body)
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[637]
+			d.formats |= fieldFormats[638]
 			m.Lease = body
 		case 5<<3 | 0:
-			d.formats |= fieldFormats[638]
+			d.formats |= fieldFormats[639]
 			m.FencingToken = v
 		case 6<<3 | 0:
-			d.formats |= fieldFormats[639]
+			d.formats |= fieldFormats[640]
 			m.Attempt = uint32(v)
 		case 7<<3 | 0:
-			d.formats |= fieldFormats[640]
+			d.formats |= fieldFormats[641]
 			m.PushedAtMs = int64(v)
 		case 8<<3 | 0:
-			d.formats |= fieldFormats[641]
+			d.formats |= fieldFormats[642]
 			m.Priority = uint32(v)
 		case 9<<3 | 2:
-			d.formats |= fieldFormats[642]
+			d.formats |= fieldFormats[643]
 			m.OrderKey = body
 		case 10<<3 | 2:
-			d.formats |= fieldFormats[643]
+			d.formats |= fieldFormats[644]
 			m.FairnessKey = body
 		case 11<<3 | 2:
-			d.formats |= fieldFormats[644]
+			d.formats |= fieldFormats[645]
 			m.LastError = body
 		case 40<<3 | 0:
-			d.formats |= fieldFormats[645]
+			d.formats |= fieldFormats[646]
 			m.LeaseEndsAtMs = int64(v)
 		case 50<<3 | 2:
-			d.formats |= fieldFormats[646]
+			d.formats |= fieldFormats[647]
 			inner := d.apiUndelivered(body)
 			if inner == nil || m.Undelivered != nil {
 				return nil
@@ -5857,28 +5860,28 @@ func (d *Decoder) apiUndelivered(s string) *api.Undelivered {
 		}
 		switch tag {
 		case 1<<3 | 0:
-			d.formats |= fieldFormats[647]
+			d.formats |= fieldFormats[648]
 			if !d.knows(enumFormats[11], v) {
 				return nil
 			}
 			m.Reason = api.Undelivered_Reason(v)
 		case 2<<3 | 2:
-			d.formats |= fieldFormats[648]
+			d.formats |= fieldFormats[649]
 			m.Kind = body
 		case 3<<3 | 2:
-			d.formats |= fieldFormats[649]
+			d.formats |= fieldFormats[650]
 			m.Target = body
 		case 4<<3 | 2:
-			d.formats |= fieldFormats[650]
+			d.formats |= fieldFormats[651]
 			m.Signal = body
 		case 5<<3 | 2:
-			d.formats |= fieldFormats[651]
+			d.formats |= fieldFormats[652]
 			m.SignalKey = body
 		case 6<<3 | 2:
-			d.formats |= fieldFormats[652]
+			d.formats |= fieldFormats[653]
 			m.Workflow = body
 		case 7<<3 | 2:
-			d.formats |= fieldFormats[653]
+			d.formats |= fieldFormats[654]
 			m.Queue = body
 		default:
 			return nil
@@ -6537,6 +6540,7 @@ var fieldNames = [...]string{
 	"keelson.v1.Renew.crew",
 	"keelson.v1.Renew.spare",
 	"keelson.v1.Renew.doze_ms",
+	"keelson.v1.Renew.rouse_ms",
 	"keelson.v1.Renew.code_id",
 	"keelson.v1.Yield.hold",
 	"keelson.v1.Yield.waiting",

@@ -2644,7 +2644,12 @@ type Lease struct {
 	ScheduledMs int64  `protobuf:"varint,5,opt,name=scheduled_ms,json=scheduledMs,proto3" json:"scheduled_ms,omitempty"`
 	Crew        uint64 `protobuf:"fixed64,6,opt,name=crew,proto3" json:"crew,omitempty"`
 	// How long it is kept after ends_ms. Only a lease without runs has this.
-	DozeMs int64  `protobuf:"varint,7,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	DozeMs int64 `protobuf:"varint,7,opt,name=doze_ms,json=dozeMs,proto3" json:"doze_ms,omitempty"`
+	// For a lease that dozes by itself: the length of each doze, and what a claim that ends one leaves.
+	IdleMs  int64 `protobuf:"varint,8,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	RouseMs int64 `protobuf:"varint,9,opt,name=rouse_ms,json=rouseMs,proto3" json:"rouse_ms,omitempty"`
+	// The runs that it has been given since its last doze and still holds, or 0 if they are not counted.
+	Held   uint32 `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
 	CodeId uint64 `protobuf:"fixed64,70,opt,name=code_id,json=codeId,proto3" json:"code_id,omitempty"`
 	// One for each workflow whose blocked runs its claims have looked at.
 	Cursors       []*Cursor `protobuf:"bytes,71,rep,name=cursors,proto3" json:"cursors,omitempty"`
@@ -2727,6 +2732,27 @@ func (x *Lease) GetCrew() uint64 {
 func (x *Lease) GetDozeMs() int64 {
 	if x != nil {
 		return x.DozeMs
+	}
+	return 0
+}
+
+func (x *Lease) GetIdleMs() int64 {
+	if x != nil {
+		return x.IdleMs
+	}
+	return 0
+}
+
+func (x *Lease) GetRouseMs() int64 {
+	if x != nil {
+		return x.RouseMs
+	}
+	return 0
+}
+
+func (x *Lease) GetHeld() uint32 {
+	if x != nil {
+		return x.Held
 	}
 	return 0
 }
@@ -3491,7 +3517,7 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\tloss_mark\x18\x06 \x01(\x04R\blossMark\x12\x14\n" +
 	"\x05asked\x18\a \x01(\bR\x05asked\x12\x19\n" +
 	"\bknown_id\x18\b \x01(\tR\aknownId\x12\x1b\n" +
-	"\tknown_uid\x18\t \x01(\tR\bknownUid\"\x95\x02\n" +
+	"\tknown_uid\x18\t \x01(\tR\bknownUid\"\xdd\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x1c\n" +
 	"\tworkflows\x18\x02 \x03(\tR\tworkflows\x12\x1b\n" +
@@ -3500,6 +3526,10 @@ const file_internal_core_view_workflow_workflowpb_rows_proto_rawDesc = "" +
 	"\fscheduled_ms\x18\x05 \x01(\x03R\vscheduledMs\x12\x12\n" +
 	"\x04crew\x18\x06 \x01(\x06R\x04crew\x12\x17\n" +
 	"\adoze_ms\x18\a \x01(\x03R\x06dozeMs\x12\x17\n" +
+	"\aidle_ms\x18\b \x01(\x03R\x06idleMs\x12\x19\n" +
+	"\brouse_ms\x18\t \x01(\x03R\arouseMs\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x01(\rR\x04held\x12\x17\n" +
 	"\acode_id\x18F \x01(\x06R\x06codeId\x127\n" +
 	"\acursors\x18G \x03(\v2\x1d.keelson.view.workflow.CursorR\acursors\"8\n" +
 	"\x06Cursor\x12\x1a\n" +
