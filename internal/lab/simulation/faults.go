@@ -46,6 +46,7 @@ var frailFaults = []fault{
 	{"rewind", (*nemesis).rewind},
 	{"rewind, with the newest writes out of reach,", (*nemesis).rewindUnseen},
 	{"move to another machine, and back to the folder left behind,", (*nemesis).relocate},
+	{"rewind one folder of", (*nemesis).rewindFolder},
 	{"damage", (*nemesis).damage},
 	{"skew the clock of", (*nemesis).skewClock},
 }

@@ -104,6 +104,25 @@ func (n *nemesis) restore(id uint32, backup *vfs.MemFS) {
 	n.restartLater(id)
 }
 
+// rewindFolder leaves a server's log and a replica's folder from different times.
+func (n *nemesis) rewindFolder(id uint32) {
+	node := n.Node(id)
+	backup := node.CopyDisk()
+	n.Run(n.upTo(2 * time.Second))
+	pick(n.cluster, []func(uint32){n.kill, n.cutPower})(id)
+	dir := sharedLogDir
+	if groups := numbersIn(backup, dataDir); len(groups) > 0 && n.Chance(0.5) {
+		dir = folderOf(pick(n.cluster, groups))
+	}
+	n.note("node %d gets an old %s", id, dir)
+	err := node.Disk().RemoveAll(dir)
+	if err == nil {
+		_, err = vfs.Clone(backup, node.Disk(), dir, dir)
+	}
+	n.require(err == nil, protocol, "put back %s: %v", dir, err)
+	node.SwapDisk(node.CopyDisk()) // which syncs it
+}
+
 // rewindUnseen lets a bare majority of a group write. Then the frail one forgets that, and the
 // others who know go down: those that are left would make a majority that has never heard of it.
 func (n *nemesis) rewindUnseen(id uint32) {

@@ -100,6 +100,7 @@ func (s *server) Stop() {
 	for _, born := range s.newborns {
 		born.Close()
 	}
+	s.c.counts["shared syncs before a crash"] += int(s.log.Syncs())
 	_ = s.log.Close() // a failed disk may fail again
 }
 
