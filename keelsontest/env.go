@@ -48,7 +48,7 @@ type Options struct {
 //
 // The clock runs at its usual pace, and skips only while the test is blocked in Sleep, in an update's Ask, or in a
 // workflow's Execute or Await. It then jumps to the next timer whenever all runs are waiting. So no
-// timer gets ahead of a signal that the test has yet to send. Jobs' leases and limits' rates always count real time.
+// timer gets ahead of a signal that the test has yet to send. Jobs' leases, limits' rates and bulk actions always count real time.
 //
 // Execute, Await and Ask fail, where a real cluster would let them wait for a fix, if any run panics,
 // fills or stops matching its history, or has failed at one step a thousand times. They also fail, and say

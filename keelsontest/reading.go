@@ -27,6 +27,12 @@ func (e *Env) read(ctx context.Context) (r reading, err error) {
 	e.mu.Lock()
 	queues := maps.Clone(e.queues)
 	e.mu.Unlock()
+	for bulk, err := range e.Client.Bulks(ctx) {
+		if err != nil {
+			return r, err
+		}
+		r.busy = r.busy || bulk.Status == keelson.BulkRunning
+	}
 	var held uint64
 	for _, queue := range queues {
 		if queue == "" {

@@ -98,7 +98,7 @@ func (l *link) onBehalf(ctx context.Context, r *api.ThinRequest) context.Context
 func (l *link) perform(ctx context.Context, r *api.ThinRequest, out *api.ThinResponse) (err error) {
 	switch d := l.driver; kind := r.Kind.(type) {
 	case *api.ThinRequest_Command:
-		out.Reply, err = d.Do(l.onBehalf(ctx, r), kind.Command)
+		out.Reply, err = l.do(ctx, r, kind.Command)
 	case *api.ThinRequest_Transaction:
 		out.Reply, err = l.transact(l.onBehalf(ctx, r), r, kind.Transaction)
 	case *api.ThinRequest_Query:
@@ -122,6 +122,24 @@ func (l *link) perform(ctx context.Context, r *api.ThinRequest, out *api.ThinRes
 		err = d.RemoveLimit(l.onBehalf(ctx, r), l.Namespace, kind.RemoveLimit)
 	}
 	return err
+}
+
+// do answers the beginning or the stop of a bulk action with its progress.
+func (l *link) do(ctx context.Context, r *api.ThinRequest, cmd *api.Command) (_ *api.Reply, err error) {
+	var effect *api.Effect
+	if len(cmd.Effects) == 1 && len(cmd.Conditions) == 0 {
+		effect = cmd.Effects[0]
+	}
+	var info *api.BulkInfo
+	switch kind := effect.GetKind().(type) {
+	case *api.Effect_Bulk:
+		info, err = l.driver.StartBulk(l.onBehalf(ctx, r), l.Namespace, kind.Bulk)
+	case *api.Effect_StopBulk:
+		info, err = l.driver.StopBulk(ctx, l.Namespace, kind.StopBulk.Id)
+	default:
+		return l.driver.Do(l.onBehalf(ctx, r), cmd)
+	}
+	return &api.Reply{Kind: &api.Reply_ListBulks{ListBulks: &api.ListBulksResult{Bulks: []*api.BulkInfo{info}}}}, err
 }
 
 // transact answers with a conflict in place of any refusal that may rest on a stale read.
@@ -204,6 +222,9 @@ func (l *link) ask(ctx context.Context, r *api.ThinRequest, q *api.Query) (*api.
 	case *api.Query_ListRuns:
 		page, err := d.ListRuns(ctx, namespace, kind.ListRuns)
 		return &api.Reply{Kind: &api.Reply_ListRuns{ListRuns: page}}, err
+	case *api.Query_ListBulks:
+		page, err := d.ListBulks(ctx, namespace, kind.ListBulks)
+		return &api.Reply{Kind: &api.Reply_ListBulks{ListBulks: page}}, err
 	case *api.Query_ListSchedules:
 		page, err := d.ListSchedules(ctx, namespace, kind.ListSchedules)
 		return &api.Reply{Kind: &api.Reply_ListSchedules{ListSchedules: page}}, err
