@@ -17,6 +17,7 @@ const (
 	oldDisks     = "promise 6, old disks"
 	requestsOnce = "requests apply once"
 	signalsOnce  = "signals are read once, or undelivered"
+	bulksOnce    = "a bulk action treats each run once"
 	timers       = "no early timers"
 	retention    = "nothing is removed early"
 	oneInstant   = "backups are of one instant"

@@ -28,6 +28,10 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 	c.verbose = verbose
 	err := c.play(func() {
 		c.runWhile(c.unwell)
+		if firstBulkSeed <= seed && seed < firstRaisingSeed {
+			c.playBulks()
+			return
+		}
 		c.asAuditor((*task).setLimits)
 		c.startLoad()
 		n := newNemesis(c)

@@ -1,0 +1,18 @@
+package simulation
+
+import "testing"
+
+func TestABulkActionTreatsEachRunOnceAmidFaultsAndSplits(t *testing.T) {
+	t.Parallel()
+	splits := 0
+	for seed := uint64(firstBulkSeed); seed < firstBulkSeed+3; seed++ {
+		result, err := playApart(t, seed)
+		if err != nil {
+			t.Fatalf("seed %d broke %v\nreplay it with: make sim-replay SIM_SEED=%[1]d", seed, err)
+		}
+		splits += result.Counts["splits during a bulk action"]
+	}
+	if splits == 0 {
+		t.Error("no bulk action has met a split")
+	}
+}
