@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -44,6 +43,7 @@ func runFields(run *api.RunInfo) []field {
 		{"compensations", choose(run.AwaitsChildren, "wait for its children to end; `keelson workflow stop-waiting` lets them go ahead", "")},
 		{"unfinished children", childrenText(run)},
 		{"held by", heldText(run)},
+		{"tags", tagsText(run.Tags)},
 		{"fairness key", run.FairnessKey},
 		{"error", failureText(run.Failure)},
 		{"wakes", stamp(run.WakeAtMs)},
@@ -166,37 +166,6 @@ func effectsText(effects []*api.EffectRecord) string {
 		}
 	}
 	return strings.Join(texts, ", ")
-}
-
-func (g *globals) workflowList() *cobra.Command {
-	var list api.ListRuns
-	var status, since, before string
-	cmd := g.listVerb("ls", cobra.NoArgs, "List runs, newest first", `  keelson workflow ls --workflow booking --status failed --since 1h
-  keelson workflow ls --failing`,
-		func(s *session, _ []string, limit int) error {
-			var faults [3]error
-			list.Status, faults[0] = parseStatus(status)
-			list.CreatedAfterMs, faults[1] = parseTime(since)
-			list.CreatedBeforeMs, faults[2] = parseTime(before)
-			if err := errors.Join(faults[:]...); err != nil {
-				return err
-			}
-			list.Limit = pageFor(limit)
-			return printList(s, s.Runs(s.ctx, s.namespace, &list), limit, []any{"RUN", "WORKFLOW", "STATUS", "CREATED", "STEPS", "NOTE"},
-				func(r *api.RunInfo) []any {
-					return []any{r.RunId, r.Workflow, statusName(r.Status), stamp(r.CreatedAtMs), r.Steps, brief([]byte(note(r)))}
-				})
-		})
-	cmd.Aliases = []string{"list"}
-	cmd.Flags().StringVar(&list.Workflow, "workflow", "", "only runs of this workflow")
-	cmd.Flags().StringVar(&status, "status", "", "only runs with this status: "+strings.Join(statusNames(), ", "))
-	cmd.Flags().StringVar(&list.IdContains, "id", "", "only runs whose ids have this text in them")
-	cmd.Flags().BoolVar(&list.Failing, "failing", false, "only runs that are repeating a failed step, are blocked by a panic or a mismatch, or crash their workers")
-	cmd.Flags().BoolVar(&list.Stuck, "stuck", false, "only failing runs that have failed five times in a row")
-	cmd.Flags().StringVar(&since, "since", "", "only runs created after a time (2027-01-04T16:00:00Z) or an age (10m)")
-	cmd.Flags().StringVar(&before, "before", "", "only runs created before a time or an age")
-	_ = cmd.RegisterFlagCompletionFunc("status", cobra.FixedCompletions(statusNames(), cobra.ShellCompDirectiveNoFileComp)) // fails only for an unknown flag
-	return cmd
 }
 
 // note is the one thing most worth knowing about a run.

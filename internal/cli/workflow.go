@@ -17,7 +17,7 @@ func (g *globals) workflowCommand() *cobra.Command {
 	cmd := noun("workflow", "Start, inspect and steer runs of workflows",
 		g.workflowStart(), g.workflowSignal(), g.workflowUpdate(),
 		withUID(g.workflowAwait()), withUID(g.workflowDescribe()), withUID(g.workflowHistory()),
-		g.workflowList(), g.workflowUndelivered(),
+		g.workflowList(), g.workflowCount(), g.bulkCommand(), g.workflowUndelivered(),
 		g.controlVerb("cancel", "Fail the waits and further steps of a run and its children, so that it compensates and ends", api.Control_ACTION_CANCEL),
 		g.workflowTerminate(), g.workflowStopWaiting(),
 		g.controlVerb("pause", "Keep a run from going on", api.Control_ACTION_PAUSE),
@@ -46,6 +46,7 @@ func (g *globals) workflowStart() *cobra.Command {
 		})
 	cmd.Flags().DurationVar(&delay, "delay", 0, "begin only after this long")
 	cmd.Flags().StringVar(&start.FairnessKey, "fairness-key", "", "ready runs take turns by this key")
+	cmd.Flags().Func("tag", "a tag to find the run by, as `NAME=VALUE`; it may be repeated", addTag(&start.Tags))
 	const otherwise = "; without it, only the same start is accepted"
 	cmd.Flags().Func("if-running", "the `policy` if a live run has the id: use-existing, fail or replace"+otherwise, setPolicy(&start.IfRunning))
 	cmd.Flags().Func("if-ended", "the `policy` if an ended run has it: one of those, or replace-if-failed"+otherwise, setPolicy(&start.IfEnded))

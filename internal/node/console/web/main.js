@@ -8,6 +8,7 @@ import { go, here, href } from "./kit/address.js";
 import { h } from "./kit/dom.js";
 import { word } from "./kit/format.js";
 import { empty, field, heading, problem } from "./kit/widgets.js";
+import { bulks } from "./pages/bulks.js";
 import { cluster } from "./pages/cluster.js";
 import { group, groups } from "./pages/groups.js";
 import { key, keys } from "./pages/keys.js";
@@ -18,7 +19,7 @@ import { stream, streams } from "./pages/streams.js";
 
 // Each section begins with the page that its tab leads to.
 const sections = [
-  { title: "Runs", pages: { runs, run } },
+  { title: "Runs", pages: { runs, run, bulks } },
   { title: "Queues", pages: { queues, queue } },
   { title: "Streams", pages: { streams, stream, groups, group } },
   { title: "Keys", pages: { keys, key } },

@@ -3,9 +3,10 @@
 import { go, href, link } from "../kit/address.js";
 import { unlessAbsent } from "../kit/api.js";
 import { h } from "../kit/dom.js";
-import { absolute, ago, count } from "../kit/format.js";
+import { absolute, ago, count, plural } from "../kit/format.js";
 import { live, paged, pageSize } from "../kit/regions.js";
-import { badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
+import { action, badge, card, choices, field, heading, overcounted, table } from "../kit/widgets.js";
+import { beginBulk, tally } from "./bulks.js";
 import { statusBadge, verdict } from "./verdict.js";
 
 const states = ["", "stuck", "failing", "paused", "ready", "running", "waiting", "completed", "failed", "canceled", "terminated"];
@@ -19,6 +20,18 @@ const meanings = new Map([
 // In minutes. Negative ones ask for what is newer.
 const ages = [["", "At any time"], ["-10", "In the last 10 min"], ["10", "Over 10 min ago"], ["60", "Over an hour ago"], ["1440", "Over a day ago"]];
 
+const waits = [["", "Anything"], ["signal", "A signal"], ["timer", "A timer"], ["child", "A child"], ["retry", "A retry"], ["limit", "A limit"]];
+
+// A value with a space or a quote in it is written as in JSON.
+const tagText = ({ name, value }) => [name, value].map((text) => (/[\s"]/.test(text) ? JSON.stringify(text) : text)).join("=");
+
+function parseTags(text = "") {
+  const plain = (part = "") => (/^".*"$/.test(part) ? part.slice(1, -1).replace(/\\(.)/g, "$1") : part);
+  return [...text.matchAll(/(?=\S)("(?:\\.|[^"\\])*"|[^\s=]*)(?:=("(?:\\.|[^"\\])*"|\S*))?/g)].map(([, name, value]) => ({ name: plain(name), value: plain(value) }));
+}
+
+export const tagLinks = (run) => (run.tags ?? []).map((tag) => [h("a.tag", { href: href("runs", { tags: tagText(tag) }) }, `${tag.name}=${tag.value}`), " "]);
+
 // How many workflows the census shows.
 const counted = 20;
 
@@ -26,24 +39,27 @@ const columns = [
   ["Run", (run) => link("run", run.runId)],
   ["Workflow", (run) => run.workflow],
   ["State", statusBadge],
-  ["What it is doing", (run) => verdict(run).sentence, "wide"],
+  ["What it is doing", (run) => [verdict(run).sentence, run.tags && h("div", tagLinks(run))], "wide"],
   ["Created", (run) => ago(run.createdAtMs), "number"],
 ];
 
 export function runs(page) {
-  const { id, workflow, state = "", age } = page.params;
-  const filtered = id || workflow || state || age;
+  const { state = "" } = page.params;
+  const filter = filterOf(page.params);
+  const filtered = Object.keys(filter).length > 0;
+  const total = h("span", h("button.plain", { onclick: () => total.replaceChildren(tally(page, filter, (n) => plural(n, "run"))) }, "Count"));
   return [
-    heading("Runs"),
+    heading("Runs", null, h("a", { href: href("bulks") }, "Bulk actions")),
     form(page.params),
     !filtered && live(page, () => census(page), () => 2000),
     h("div.heading",
       choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
-      h("span.quiet", "Listed ", ago(Date.now()))), // Rows that moved could not be read or reached, so they stay as they were.
+      h("div.heading", filtered && [total, action("Act on all…", "admin", () => beginBulk(page, filter), "plain")],
+        h("span.quiet", "Listed ", ago(Date.now())))), // Rows that moved could not be read or reached, so they stay as they were.
     meanings.has(state) && h("p.quiet", meanings.get(state)),
     card(null, paged(page, {
       columns,
-      load: search(page),
+      load: search(page, filter),
       nothing: [
         filtered ? "No run matches." : "This namespace has no runs yet.",
         " One that ", h("a", { href: href("queues") }, "a queue"), " starts is only a job there until a worker takes it.",
@@ -71,22 +87,35 @@ async function census(page) {
 }
 
 function form(params) {
-  const id = h("input#id", { type: "search", value: params.id, placeholder: "An order number, for instance", spellcheck: "false", "data-first": true });
-  const workflow = h("input#workflow", { value: params.workflow, placeholder: "Any", spellcheck: "false" });
-  const age = h("select#age", ages.map(([value, label]) => h("option", { value, selected: value === params.age }, label)));
-  const submit = () => go("runs", { state: params.state, id: id.value.trim(), workflow: workflow.value.trim(), age: age.value });
-  return h("form.search", { role: "search", onsubmit: submit },
-    field("Run id, or any part of one", id), field("Workflow", workflow), field("Created", age), h("button.primary", "Search"));
+  const text = (name, placeholder, more) => h(`input#${name}`, { value: params[name], placeholder, spellcheck: "false", ...more });
+  const choice = (name, options) => h(`select#${name}`, options.map(([value, label]) => h("option", { value, selected: value === params[name] }, label)));
+  const inputs = [
+    ["Run id, or any part of one", text("id", "An order number, for instance", { type: "search", "data-first": true })],
+    ["Id begins with", text("prefix", "Anything", { size: 11 })],
+    ["Tags", text("tags", "shipper=acme lane=7")],
+    ["Workflow", text("workflow", "Any", { size: 11 })],
+    ["Waits for", choice("wait", waits)],
+    ["Awaited signal", text("awaited", "Any", { size: 11 })],
+    ["Created", choice("age", ages)],
+  ];
+  const submit = () => go("runs", { state: params.state, ...Object.fromEntries(inputs.map(([, input]) => [input.id, input.value.trim()])) });
+  return h("form.search", { role: "search", onsubmit: submit }, inputs.map(([label, input]) => field(label, input)), h("button.primary", "Search"));
+}
+
+// filterOf has only the conditions that are set.
+function filterOf({ id, prefix, tags, workflow, wait, awaited, state, age }) {
+  const filter = { idContains: id, idPrefix: prefix, tags: tags?.trim() && parseTags(tags), workflow, waitingFor: wait && `WAIT_KIND_${wait.toUpperCase()}`, awaitedSignal: awaited };
+  if (state === "stuck" || state === "failing") filter[state] = true;
+  else if (state) filter.status = `RUN_STATUS_${state.toUpperCase()}`;
+  if (age) filter[age < 0 ? "createdAfterMs" : "createdBeforeMs"] = String(Date.now() - Math.abs(age) * 60_000);
+  return Object.fromEntries(Object.entries(filter).filter(([, value]) => value));
 }
 
 // search first looks the text up as a whole id, which takes no time however many runs there are.
-function search(page) {
-  const { id, workflow, state, age } = page.params;
-  const request = { idContains: id, workflow, limit: pageSize };
-  if (state === "stuck" || state === "failing") request[state] = true;
-  else if (state) request.status = `RUN_STATUS_${state.toUpperCase()}`;
-  if (age) request[age < 0 ? "createdAfterMs" : "createdBeforeMs"] = Date.now() - Math.abs(age) * 60_000;
-  const lookUp = id && !workflow && !state && !age;
+function search(page, filter) {
+  const { id } = page.params;
+  const request = { ...filter, limit: pageSize };
+  const lookUp = id && Object.keys(filter).length === 1;
   return async (cursor) => {
     if (lookUp && !cursor) {
       const run = await unlessAbsent(page.call("Workflows/Describe", { runId: id }));
@@ -96,7 +125,7 @@ function search(page) {
     return {
       items: runs.filter((run) => !lookUp || run.runId !== id),
       next: nextPage && { page: nextPage },
-      progress: nextPage && `Searched back to ${absolute(reachedMs)}…`,
+      progress: nextPage && (reachedMs ? `Searched back to ${absolute(reachedMs)}…` : "Searching…"),
     };
   };
 }
