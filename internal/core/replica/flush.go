@@ -30,6 +30,16 @@ func (r *Replica) scheduleFlush() {
 	r.flusher.dueBytes = r.cfg.FlushBytes*3/4 + r.rand.IntN(r.cfg.FlushBytes/2+1)
 }
 
+// Among many, a replica whose restart would replay less than smallReplayBytes flushes up to smallFlushTicks later.
+const (
+	smallReplayBytes = 256 << 10
+	smallFlushTicks  = 120 * second
+)
+
+func (r *Replica) putsOffFlush() bool {
+	return r.rest.amongMany && !r.forks.eager && r.ticks < r.flusher.dueTick+smallFlushTicks && r.log.BytesAfter(r.flusher.flushed) < smallReplayBytes
+}
+
 // flushIsBehind is the back-pressure that bounds the store's memory.
 func (r *Replica) flushIsBehind() bool {
 	return r.store.Dirty() > 2*r.cfg.FlushBytes || r.flusher.running && r.store.Dirty() > r.limits.HoldAt
@@ -46,7 +56,7 @@ func (r *Replica) startFlush() {
 	if f.running || r.forks.unsettled || r.err != nil { // A restart must come by the fork again until its child is durable.
 		return
 	}
-	due := r.applied.index > f.flushed && r.ticks >= f.dueTick || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
+	due := r.applied.index > f.flushed && r.ticks >= f.dueTick && !r.putsOffFlush() || r.store.Dirty() > min(f.dueBytes, r.limits.FlushAt)
 	wanted := checkpoints{snapshots: r.takeUnmadeSnapshots(), backup: r.copies.due}
 	if !due && wanted.isEmpty() && r.raised.from == 0 {
 		return

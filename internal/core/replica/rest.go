@@ -12,7 +12,9 @@ import (
 const (
 	// A leader lets its group rest once it has had nothing to do for calmTicks.
 	calmTicks = second / 2
-	restTicks = second
+	// Among many, it waits only for briefCalmTicks.
+	briefCalmTicks = 2
+	restTicks      = second
 	// RestTime is how long a leader rests. A follower rests for a heartbeat's time more, so that
 	// it is the leader's next word that wakes it.
 	RestTime      = time.Duration(restTicks) * TickInterval
@@ -29,8 +31,18 @@ type rest struct {
 	until time.Duration // monotonic; 0 while awake
 	term  uint64
 
-	wokenAt int64 // on a leader: the tick at which it last had something to do
-	invited bool  // on a follower: the leader's last message said "rest"
+	wokenAt   int64 // on a leader: the tick at which it last had something to do
+	invited   bool  // on a follower: the leader's last message said "rest"
+	amongMany bool
+}
+
+// SetAmongMany says whether the node has so many replicas that their ticks and small flushes add up. A group then rests
+// in every lull. Its host must report a silent node as Unreachable, since a resting group would be slow to notice.
+func (r *Replica) SetAmongMany(many bool) { r.rest.amongMany = many }
+
+func (r *Replica) isCalm() bool {
+	calm := r.ticks - r.rest.wokenAt
+	return calm >= calmTicks || r.rest.amongMany && calm >= briefCalmTicks
 }
 
 // Rest is for how long Tick does nothing, and need not be called. Ask again after each Advance.
@@ -42,7 +54,7 @@ func (r *Replica) Rest() time.Duration {
 }
 
 // wake ends a rest, and puts off the next.
-func (r *Replica) wake() { r.rest = rest{wokenAt: r.ticks} }
+func (r *Replica) wake() { r.rest = rest{wokenAt: r.ticks, amongMany: r.rest.amongMany} }
 
 // finishRest counts a rest that has run its course as ticks, so that flushes and the like keep their
 // times. Peers were meant to be silent, and it is not held against them.
@@ -91,7 +103,7 @@ func (r *Replica) tickRest() bool {
 		return false
 	case invited && r.soft.RaftState == raft.StateFollower:
 		r.rest.until = r.host.Mono() + followersRest
-	case r.leader.leading && r.ticks-r.rest.wokenAt >= calmTicks && r.followersAreSettled():
+	case r.leader.leading && r.isCalm() && r.followersAreSettled():
 		r.rest.until = r.host.Mono() + RestTime
 		r.inviteToRest()
 	default:

@@ -188,3 +188,21 @@ func TestChaosAtRest(t *testing.T) {
 		t.Error("no fault met a resting leader")
 	}
 }
+
+func TestAmongManyAGroupRestsInALullAndPutsOffASmallFlush(t *testing.T) {
+	g := restingGroup(t, 1, 3)
+	for _, id := range g.ids {
+		g.procs[id].r.SetAmongMany(true)
+	}
+	g.write(1)
+	if took := g.await("a rest", func() bool { return g.resting(g.ids...) }); took > 250*time.Millisecond {
+		t.Errorf("it rests after %v", took)
+	}
+	isFlushed := func() bool { return g.status(1).Flushed == g.status(1).Applied }
+	if g.Run(time.Minute); isFlushed() {
+		t.Error("it has flushed as soon as a group that is alone")
+	}
+	if g.Run(100 * time.Second); !isFlushed() || len(g.leaders) != 1 {
+		t.Errorf("it has flushed: %v, and had the leaders %v", isFlushed(), g.leaders)
+	}
+}

@@ -30,6 +30,7 @@ func (l *loop) judgeCrowding(now time.Duration) {
 	perBeat := float64(others-c.others) * float64(beat.Interval) / float64(now-c.at)
 	*c = crowding{crowded: perBeat >= crowdedWrites || c.crowded && perBeat >= uncrowdedWrites, others: others, at: now}
 	l.partition.SetCrowded(c.crowded)
+	l.partition.SetAmongMany(l.cfg.Mesh.HasManyPartitions())
 }
 
 // followBeat joins or leaves the node's clock, as the leader's pacer has decided. It runs at the end of a turn.

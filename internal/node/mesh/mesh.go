@@ -21,7 +21,8 @@ import (
 
 const (
 	// sinceFormat is the first in which every node knows these links.
-	sinceFormat = 8
+	sinceFormat    = 8
+	manyPartitions = 32
 	// MaxBytes is the most that one message should put in front of those of other partitions.
 	MaxBytes = 64 << 10
 )
@@ -90,6 +91,11 @@ func (m *Mesh) SetLayout(layout *api.Layout) {
 // Shares tells whether groups should reach a node by Send. One that has the node to itself does better
 // with a connection of its own, whose reader can take its turns. It is false of a nil Mesh.
 func (m *Mesh) Shares(node uint32) bool { return m != nil && m.plan.Load().shared[node] > 1 }
+
+// HasManyPartitions is true of a node whose links are never quiet, even if all groups rest. They then find a silent peer as soon as Raft would.
+func (m *Mesh) HasManyPartitions() bool {
+	return m != nil && m.plan.Load().shared[m.cfg.Node] >= manyPartitions
+}
 
 // Close ends every link.
 func (m *Mesh) Close() {
