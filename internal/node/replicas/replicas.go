@@ -120,7 +120,8 @@ type Set struct {
 	// recalled are the strays that run. Only Keep's goroutine uses it.
 	recalled map[uint32]bool
 
-	setAside atomic.Pointer[string]
+	setAside    atomic.Pointer[string]
+	layoutReads layoutReads
 
 	// running is changed in a turn and under mu, so either is enough to read it.
 	mu      sync.RWMutex
@@ -225,7 +226,7 @@ func (s *Set) startWith(partition uint32, born *replica.Newborn) {
 	}
 	cfg.Replica.Newborn = born
 	if partition != directory.ID {
-		cfg.FetchLayout = s.cfg.Layouts.FetchLayout
+		cfg.FetchLayout = s.fetchLayout
 	}
 	if file := s.witnesses[partition]; file != nil {
 		cfg.Progress = file.Progress()
