@@ -41,7 +41,9 @@ type directLinks struct {
 type dialResult struct {
 	node      uint32
 	forLeases bool
-	link      *link // nil if the dial has failed
+	// crowded is the main link, if this one may take its place.
+	crowded *link
+	link    *link // nil if the dial has failed
 }
 
 // redial says when a node may next be dialed.
@@ -209,7 +211,9 @@ func (s *supervisor) finishDial(result dialResult) {
 	l := result.link
 	if l != nil && l.node == result.node && s.paths.Load().byNode[l.node] == nil {
 		s.add(l)
-		s.moveNear()
+		if s.moveNear(); result.crowded != nil && l != s.main {
+			s.moveFromCrowd(result.crowded, l)
+		}
 		return
 	}
 	s.backOff(result.node, false)

@@ -80,7 +80,7 @@ func (n *scriptedNodes) dial(ctx context.Context, addr string) (*transport.Conn,
 		n.dials++
 		if node = n.reaches(n.layout.NodeAt(addr).GetId()); node != 0 {
 			n.open[far] = node
-			_ = far.Send(&api.Answer{Layout: n.layout, Node: node})
+			_ = far.Send(&api.Answer{Layout: n.layout, Node: node, Clients: n.clientsOf(node)})
 		}
 	})
 	if node == 0 {

@@ -8,7 +8,7 @@
 //     settled, lane.go has what is kept for each partition, and session.go numbers commands.
 //   - link.go is one connection, and path.go chooses the one for each attempt. supervisor.go decides when to
 //     leave a node, and dial.go finds the next. direct.go opens and closes further links, straight to leaders,
-//     and leaselink.go one for renewals.
+//     and leaselink.go one for renewals. spread.go takes a new client away from a crowded node.
 //   - span.go and lister.go divide work among partitions. keys.go, watch.go, streams.go, follow.go, queues.go,
 //     pop.go, finder.go, runs.go and limits.go do so for one kind of thing each.
 //   - turn.go and retry_right.go keep the writers of a busy key out of each other's way.
@@ -173,6 +173,7 @@ func Connect(ctx context.Context, opts Options) (*Driver, error) {
 	d.compareClock(first.greeting.TimeMs)
 	s := &supervisor{Driver: d, main: first, mainPatience: nodePatience, directLinks: newDirectLinks()}
 	s.add(first)
+	s.leaveCrowd()
 	d.running.Go(s.supervise)
 	return d, nil
 }

@@ -22,6 +22,8 @@ const (
 	waitingRequestBytes = 1 << 10
 	// New work counts for more, since a saturated leader holds it only briefly before it refuses it.
 	intakeRequestBytes = 8 << 10
+	// Followers have more room. With the waits for other news, that is still less than a partition has for reads.
+	recordsBytes = 40 << 20
 	// A long wait that finds no room looks for its news without waiting, after pollAfter. If there are many of
 	// those, each takes longer, so that they make about pollsPerSecond in all.
 	pollAfter      = time.Second
@@ -67,8 +69,11 @@ func newLane(partition uint32, sessionPrefix []byte, shared bool) *lane {
 	}
 	for i := range l.rooms {
 		size := int64(laneBytes)
-		if shared && (purpose(i).waits() || purpose(i) == forIntake) {
+		switch {
+		case shared && (purpose(i).waits() || purpose(i) == forIntake):
 			size = math.MaxInt64
+		case purpose(i) == forRecords:
+			size = recordsBytes
 		}
 		l.rooms[i] = room{semaphore.NewWeighted(size)}
 	}
