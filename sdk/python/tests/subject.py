@@ -145,6 +145,25 @@ async def perform(client, r):
     return await operate(client, r)
 
 
+def show_bulk(info):
+    return f"{info.id} {info.action} {info.status} {info.treated}"
+
+
+async def search(client, r):
+    which = given(status=r["status"], tags=r["tags"], id_prefix=r["prefix"], awaited_signal=r["awaits"], waiting_for=r["waitingFor"])
+    match r["op"]:
+        case "search":
+            return await collect(client.runs.list(**which), lambda info: " ".join([info.id, *map("=".join, info.tags.items())]))
+        case "countRuns":
+            return await client.runs.count(**which)
+        case "bulk":
+            message = (keelson.Signal("nudge", str), r["value"]) if r["action"] == "signal" else ()
+            return show_bulk(await getattr(client.bulks, r["action"])(r["name"], which, *message))
+        case "bulks":
+            return await collect(client.bulks.list(), show_bulk)
+    return show_bulk(await (client.bulks.stop if r["op"] == "bulkStop" else client.bulks.result)(r["name"]))
+
+
 async def operate(client, r):
     runs, run, uid = client.runs, r["run"], r["uid"]
     match r["op"]:
@@ -167,6 +186,8 @@ async def operate(client, r):
             return await collect(runs.list(status=r["status"]), lambda info: info.id)
         case "cancel" | "terminate" | "pause" | "resume" | "stopWaiting":
             return await getattr(runs, r["op"].replace("W", "_w"))(run, uid=uid)
+        case "search" | "countRuns" | "bulk" | "bulkResult" | "bulkStop" | "bulks":
+            return await search(client, r)
         case "fork":
             return await runs.fork(run, r["name"], r["count"] or 0)
         case "schedule":

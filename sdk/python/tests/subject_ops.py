@@ -40,7 +40,7 @@ def name_of(error):
 
 
 def start_options(r):
-    return {"if_running": r["ifRunning"], "if_ended": r["ifEnded"], "idempotency_key": r["once"]}
+    return {"if_running": r["ifRunning"], "if_ended": r["ifEnded"], "idempotency_key": r["once"], "tags": r["tags"]}
 
 
 async def apply(scope, r):
@@ -59,6 +59,8 @@ async def apply(scope, r):
         case "expires":
             return (await texts.lookup(scope, r["key"])).expires_at is not None
         case "add":
+            for name, value in (r["tags"] or {}).items():
+                await scope.tag(name, value)
             return await numbers.add(scope, r["key"], r["by"], min=r["min"], max=r["max"], ttl=ms, **once)
         case "swap":
             await numbers.put(scope, r["key"], after := (await numbers.get(scope, r["key"]) or 0) + 1)

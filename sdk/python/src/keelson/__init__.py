@@ -2,6 +2,7 @@
 
 from ._services import check_canceled
 from ._wire import Duration
+from .bulks import BulkInfo, Bulks
 from .client import Client, connect
 from .errors import ApplicationError, CodecError, DecodeError, ErrorCode, Failure, FailureKind, KeelsonError, PermanentError, Timeout
 from .keys import Change, Counters, Entry, Keys, Watch
@@ -9,17 +10,19 @@ from .limits import Limit, Limits, Usage
 from .payload import PayloadCodec
 from .queues import Job, Queue, QueueInfo, Undelivered, undelivered
 from .run import Child, Run, StepOptions
-from .runs import History, OpenStep, RunInfo, Runs, RunStatus, Schedule, StepRecord
+from .runs import History, OpenStep, RunInfo, Runs, Schedule, StepRecord
 from .scope import Pending, Scope, Started
+from .search import RunFilter, RunStatus, Tags, WaitKind
 from .streams import GroupStream, Record, StreamInfo, Streams
 from .tx import Outbox, Tx
 from .worker import StepEvent, Worker
 from .workflows import ContinueAsNew, IdPolicy, NewRun, Signal, Workflow
 
 __all__ = [
-    "ApplicationError", "Change", "Child", "Client", "CodecError", "ContinueAsNew", "Counters", "DecodeError", "Duration", "Entry",
-    "ErrorCode", "Failure", "FailureKind", "GroupStream", "History", "IdPolicy", "Job", "KeelsonError", "Keys", "Limit", "Limits",
-    "NewRun", "OpenStep", "Outbox", "PayloadCodec", "Pending", "PermanentError", "Queue", "QueueInfo", "Record", "Run", "RunInfo",
-    "RunStatus", "Runs", "Schedule", "Scope", "Signal", "Started", "StepEvent", "StepOptions", "StepRecord", "StreamInfo", "Streams",
-    "Timeout", "Tx", "Undelivered", "Usage", "Watch", "Worker", "Workflow", "check_canceled", "connect", "undelivered",
+    "ApplicationError", "BulkInfo", "Bulks", "Change", "Child", "Client", "CodecError", "ContinueAsNew", "Counters", "DecodeError",
+    "Duration", "Entry", "ErrorCode", "Failure", "FailureKind", "GroupStream", "History", "IdPolicy", "Job", "KeelsonError", "Keys",
+    "Limit", "Limits", "NewRun", "OpenStep", "Outbox", "PayloadCodec", "Pending", "PermanentError", "Queue", "QueueInfo", "Record",
+    "Run", "RunFilter", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Signal", "Started", "StepEvent", "StepOptions",
+    "StepRecord", "StreamInfo", "Streams", "Tags", "Timeout", "Tx", "Undelivered", "Usage", "WaitKind", "Watch", "Worker", "Workflow",
+    "check_canceled", "connect", "undelivered",
 ]  # fmt: skip

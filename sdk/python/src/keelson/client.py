@@ -11,6 +11,7 @@ from ._connection import Connection
 from ._link import Credentials, split_addr
 from ._services import Services
 from ._wire import Message, Request, build, named
+from .bulks import Bulks
 from .errors import KeelsonError, invalid
 from .limits import Limits
 from .payload import PayloadCodec, Sealer
@@ -74,6 +75,7 @@ class Client(Scope):
         self._services = Services(connection)
         self.namespace = connection.credentials.namespace
         self.runs = Runs(self)
+        self.bulks = Bulks(self)
         self.limits = Limits(self)
 
     async def __aenter__(self) -> Self:

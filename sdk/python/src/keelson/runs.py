@@ -5,18 +5,18 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, fields
 from datetime import datetime
 from operator import index
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar, Unpack
 
-from ._wire import Message, Refusal, named_if_given, time_ms, time_of, time_or_none, word
+from ._wire import Message, Refusal, named_if_given, time_of, time_or_none, word
 from .errors import CodecError, Failure, Timeout
 from .limits import Limit, limit_of
 from .payload import Sealer
+from .search import RunFilter, RunStatus, filter_of
 
 if TYPE_CHECKING:
     from .client import Client
 
 T = TypeVar("T")
-RunStatus: TypeAlias = Literal["ready", "running", "waiting", "paused", "completed", "failed", "canceled", "terminated"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -64,6 +64,7 @@ class RunInfo:
     awaits_children: bool
     fairness_key: str
     held_by: Limit | None
+    tags: dict[str, str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -152,6 +153,7 @@ class Runs:
             open_steps=[self._open_step(step) for step in run.open_steps],
             unread_signals=list(run.unread_signals),
             parent_id=run.parent_run_id,
+            tags={tag.name: tag.value for tag in run.tags},
             unfinished_child_ids=list(run.unfinished_child_ids),
             held_by=limit_of(run.held_by) if run.HasField("held_by") else None,
         )
@@ -165,20 +167,19 @@ class Runs:
         history = (await self._client._for_read().ask(history={"run_id": run_id, "uid": named_if_given("uid", uid)})).history
         return History(self._info(history.run), self._sealer.show(history.input), [self._step(event) for event in history.events])
 
-    async def list(
-        self,
-        *,
-        workflow: str | None = None,
-        status: RunStatus | None = None,
-        created_after: datetime | None = None,
-        created_before: datetime | None = None,
-        failing: bool = False,
-    ) -> AsyncIterator[RunInfo]:
-        """Yields runs, the newest first. Those that are `failing` are blocked, or are repeating a step."""
-        times = {"created_after_ms": time_ms(created_after), "created_before_ms": time_ms(created_before)}
-        which = {"workflow": named_if_given("workflow", workflow), "status": status and f"RUN_STATUS_{status.upper()}", "failing": failing}
-        async for run in self._client._list("list_runs", "runs", **which, **times):
+    async def list(self, **which: Unpack[RunFilter]) -> AsyncIterator[RunInfo]:
+        """Yields runs, the newest first, or by their ids if `id_prefix` is what finds them. See docs/guides/search.md."""
+        async for run in self._client._list("list_runs", "runs", **filter_of(which)):
             yield self._info(run)
+
+    async def count(self, **which: Unpack[RunFilter]) -> int:
+        """Counts what `list` would yield. With `unfinished`, that is what a bulk action with the filter would come to now."""
+        total, query = 0, {**filter_of(which), "count_only": True}
+        while True:
+            page = (await self._client._for_read().ask(list_runs=query)).list_runs
+            total, query["page"] = total + int(page.count), page.next_page
+            if not page.next_page:
+                return total
 
     async def _control(self, action: str, run_id: str, uid: str | None, reason: str = "") -> None:
         control = {"run_id": run_id, "uid": named_if_given("uid", uid), "action": f"ACTION_{action}", "reason": reason}

@@ -71,6 +71,16 @@ class Tx(Scope):
             raise self._fail(invalid("only a workflow's step has an outbox: a transaction keeps to one route"))
         return Outbox(self)
 
+    async def tag(self, name: str, value: str) -> None:
+        """Sets a tag of the step's own run, in the log entry that records the step. An empty value removes it."""
+        if not self._step:
+            raise self._fail(invalid("only a workflow's step can set a tag, since that is for its own run"))
+
+        def fill(effect: Message) -> None:
+            effect.tag.name, effect.tag.value = name, value
+
+        await self.outbox._write(Write(fill))
+
     async def _operate(self, operation: Callable[[], Awaitable[T]]) -> T:
         if self._over:
             raise self._used_late()

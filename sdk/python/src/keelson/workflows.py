@@ -11,6 +11,7 @@ from .client import Client
 from .errors import KeelsonError
 from .runs import failure_of
 from .scope import GivesBool, GivesStarted, Started, Write
+from .search import Tags, tags_of
 
 if TYPE_CHECKING:
     from typing_extensions import TypeForm
@@ -29,6 +30,7 @@ class StartOptions(TypedDict, total=False):
 
     delay: Duration | None
     fairness_key: str
+    tags: Tags | None
     if_running: IdPolicy | None
     if_ended: IdPolicy | None
     idempotency_key: str | None
@@ -57,12 +59,14 @@ class Workflow(Generic[In, Out]):
         self._inputs: Values[In] = Values(input_type, as_input=True)
         self._results: Values[Out] = Values(result_type, as_input=True)
 
-    def new_run(self, input: In, *, delay: Duration | None = None, fairness_key: str = "") -> NewRun:
+    def new_run(self, input: In, *, delay: Duration | None = None, fairness_key: str = "", tags: Tags | None = None) -> NewRun:
         """Is for the argument `start` of `Signal.send`."""
 
         def fill(start: Message) -> None:
             start.workflow, start.input = self.name, self._inputs.encode(input)
             start.delay_ms, start.fairness_key = millis("delay", delay, zero=True), fairness_key
+            for tag in tags_of(tags):
+                start.tags.add(**tag)
 
         return NewRun(fill)
 
@@ -74,12 +78,13 @@ class Workflow(Generic[In, Out]):
         *,
         delay: Duration | None = None,
         fairness_key: str = "",
+        tags: Tags | None = None,
         if_running: IdPolicy | None = None,
         if_ended: IdPolicy | None = None,
         idempotency_key: str | None = None,
     ) -> A:
         """Begins a run. By default, the same start again gives that run, and another with its id fails as "already_exists"."""
-        write = self._start(run_id, self.new_run(input, delay=delay, fairness_key=fairness_key), if_running, if_ended)
+        write = self._start(run_id, self.new_run(input, delay=delay, fairness_key=fairness_key, tags=tags), if_running, if_ended)
         write.idempotency_key = idempotency_key
         started: A = await scope._write(write)
         return started
