@@ -170,3 +170,4 @@ In about the order of the work.
 | [review-of-reading-ahead](review-of-reading-ahead.md) | A second reading of reading ahead, and of three changed checks |
 | [segments-second-reading](segments-second-reading.md) | A second reading of segments, shared backups and transfers |
 | [engine](engine.md) | The engine: what it gained, and how far the roofline is |
+| [select-and-updates](select-and-updates.md) | Select, updates and races |
