@@ -116,24 +116,38 @@ func (s *Shared) load(through vfs.FS) error {
 	if s.loaded {
 		return nil
 	}
+	// What a full disk has left of a new log must not keep replicas from opening.
+	names, err := through.List(s.dir)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !Holds(names) {
+		s.adopt(nil, nil, nil)
+		return nil
+	} else if err != nil {
+		return err
+	}
 	d, accounts, err := s.read(through)
 	if err != nil {
 		err = fmt.Errorf("open the node's log %s: %w", s.dir, err)
 		if !s.isDamage(err) {
 			return err
 		}
-		s.opts.Logger.Error("the node's log is damaged; the replicas that were using it will be rebuilt", "error", err)
+		s.opts.Logger.Error("the node's log is damaged; any replicas that were using it will be rebuilt", "error", err)
 	}
+	s.adopt(d, accounts, err)
+	return nil
+}
+
+// adopt needs writing, and takes what was found on the disk.
+func (s *Shared) adopt(d *disk, accounts map[Name]*account, damage error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.accounts)
 	clear(s.admitted)
 	maps.Copy(s.accounts, accounts)
-	s.loaded, s.damage, s.unnoted = true, err, nil
+	s.loaded, s.damage, s.unnoted = true, damage, nil
 	if d != nil {
-		s.adopt(d)
+		d.fs = s.fs
+		s.disk, s.end, s.found = d, d.end(), d.layout.Last
 	}
-	return nil
 }
 
 func (s *Shared) isDamage(err error) bool {
@@ -141,11 +155,6 @@ func (s *Shared) isDamage(err error) bool {
 }
 
 func (s *Shared) read(through vfs.FS) (*disk, map[Name]*account, error) {
-	if _, err := through.Stat(s.dir); errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
-	} else if err != nil {
-		return nil, nil, err
-	}
 	d, err := openDisk(folder{through, s.dir}, s.opts.Bytes/sharedSegments)
 	if err != nil {
 		return nil, nil, err
@@ -165,12 +174,6 @@ func (s *Shared) read(through vfs.FS) (*disk, map[Name]*account, error) {
 	return d, accounts, nil
 }
 
-// adopt needs both locks.
-func (s *Shared) adopt(d *disk) {
-	d.fs = s.fs
-	s.disk, s.end, s.found = d, d.end(), d.layout.Last
-}
-
 // revive needs writing, and makes the log if there is none. A damaged one is kept beside it, since it may have the only copy of something.
 func (s *Shared) revive() error {
 	if err := s.load(s.fs); err != nil || s.disk != nil {
@@ -185,14 +188,9 @@ func (s *Shared) revive() error {
 			return err
 		}
 	}
-	s.mu.Lock()
-	s.damage = nil
-	s.mu.Unlock()
-	d, err := openDisk(s.folder, s.opts.Bytes/sharedSegments)
+	d, accounts, err := s.read(s.fs)
 	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.adopt(d)
+		s.adopt(d, accounts, nil)
 	}
 	return err
 }

@@ -366,6 +366,30 @@ func TestDamageToTheSharedLogTouchesAllThatUseItAndNoOther(t *testing.T) {
 	}
 }
 
+func TestSharedLogThatComesBackIsReadBeforeItIsUsed(t *testing.T) {
+	n, mem := busyNode(t)
+	fs := crash(mem)
+	next := n.on(fs)
+	next.groups = append(next.groups, &group{name: Name{3, 7}})
+	must(t, fs.Rename(sharedDir, "away"))
+	must(t, errors.Join(next.open(next.groups[2]), next.open(next.groups[3])))
+	must(t, fs.Rename("away", sharedDir))
+	beats(t, 3, next.groups[2:]...)
+	must(t, next.open(next.groups[0]))
+}
+
+func TestLogsGoOnAloneWhileTheSharedLogCannotBeMade(t *testing.T) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasPrefix(op.Path, sharedDir) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	n := newNode(t, fs, 2)
+	beats(t, 3, n.groups...)
+	n.restart(t, fs)
+}
+
 // That Write has entries which were acknowledged long before, so it must not pass for a torn one.
 func TestDamageToTheWriteThatFiledEntriesLosesNone(t *testing.T) {
 	n, mem := busyNode(t)
