@@ -24,7 +24,8 @@ const (
 	bulkPauseMs = 10
 	// bulkSearchShare is the part of a query's budget that one turn may search for.
 	bulkSearchShare = 4
-	// bulkRepeatMs is how often the first partition repeats its order once it has done its share, since a recovery may lose one.
+	// bulkRepeatMs is how often a partition that has done its share sends its order again, since a recovery may lose one. The
+	// first sends it around. Others send it to the first, which ends the action everywhere if it no longer has it under way.
 	bulkRepeatMs = 60_000
 	// bulkGraceMs is how much longer than the first partition the others keep their shares. A list goes by the first.
 	bulkGraceMs = 60_000
@@ -86,7 +87,15 @@ func StopBulk(tx *state.Tx, stop *api.StopBulk) {
 
 func takeBulkOrder(tx *state.Tx, order *pb.BulkOrder) {
 	b := loadBulk(tx, order.Bulk.Id)
-	switch known := b.Order; {
+	underWay := b.Order.GetCreatedAtMs() == order.CreatedAtMs && !b.overEverywhere()
+	switch known, next := b.Order, tx.Config().SlotEnd; {
+	case order.Again && !underWay && (b.Slot == 0 || order.OverBelow == api.Slots):
+		if order.OverBelow = api.Slots; next < api.Slots {
+			sendBulkOrder(tx, next, order)
+		}
+		return
+	case order.Again && b.Slot == 0 && order.OverBelow < api.Slots:
+		return
 	case known == nil || known.CreatedAtMs < order.CreatedAtMs:
 		b.Bulk = pb.Bulk{
 			Order: &pb.BulkOrder{Bulk: order.Bulk, CreatedAtMs: order.CreatedAtMs}, CameAtMs: tx.Now, ScheduledMs: b.ScheduledMs, Slot: b.Slot,
@@ -113,8 +122,12 @@ func (b *bulk) passOn(again bool) {
 		order.OverBelow = config.SlotEnd
 	}
 	if config.SlotEnd < api.Slots || order.OverBelow == api.Slots && !b.overEverywhere() {
-		send(b.tx, config.SlotEnd%api.Slots, &pb.Message{Kind: &pb.Message_Bulk{Bulk: order}})
+		sendBulkOrder(b.tx, config.SlotEnd%api.Slots, order)
 	}
+}
+
+func sendBulkOrder(tx *state.Tx, slot uint32, order *pb.BulkOrder) {
+	send(tx, slot, &pb.Message{Kind: &pb.Message_Bulk{Bulk: order}})
 }
 
 func (b *bulk) save() {
@@ -127,10 +140,8 @@ func (b *bulk) save() {
 		b.ScheduledMs = tx.Aged(tx.Settings().RunRetentionMs + bulkGraceMs)
 	case !b.over():
 		b.ScheduledMs = max(tx.Now+bulkPauseMs, b.NextUs/1000)
-	case first:
-		b.ScheduledMs = tx.Now + bulkRepeatMs
 	default:
-		b.ScheduledMs = 0
+		b.ScheduledMs = tx.Now + bulkRepeatMs
 	}
 	tx.Reschedule(b.agenda(), b.key, 0, b.ScheduledMs)
 	tx.Save(b.key, &b.Bulk)
@@ -149,7 +160,9 @@ func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
 	if !wasOver {
 		rows = b.takeTurn()
 	}
-	if b.save(); b.over() {
+	if b.save(); wasOver && b.Slot != 0 {
+		sendBulkOrder(tx, 0, &pb.BulkOrder{Bulk: b.Order.Bulk, CreatedAtMs: b.Order.CreatedAtMs, Again: true})
+	} else if b.over() {
 		b.passOn(wasOver)
 	}
 	return 1 + rows

@@ -122,6 +122,24 @@ func TestABulkActionCountsTheRunsThatRefuseIt(t *testing.T) {
 	want(t, "the action", c.bulk("b"), "completed 1+1")
 }
 
+func TestABulkActionWhoseLastRoundIsLostLeavesNoRows(t *testing.T) {
+	t.Parallel()
+	for _, lateByMs := range []int64{minute, 2 * retention} {
+		c := newCluster(t)
+		c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Workflow: flow}, Action: api.Bulk_ACTION_CANCEL})
+		c.settle()
+		c.pass(10)
+		for from := range partitionCount {
+			c.carry(from, (from+1)%partitionCount)
+		}
+		c.acknowledge(c.unsent(home, site))
+		c.pass(lateByMs)
+		c.settle()
+		c.pass(2 * retention)
+		c.wantNoSearchRows()
+	}
+}
+
 func TestABulkActionWhoseOrderIsLostReachesAllPartitions(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
