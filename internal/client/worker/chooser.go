@@ -19,7 +19,7 @@ import (
 const (
 	// fewPartitions is how many a worker serves whether they need it or not. In a small cluster that is all.
 	fewPartitions = 8
-	// busyRuns is how many runs make a lease worth its next renewal.
+	// busyRuns is how many runs a second make a lease worth keeping.
 	busyRuns = 16
 	// joinEvery is how often a worker joins one more partition.
 	joinEvery = time.Second

@@ -38,6 +38,7 @@ func (l *lease) keepClaiming(most int, extra bool) {
 		l.runs.add(len(activations))
 		l.claimed.Add(int64(len(activations)))
 		if len(activations) > 0 {
+			l.noteRoused(result.GetClaim().GetRenewal())
 			nudge(l.gotRuns)
 			l.claimMore(activations, full)
 		}

@@ -22,7 +22,7 @@ import (
 //     worker until then. If the worker cannot be sure of that, it ends the lease.
 //   - The lease ends here before the partition is told so. Only one that holds no run may end there first.
 //   - An idle lease dozes, and is renewed only every dozeTime. That changes nothing above: the worker
-//     counts none of the doze, so the next run that it claims waits for a renewal.
+//     counts none of the doze, so the next run that it claims needs a renewal, which the claim may bring (doze.go).
 //   - If the partition is split, both halves have the lease, and a renewal counts once both have
 //     granted it. The lease then claims no more, and ends with its last run.
 type lease struct {
@@ -47,6 +47,8 @@ type lease struct {
 
 	// liveUntil is until when the lease is sure to be live. The renewal that opens the lease sets it.
 	liveUntil atomic.Pointer[time.Time]
+	// granted is the last renewal, if the lease dozes by itself.
+	granted atomic.Pointer[grant]
 	// renewed is closed and replaced at each renewal.
 	renewed atomic.Pointer[chan struct{}]
 
@@ -72,7 +74,7 @@ func (w *worker) openLease(ctx context.Context, p *api.Partition, opening *api.R
 	l = &lease{worker: w, partition: p.Id, slot: p.Slot, split: make(chan struct{}), gotRuns: make(chan struct{}, 1)}
 	l.credit.init(w.MaxRuns)
 	l.renewed.Store(new(make(chan struct{})))
-	opening.DozeMs = TimerMillis(dozeTime)
+	l.askForDoze(opening)
 	result, err := l.renew(ctx, opening)
 	if err != nil {
 		return nil, false, err
@@ -200,10 +202,18 @@ func (l *lease) renew(ctx context.Context, renew *api.Renew) (*api.RenewResult, 
 		err = errSpare
 	}
 	if err == nil {
-		l.liveUntil.Store(new(sent.Add(leaseTime - leaseSlack)))
-		close(*l.renewed.Swap(new(make(chan struct{}))))
+		until := sent.Add(leaseTime - leaseSlack)
+		if result.EndsMs != 0 {
+			l.granted.Store(&grant{until, result.EndsMs})
+		}
+		l.countOn(until)
 	}
 	return result, err
+}
+
+func (l *lease) countOn(until time.Time) {
+	l.liveUntil.Store(&until)
+	close(*l.renewed.Swap(new(make(chan struct{}))))
 }
 
 // leaseSlack covers clocks that run at different rates, and log time's rounding.
@@ -213,18 +223,19 @@ const leaseSlack = 50 * time.Millisecond
 func (l *lease) keepRenewing(canSpare func() bool) error {
 	idle := dozeAfter // It counts renewals, and a lease is opened dozing.
 	for {
-		l.awaitRenewal(idle >= dozeAfter && !l.aheadOfSplit)
+		began := time.Now()
+		l.awaitRenewal(idle >= dozeAfter)
 		claimed := l.claimed.Swap(0)
 		empty := isClosed(l.runs.none())
 		idle++
 		if claimed > 0 || !empty || l.aheadOfSplit || isClosed(l.Driver.SlowAnswer()) {
 			idle = 0
 		}
-		spare := claimed < busyRuns && empty && !isClosed(l.split) && canSpare()
+		spare := claimed < busyRuns*max(int64(time.Since(began)/renewEvery), 1) && empty && !isClosed(l.split) && canSpare()
 		renew := &api.Renew{Lease: l.id, Spare: spare}
 		l.calledSpare.Store(spare)
-		if idle >= dozeAfter {
-			renew.DozeMs = TimerMillis(dozeTime)
+		if idle >= dozeAfter || idle > 0 && l.dozesByItself() {
+			l.askForDoze(renew)
 		}
 		if _, err := l.renew(l.ctx, renew); err != nil {
 			return err
@@ -245,25 +256,6 @@ func (l *lease) keepHalfAlive(loops *sync.WaitGroup, slot, end uint32) {
 			loops.Go(func() { l.keepHalfAlive(loops, next, nextEnd) })
 			end = next
 		}
-	}
-}
-
-// awaitRenewal returns when the next is due. It takes any token before the runs are counted, so none is missed.
-func (l *lease) awaitRenewal(dozing bool) {
-	if dozing {
-		select {
-		case <-time.After(l.untilOwnMoment(dozeTime, 0)):
-		case <-l.gotRuns:
-		case <-l.Driver.SlowAnswer(): // It may be a claim that has ended the doze.
-		case <-l.ctx.Done():
-		}
-		return
-	}
-	overdue := l.timeLeft() - (leaseTime - renewEvery - 2*leaseSlack)
-	sleep(l.ctx, min(l.untilOwnMoment(renewEvery, 0), overdue))
-	select {
-	case <-l.gotRuns:
-	default:
 	}
 }
 
