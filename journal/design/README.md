@@ -171,3 +171,4 @@ In about the order of the work.
 | [segments-second-reading](segments-second-reading.md) | A second reading of segments, shared backups and transfers |
 | [engine](engine.md) | The engine: what it gained, and how far the roofline is |
 | [select-and-updates](select-and-updates.md) | Select, updates and races |
+| [shedding](shedding.md) | Shedding the other half of a split |

@@ -31,6 +31,8 @@ type Partition struct {
 	// views is the machine for viewsFormat.
 	views       view.StateMachine
 	viewsFormat uint32
+	// recounting is set while some of the views' Recount runs off the loop.
+	recounting bool
 	// node has this replica, and is in zone.
 	node uint32
 	zone string

@@ -98,3 +98,21 @@ func (p *Partition) afterSplit() {
 		}
 	}
 }
+
+// recount keeps the work going by which the other half leaves the counts, and gives what the next entry should carry for that.
+func (l *leader) recount() *viewpb.Deductions {
+	if l.recounting || !l.views.Sweeping() || slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.deducts }) {
+		return nil
+	}
+	views := l.views
+	work, next := views.Recount()
+	if l.recounting = work != nil; l.recounting {
+		var err error
+		l.host.Go(func() { err = work() }, func() {
+			if l.recounting = false; err != nil && l.views == views {
+				l.Fail(err)
+			}
+		})
+	}
+	return next
+}

@@ -3,6 +3,7 @@ package partition
 import (
 	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/core/view"
+	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/core/view5"
 	"keelson.dev/keelson/internal/storage/store"
 )
@@ -27,6 +28,8 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 }
 
 func (frozenViews) Foresee([]byte) {}
+
+func (frozenViews) Recount() (func() error, *viewpb.Deductions) { return nil, nil }
 
 func (m *machine) openViews(format uint32) {
 	m.views, m.viewsFormat = OpenViews(format, m.store, &m.supervisor), format

@@ -24,6 +24,9 @@ func (m *Machine) Foresee(data []byte) {
 	if err != nil {
 		return
 	}
+	for _, count := range entry.Deductions.GetCounts() {
+		tx.Want(count.Key)
+	}
 	for _, data := range entry.Relayed {
 		if batch, err := m.entries.RelayBatch(data); err == nil {
 			foreseeBatch(tx, batch)

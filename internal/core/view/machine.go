@@ -41,6 +41,9 @@ const outageTickMs int64 = 250
 
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
+	// recount is a leader's, after a split. No entry's result depends on it.
+	recount *state.Recount
+
 	// Supervisor may be nil.
 	Supervisor Supervisor
 
@@ -121,10 +124,10 @@ func (m *Machine) SettingsKnownUntil() int64 {
 
 // NextDue gives the times before which no deadline and no chore needs an entry.
 func (m *Machine) NextDue() (deadline, chore int64) {
-	if m.tx.Sweeping() {
-		return 0, 0
-	}
 	deadline = m.nextDeadline()
+	if m.tx.SweepIsDue() {
+		deadline = min(deadline, m.tx.Now+state.SweepEveryMs)
+	}
 	if m.tx.HasUnmeasuredOutage() {
 		deadline = min(deadline, m.tx.Now+outageTickMs)
 	}
@@ -133,9 +136,6 @@ func (m *Machine) NextDue() (deadline, chore int64) {
 
 // NextChores divides NextDue's time for chores between those that wait for the cluster's settings and those that do not.
 func (m *Machine) NextChores() (bySettings, local int64) {
-	if m.tx.Sweeping() {
-		return 0, 0
-	}
 	return m.tx.NextDue(state.Chores), m.tx.NextDue(state.LocalChores)
 }
 
@@ -232,7 +232,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 		out.Polls = append(out.Polls, reply)
 	}
 	m.sessions.Settle()
-	tx.Sweep(uncount)
+	m.followSplit(entry)
 	out.Woken, out.Tally = tx.End(), tx.Tally
 	out.Work, out.ItemWork = tx.EntryWork()
 	out.checkWork()

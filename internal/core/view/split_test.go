@@ -28,6 +28,8 @@ type half struct {
 	number  uint64
 	// term is counted from 0 here.
 	term uint64
+	// leaderless leaves recounts to the test.
+	leaderless bool
 }
 
 func newHalf(t *testing.T, slots state.Slots, from *half) *half {
@@ -57,7 +59,23 @@ func (h *half) split() []*half {
 	return []*half{h, upper}
 }
 
+// recount does all the work that a leader would do off its loop.
+func (h *half) recount() *viewpb.Deductions {
+	for {
+		work, next := h.machine.Recount()
+		if work == nil {
+			return next
+		}
+		if err := work(); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+}
+
 func (h *half) apply(entry *viewpb.Entry) *view.Applied {
+	if !h.leaderless {
+		entry.Deductions = h.recount()
+	}
 	applied, err := h.machine.Apply(h.at, 1+h.term, api.Encode(entry))
 	if err != nil {
 		h.t.Fatal(err)
@@ -208,9 +226,11 @@ func TestASweepLeavesEachRowOfASlotInOneHalf(t *testing.T) {
 			whole.send(cmd)
 		}
 	}
+	schemas := view.Schemas()
+	// The other half's changes stay until they leave the watch window.
 	rowsOf := func(h *half, slots state.Slots) (rows []string) {
 		for key, value := range h.store.Scan([]byte{1}, []byte{0xFF}) {
-			if slots.Has(state.Key(key).Slot()) {
+			if slot := state.Key(key).Slot(); slots.Has(slot) && (h.slots.Has(slot) || schemas[state.Table(key[0])].Name != "changes") {
 				rows = append(rows, string(key)+string(value))
 			}
 		}
@@ -235,6 +255,14 @@ func TestASweepLeavesEachRowOfASlotInOneHalf(t *testing.T) {
 		}
 		if c := h.count(); c.Ready != 0 || c.Leased == 0 {
 			t.Fatalf("after its pops, the half from %d counts %v", h.slots.From, c)
+		}
+		for h.pass(2 * api.DefaultSettings().WatchWindowMs); min(h.machine.NextDue()) <= h.at.Now; {
+			h.apply(new(viewpb.Entry))
+		}
+		for key := range h.store.Scan([]byte{1}, []byte{0xFF}) {
+			if slot := state.Key(key).Slot(); all.Has(slot) && !h.slots.Has(slot) {
+				t.Fatalf("after the watch window, the half from %d has the row %q", h.slots.From, key)
+			}
 		}
 	}
 }

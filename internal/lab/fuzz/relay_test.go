@@ -60,11 +60,11 @@ func (w *trial) settle() {
 			for _, to := range w.parts {
 				busy = w.carry(p, to, 100, false) || busy
 			}
-			w.apply(p, new(viewpb.Entry))
+			w.apply(p, &viewpb.Entry{Deductions: w.recount(p)})
 			if p.Has(state.Key{byte(rows.Table("recheck"))}.Name("").In(state.WholePartition)) { // a recheck, which takes a batch in each millisecond
 				w.pass(1)
 			}
-			busy = busy || min(p.machine.NextDue()) <= w.now
+			busy = busy || p.machine.Sweeping() || min(p.machine.NextDue()) <= w.now
 		}
 		for _, p := range w.parts {
 			p.machine.Unsent(0, func(*viewpb.RelayMessage) bool { busy = true; return false })

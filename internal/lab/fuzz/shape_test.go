@@ -7,6 +7,7 @@ import (
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
 
@@ -31,6 +32,18 @@ func (w *trial) split(p *partition) {
 	p.End, p.copied = middle, nil
 	w.newPart(id, middle, end, p)
 	w.tally["splits"]++
+}
+
+// recount now and then has either replica do what a leader would after a split.
+func (w *trial) recount(p *partition) *viewpb.Deductions {
+	if !p.machine.Sweeping() || !w.evictions.OneIn(4) {
+		return nil
+	}
+	work, next := generate.Pick(w.evictions, p.machine, p.twin).Recount()
+	if work != nil {
+		rows.Must(work())
+	}
+	return next
 }
 
 // loseEntries now and then copies a partition, recovers it from that copy, or tells it of the last recovery.

@@ -99,7 +99,9 @@ func TestATourSeesEachRowOnceWhileFlushesMoveThem(t *testing.T) {
 		s.Put(runIn(uint16(n%2), n), []byte("in the files"))
 	}
 	archive(s, runIn(1, count), noise(0, 40))
+	s.Put(runIn(2, 0), []byte("shed"))
 	mustFlush(t, s)
+	s.Shed(runsTable, Slots{0, 2})
 	s.Put(runIn(1, count-1), []byte("frozen"))
 	s.Put(runIn(1, 3), []byte("frozen"))
 	s.Delete(runIn(1, 5))

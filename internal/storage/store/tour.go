@@ -33,7 +33,9 @@ func (s *Store) Tour(table byte, wanted func(key []byte) bool) *Tour {
 		r.given = true // so that its memory is not reused
 	}
 	layered := slices.Concat(active.rows, slices.Concat(active.series...), frozen.rows, slices.Concat(frozen.series...))
-	return &Tour{store: s, table: table, shape: t.files.shape, wanted: wanted, layered: layered, seen: map[string]bool{}, from: from}
+	kept := t.kept
+	visible := func(key []byte) bool { return !kept.Excludes(key) && wanted(key) }
+	return &Tour{store: s, table: table, shape: t.files.shape, wanted: visible, layered: layered, seen: map[string]bool{}, from: from}
 }
 
 // Step visits the next rows, which are valid only during their visits. Any one goroutine may call it. It panics with

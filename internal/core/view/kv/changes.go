@@ -14,6 +14,9 @@ import (
 // Every write wakes every waiting watch of its namespace, and each then moves its position past
 // what is not for it. That is what keeps a watch on a quiet key inside the window.
 
+// After a split, the other half's changes are trimmed with this one's, among which they lie.
+var _, _ = state.Dropped(Values), state.Expiring(changes)
+
 // trimEveryMs gathers changes into batches, at the price of keeping them this much longer.
 const trimEveryMs = 100
 
@@ -73,12 +76,7 @@ func Trim(tx *state.Tx, key state.Key, at int64) int {
 		log.Trimmed = write.Version
 		return true
 	}
-	if foreign := tx.ScanAcross(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1), take); foreign != nil {
-		// The other half's changes are in the same order of age, so the next trim can go on from this one.
-		if value, _ := tx.Get(foreign); take(foreign, value) {
-			log.ScheduledMs = tx.RetentionClock()
-		}
-	}
+	tx.ScanWithForeign(changeKey(tx, log.Trimmed+1), changeKey(tx, tx.Last()+1), take)
 	for _, change := range old {
 		tx.Delete(change)
 	}

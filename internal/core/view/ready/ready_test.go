@@ -233,7 +233,7 @@ func TestLineAgainstModelAcrossSplits(t *testing.T) {
 			}
 		}
 		sweep := func(*rapid.T) {
-			tx.Sweep(func(tx *state.Tx, row state.Key) { ready.Uncount(tx, line.Base, row) })
+			tx.Sweep(false, func(tx *state.Tx, row state.Key) { ready.Uncount(tx, line.Base, row) })
 			tx.Enter(api.DefaultNamespace)
 		}
 		take := func(t *rapid.T, limit int) {
@@ -244,7 +244,7 @@ func TestLineAgainstModelAcrossSplits(t *testing.T) {
 			for _, item := range items {
 				i := slices.IndexFunc(waiting, func(w *waiter) bool { return w.subject == string(item.Subject) })
 				checkTurn(t, waiting, i)
-				if waiting = slices.Delete(waiting, i, i+1); tx.Sweeping() {
+				if waiting = slices.Delete(waiting, i, i+1); tx.SweepIsDue() {
 					forgive()
 				}
 			}
@@ -276,7 +276,7 @@ func TestLineAgainstModelAcrossSplits(t *testing.T) {
 			},
 			"sweep": sweep,
 		})
-		for tx.Sweeping() {
+		for tx.SweepIsDue() {
 			sweep(t)
 		}
 		if line.Len(tx) != len(waiting) {

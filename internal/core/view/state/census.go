@@ -106,9 +106,11 @@ func (c *census) sumOf(subject *Subject) *sum {
 // censusRow is Counts as an object.
 type censusRow Counts
 
-var censusRows = NewKind(Census, func(table Key, id ID) Key {
+func censusKey(table Key, id ID) Key {
 	return table.Name(id.Namespace).Uint(id.Number).Name(id.Name).In(WholePartition)
-}, func(now, _ *censusRow) (sum Sum) {
+}
+
+var censusRows = NewKind(Census, censusKey, func(now, _ *censusRow) (sum Sum) {
 	for _, n := range now {
 		sum = sum.Of(uint64(n))
 	}

@@ -11,20 +11,8 @@ import (
 )
 
 // Both halves of a split begin with all of the rows. Each keeps those of its own slots and those of
-// the WholePartition. The others are foreign: no command names them, scans and agendas pass over
-// them, and every entry sweeps some out. journal/design/splits.md says what that means for each view.
-
-// An entry's share of a sweep ends after it has looked at this many rows or bytes.
-const (
-	sweepRows  = 512
-	sweepBytes = 1 << 20
-)
-
-// A sweep begins with the queues, whose counts include foreign jobs until it has passed, and wraps around.
-const (
-	firstSwept = QueueTables
-	endOfViews = Table(0xFF)
-)
+// the WholePartition. The others are foreign: no command names them, and scans and agendas pass over
+// them until they are gone (sweep.go, recount.go). journal/design/splits.md says what that means for each view.
 
 // Configure takes what the directory says. Only a partition's first Config gives it slots. After
 // that it can give some up, or find that it is the half which they went to.
@@ -61,7 +49,7 @@ func (tx *Tx) Cede(split *viewpb.Split) {
 	others := slices.DeleteFunc(next.Splits, func(s *viewpb.SplitPoint) bool { return s.Partition == next.Partition })
 	next.Splits = append(others, &viewpb.SplitPoint{Partition: next.Partition, Term: tx.Term(), Number: tx.Last() + 1})
 	tx.saveConfig(next)
-	tx.head.SweepFrom = Key{byte(firstSwept)}
+	tx.head.SweepFrom, tx.head.SweepBegun = Key{byte(firstSwept)}, false
 }
 
 func (tx *Tx) saveConfig(config *viewpb.Config) {
@@ -71,18 +59,24 @@ func (tx *Tx) saveConfig(config *viewpb.Config) {
 }
 
 // Sweeping tells whether there may be foreign rows.
-func (tx *Tx) Sweeping() bool { return len(tx.head.SweepFrom) > 0 }
+func (tx *Tx) Sweeping() bool { return tx.SweepIsDue() || tx.Recounting() }
+
+func (tx *Tx) ownSlots() Slots { return Slots{tx.config.Slot, tx.config.SlotEnd} }
 
 // Overcounts tells whether the partition's counts may include rows outside some slots. They are counts
-// of the tables from the queues' up to last.
+// of one Recounted table, or else of the tables from the queues' up to last.
 func (tx *Tx) Overcounts(last Table, slots Slots) bool {
-	if tx.Sweeping() {
+	if partings[last] == recounted {
+		if tx.Recounting() || tx.SweepIsDue() && !tx.head.SweepBegun {
+			return true
+		}
+	} else if tx.SweepIsDue() {
 		if at := Key(tx.head.SweepFrom).Table(); firstSwept <= at && at <= last {
 			return true
 		}
 	}
 	// All of a single-route namespace lies in any slots that it is asked about.
-	return slots != Slots{tx.config.Slot, tx.config.SlotEnd} && !api.SingleRoute(tx.Namespace)
+	return slots != tx.ownSlots() && !api.SingleRoute(tx.Namespace)
 }
 
 func (tx *Tx) foreign(row Key) bool {
@@ -109,50 +103,17 @@ func (tx *Tx) ScanAcross(from, to Key, visit func(key Key, value []byte) (more b
 	return nil
 }
 
+// ScanWithForeign is Scan for the chore of an Expiring table.
+func (tx *Tx) ScanWithForeign(from, to Key, visit func(key Key, value []byte) (more bool)) {
+	for key, value := range tx.store.Scan(from, to) {
+		if tx.meter.countRow(len(key) + len(value)); !visit(key, value) {
+			return
+		}
+	}
+}
+
 // GaveUp tells whether a ScanAcross of the present item has given up, or GiveUp was called.
 func (tx *Tx) GaveUp() bool { return tx.meter.passed > YieldWork }
 
 // GiveUp is for a Lone command that has made progress, but found nothing yet. It is then logged again.
 func (tx *Tx) GiveUp() { tx.meter.passed = YieldWork + 1 }
-
-// Sweep deletes the next foreign rows. Before each goes, uncount takes it out of any row that counts it.
-//
-// Entries can add rows in front of it, as at the end of a stream, and faster than its share would take it. So it
-// goes on beyond that share while it meets no foreign row, for as much work as the entry has done.
-func (tx *Tx) Sweep(uncount func(tx *Tx, row Key)) {
-	if !tx.Sweeping() {
-		return
-	}
-	from := Key(tx.head.SweepFrom)
-	to := Key{byte(endOfViews)}
-	next := Key{byte(Meta)}
-	if from.Table() < firstSwept {
-		to, next = Key{byte(firstSwept)}, nil
-	}
-	var doomed []Key
-	var rows, size int
-	extra, _ := tx.EntryWork()
-	extra = min(extra, MaxItemWork/2)
-	tx.Enter("")
-	for key, value := range tx.store.Scan(from, to) {
-		if rows >= sweepRows || size >= sweepBytes {
-			if extra <= 0 || tx.foreign(key) {
-				next = bytes.Clone(key)
-				break
-			}
-			extra -= api.RowWorkBytes + len(key) + len(value)
-		}
-		rows++
-		size += len(value)
-		tx.meter.countRow(len(key) + len(value))
-		if tx.foreign(key) {
-			doomed = append(doomed, bytes.Clone(key))
-		}
-	}
-	for _, row := range doomed {
-		tx.Enter("")
-		uncount(tx, row)
-		tx.Delete(row)
-	}
-	tx.head.SweepFrom = next
-}

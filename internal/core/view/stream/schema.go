@@ -12,3 +12,5 @@ var Schemas = state.Schemas{
 	Defaults: {Name: "stream-defaults", Parts: "n", Value: new(viewpb.StreamDefaults)},
 	Groups:   {Name: "groups", Parts: "nn", Value: new(viewpb.Group)},
 }
+
+var _ = state.Dropped(Heads, records)

@@ -59,18 +59,6 @@ func (r *run) requeue(lane string) {
 	}
 }
 
-// Uncount takes a row that a split has given away out of its line, or out of the census and its cohort.
-func Uncount(tx *state.Tx, row state.Key) {
-	ready.Uncount(tx, readyRuns, row)
-	if row.Table() == Runs {
-		tx.Namespace = row.Namespace()
-		parts := row.Parts()
-		r := load(tx, parts.Name())
-		tx.Count(Runs, r.Workflow, r.was.columns, 0)
-		r.updateCohort(r.was.live(), false)
-	}
-}
-
 // supply is one of the places that a claim takes from: a source's queue, or one of its lines.
 type supply struct {
 	source *api.Claim_Source
