@@ -71,6 +71,12 @@ const (
 	// An entry handles between these many deadlines, if so many are due. See deadlineRation.
 	minDeadlines = 8
 	maxDeadlines = 2 * entryRequests
+	// Deadlines get at least leastDeadlineRate a second, and as many again for each latenessUnit that they are late, up to maxLateness.
+	leastDeadlineRate = 1000
+	latenessUnit      = 5 * time.Second
+	maxLateness       = 20 * time.Second
+	// An entry counts as at most deepestCut times the goal too slow.
+	deepestCut = 1
 	// A wave of deadlines may make entries take waveSlowdown times as long as usual, or quickEntry.
 	waveSlowdown = 2
 	quickEntry   = 4 * time.Millisecond

@@ -10,22 +10,33 @@ import "time"
 // crowded machine. While deadlines are left over, the ration grows if entries are quicker than the
 // goal, and shrinks if they are slower. Nothing can starve a wave:
 //
+//   - The least ration is so many a second, however few entries there are, and rises with the deadlines' lateness.
+//   - One stall cuts the ration only by a part. On a crowded host, most stalls are not the wave's doing.
 //   - If entries are slow at the least ration, that is not the wave's doing, and soon counts as usual.
 //   - If a wave goes on for long, then what it costs slowly counts as usual too.
 type deadlineRation struct {
 	// extra is how far the ration is above the least.
 	extra float64
-	usual time.Duration // what an entry takes
-	at    time.Duration // when the last was applied
+	// gap is a moving average of the time that each entry stands for, and late is how overdue the oldest deadline is.
+	gap, late time.Duration
+	usual     time.Duration // what an entry takes
+	at        time.Duration // when the last was applied
 }
 
-func (d *deadlineRation) rows() uint32 { return minDeadlines + uint32(d.extra) }
+func (d *deadlineRation) rows() uint32 { return uint32(d.least() + d.extra) }
 
-// observe takes in an entry that has just been applied, and whether it left deadlines over. Entries
+func (d *deadlineRation) least() float64 {
+	rate := leastDeadlineRate * (1 + float64(min(d.late, maxLateness))/float64(latenessUnit))
+	return min(max(rate*d.gap.Seconds(), minDeadlines), maxDeadlines)
+}
+
+// observe takes in an entry that has just been applied, and for how long the deadlines that it has left have been due, or 0. Entries
 // overlap, so each is weighted by the time since it was proposed or the last was applied, whichever is less.
-func (d *deadlineRation) observe(proposedAt, now time.Duration, behind bool) {
+func (d *deadlineRation) observe(proposedAt, now, late time.Duration) {
 	took, weight := now-proposedAt, now-max(d.at, proposedAt)
-	d.at = now
+	behind := late > 0
+	d.at, d.late = now, late
+	d.gap += (min(weight, rationResponse) - d.gap) / pacerMemory
 	share := func(of time.Duration) float64 { return min(float64(weight)/float64(of), 1) }
 
 	learning := learnUsual
@@ -37,7 +48,16 @@ func (d *deadlineRation) observe(proposedAt, now time.Duration, behind bool) {
 	change := -share(learnUsual)
 	if behind {
 		goal := max(waveSlowdown*d.usual, quickEntry)
-		change = (1 - float64(took)/float64(goal)) * share(rationResponse)
+		change = max(1-float64(took)/float64(goal), -deepestCut) * share(rationResponse)
 	}
-	d.extra = min(max(d.extra+change*(minDeadlines+d.extra), 0), maxDeadlines-minDeadlines)
+	d.extra = min(max(d.extra+change*(d.least()+d.extra), 0), maxDeadlines-d.least())
+}
+
+// lateness is what observe needs to know of an entry that has just been applied.
+func (l *leader) lateness(behind bool) time.Duration {
+	if !behind {
+		return 0
+	}
+	late, _ := l.views.Overdue()
+	return max(late, time.Millisecond)
 }

@@ -12,24 +12,30 @@ type model struct {
 	now, fixed time.Duration
 	late       [100]int
 	entries    int
+	// One entry in stallEvery takes stall longer.
+	stall      time.Duration
+	stallEvery int
 }
 
 const perDeadline = 50 * time.Microsecond
 
 // play gives the deadlines that were handled, and the longest entry.
 func (m *model) play(span time.Duration, behind bool) (handled int, longest time.Duration) {
-	for end := m.now + span; m.now < end; m.entries++ {
+	for began := m.now; m.now < began+span; m.entries++ {
 		var due int
 		if behind {
 			due = int(m.rows())
 		}
 		late := &m.late[m.entries%len(m.late)]
 		took := m.fixed + time.Duration(due+*late)*perDeadline/2
+		if m.stallEvery != 0 && m.entries%m.stallEvery == 0 {
+			took += m.stall
+		}
 		*late = due
 		m.now += took
 		handled += due
 		longest = max(longest, took)
-		m.observe(m.now-took, m.now, behind)
+		m.observe(m.now-took, m.now, time.Duration(min(due, 1))*(m.now-began))
 	}
 	return handled, longest
 }
@@ -41,7 +47,7 @@ func TestAWaveGetsAboutHalfOfThePartitionWhateverItsUsualSpeed(t *testing.T) {
 			m.play(10*time.Second, false)
 			first := m.rows()
 			handled, longest := m.play(10*time.Second, true)
-			if share := float64(handled) * perDeadline.Seconds() / 10; first != minDeadlines || share < 0.4 || longest > 3*fixed {
+			if share := float64(handled) * perDeadline.Seconds() / 10; first > max(minDeadlines, uint32(leastDeadlineRate*fixed/time.Second)) || share < 0.4 || longest > 3*fixed {
 				t.Errorf("with entries of %s, a wave began at %d, got a share of %.2f, and made an entry take %s", fixed, first, share, longest)
 			}
 		}
@@ -63,5 +69,23 @@ func TestAWaveThatNeverEndsGetsNearlyAllOfThePartition(t *testing.T) {
 	m.play(5*time.Minute, true)
 	if handled, _ := m.play(time.Second, true); float64(handled)*perDeadline.Seconds() < 0.9 {
 		t.Fatalf("after 5 minutes, %d deadlines a second", handled)
+	}
+}
+
+func TestAWaveGoesByTheSecondWhenEntriesAreRare(t *testing.T) {
+	m := &model{fixed: 100 * time.Millisecond}
+	m.play(10*time.Second, false)
+	if handled, _ := m.play(time.Second, true); handled < leastDeadlineRate {
+		t.Fatalf("%d deadlines in the first second", handled)
+	}
+}
+
+func TestStallsThatBeginWithAWaveDoNotStarveIt(t *testing.T) {
+	m := &model{fixed: 5 * time.Millisecond}
+	m.play(10*time.Second, false)
+	m.stall, m.stallEvery = 80*time.Millisecond, 50
+	handled, _ := m.play(5*time.Second, true)
+	if share := float64(handled) * perDeadline.Seconds() / 5; share < 0.4 {
+		t.Fatalf("the wave got a share of %.2f", share)
 	}
 }
