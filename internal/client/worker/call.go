@@ -3,7 +3,6 @@ package worker
 import (
 	"context"
 	"strings"
-	"sync"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -36,6 +35,9 @@ func (s *step) tryCall(policy Policy, code func(ctx context.Context, key string)
 		return cmd
 	}
 	if !s.beginCall() {
+		if cancel := s.cancellation(); cancel != nil {
+			return s.failed(cancel)
+		}
 		return s.postponed(s.name, "the worker has too many calls in progress")
 	}
 	defer s.run.worker.calls.give(s.name)
@@ -82,17 +84,21 @@ func (s *step) commandToOpen() *api.Command {
 	return cmd
 }
 
-// beginCall takes a slot for a call, if there is one, and lends the run's credit back meanwhile.
+// beginCall takes a slot for a call, if it gets one in time, and lends the run's credit back meanwhile.
 func (s *step) beginCall() bool {
-	r := s.run
-	if !r.worker.calls.take(s.name) {
+	if !s.run.worker.calls.take(s.name) && !s.awaitSlot() {
 		return false
 	}
+	s.lendCredit()
+	return true
+}
+
+// lendCredit is undone by endCall.
+func (s *step) lendCredit() {
 	s.calling = true
-	if r.calling.Add(1) == 1 {
+	if r := s.run; r.calling.Add(1) == 1 {
 		r.lease.credit.add(1)
 	}
-	return true
 }
 
 // endCall takes the run's credit again, if the step has lent it. The slot is kept until the call's code returns,
@@ -126,43 +132,3 @@ func (s *step) checkWithHome() bool {
 	return true
 }
 
-// callSlots bounds the outside calls in progress. Calls of one name may take only half of what the
-// others leave, so that a service that hangs keeps no other from being called.
-type callSlots struct {
-	mu   sync.Mutex
-	free int
-	used map[string]int
-}
-
-func (c *callSlots) take(name string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.used[name] >= c.free {
-		return false
-	}
-	c.free--
-	c.used[name]++
-	return true
-}
-
-// areScarce tells whether the calls of some name have half of the slots that they may take.
-func (c *callSlots) areScarce() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, used := range c.used {
-		if 3*used >= c.free {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *callSlots) give(name string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.free++
-	c.used[name]--
-	if c.used[name] == 0 {
-		delete(c.used, name)
-	}
-}

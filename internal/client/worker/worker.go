@@ -9,7 +9,7 @@
 //   - run.go is one activation of a run, and branch.go matches its code with the steps in history.go.
 //   - step.go begins a new step. Package steps decides how that gets its outcome, and host.go makes the requests.
 //     attempt.go runs the code of a step that has some, which is a commit (commit.go) or a call (call.go).
-//   - stay.go decides which runs wait in memory, and bounds them.
+//   - stay.go decides which runs wait in memory, and bounds them. slots.go bounds the calls, and has the others wait.
 //   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - prefetch.go and ahead.go are short cuts: for a run's first reads, and for a call before a wait or the end.
@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(withoutStopwatch(ctx))
 	defer stop()
 	w := &worker{Config: config, stopping: ctx.Done(), failureLogs: rate.Sometimes{Interval: logFailureEvery}}
-	w.calls = callSlots{free: config.MaxCalls, used: map[string]int{}}
+	w.calls.init(config.MaxCalls)
 	w.executions.abandoned = map[string]int{}
 	w.isolation.init()
 	w.prefetcher.init(config.Handlers)
