@@ -491,7 +491,8 @@ type RemoteStep struct {
 	Kind  StepKind               `protobuf:"varint,1,opt,name=kind,proto3,enum=keelson.v1.StepKind" json:"kind,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The worker has taken the outcome from the branch's history, and needs no answer.
-	Replayed     bool `protobuf:"varint,3,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,3,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// The branch itself has begun to compensate. An arm need not say that its parent has.
 	Compensating bool `protobuf:"varint,4,opt,name=compensating,proto3" json:"compensating,omitempty"`
 	// For a value.
 	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
@@ -501,6 +502,8 @@ type RemoteStep struct {
 	Wait *Wait `protobuf:"bytes,7,opt,name=wait,proto3" json:"wait,omitempty"`
 	// For a join.
 	Arms uint32 `protobuf:"varint,8,opt,name=arms,proto3" json:"arms,omitempty"`
+	// Each arm ends with a win.
+	Race bool `protobuf:"varint,13,opt,name=race,proto3" json:"race,omitempty"`
 	// For a commit or a call. 0 is the default.
 	TimeoutMs     int64  `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	MaxAttempts   uint32 `protobuf:"varint,10,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
@@ -594,6 +597,13 @@ func (x *RemoteStep) GetArms() uint32 {
 		return x.Arms
 	}
 	return 0
+}
+
+func (x *RemoteStep) GetRace() bool {
+	if x != nil {
+		return x.Race
+	}
+	return false
 }
 
 func (x *RemoteStep) GetTimeoutMs() int64 {
@@ -973,7 +983,7 @@ type ToWorker_Abort struct {
 }
 
 type ToWorker_Offer struct {
-	// A signal's payload, which the worker accepts with a result that has no failure. No outcome follows then.
+	// A signal or an update, which the worker accepts with a result that has no failure. No outcome follows then.
 	Offer *RemoteOutcome `protobuf:"bytes,5,opt,name=offer,proto3,oneof"`
 }
 
@@ -1180,7 +1190,7 @@ func (x *RemoteAttempt) GetIdempotencyKey() string {
 
 type RemoteOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has the result or the failure, the effects and the time. An answer about a version has none.
+	// It has only what the code needs, and no place or name. An answer about a version has none.
 	Event *Event `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
 	// How many events of the branch's history are still to come.
 	Recorded uint32 `protobuf:"varint,2,opt,name=recorded,proto3" json:"recorded,omitempty"`
@@ -1371,7 +1381,7 @@ const file_api_remote_proto_rawDesc = "" +
 	"blocked_by\x18\x03 \x01(\x04R\tblockedBy\"\"\n" +
 	"\n" +
 	"RemoteStop\x12\x14\n" +
-	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\x8f\x03\n" +
+	"\x05hurry\x18\x01 \x01(\bR\x05hurry\"\xa3\x03\n" +
 	"\n" +
 	"RemoteStep\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.keelson.v1.StepKindR\x04kind\x12\x12\n" +
@@ -1381,7 +1391,8 @@ const file_api_remote_proto_rawDesc = "" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12'\n" +
 	"\x05start\x18\x06 \x01(\v2\x11.keelson.v1.StartR\x05start\x12$\n" +
 	"\x04wait\x18\a \x01(\v2\x10.keelson.v1.WaitR\x04wait\x12\x12\n" +
-	"\x04arms\x18\b \x01(\rR\x04arms\x12\x1d\n" +
+	"\x04arms\x18\b \x01(\rR\x04arms\x12\x12\n" +
+	"\x04race\x18\r \x01(\bR\x04race\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\t \x01(\x03R\ttimeoutMs\x12!\n" +
 	"\fmax_attempts\x18\n" +

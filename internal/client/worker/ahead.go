@@ -25,6 +25,9 @@ func (s *step) runAhead(cmd *api.Command) *api.Event {
 	if !endsMainLineCall || s.run.lease.timeLeft() <= 0 || s.run.worker.Harness.drops(s, afterRecord) {
 		return nil
 	}
+	if w := s.run.worker; w.Remote != nil && w.Observe != nil { // If the node died after the run's end, nobody would tell the observer of the call.
+		return nil
+	}
 	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be a Codec's own memory, which the code can reach.
 	s.expected = api.Event{Place: &s.place, Name: s.name, Kind: s.kind, Result: cmd.Step.Result, Failure: cmd.Step.Failure}
 	s.retain()

@@ -130,7 +130,9 @@ func (s *step) try(policy Policy, code func(context.Context) Attempt) Attempt {
 		if attempt = s.execute(policy, code); !attempt.Late {
 			break
 		}
-		s.leaveIfStopping()
+		if s.leaveIfStopping(); s.cancellation() != nil {
+			return Attempt{Failure: s.cancellation(), Permanent: true}
+		}
 	}
 	s.attempted(attempt)
 	s.turn = attempt.Turn

@@ -162,7 +162,7 @@ func clean(failure *api.Failure) *api.Failure {
 func (b *branch) outcome(o *worker.Outcome) *api.RemoteOutcome {
 	outcome := &api.RemoteOutcome{Recorded: uint32(len(b.Recorded())), Canceled: b.Canceled()}
 	if o != nil {
-		outcome.Event = &api.Event{Result: o.Result, Failure: o.Failure, Effects: o.Effects, TimeMs: o.TimeMs}
+		outcome.Event = &api.Event{Result: o.Result, Failure: o.Failure, Effects: o.Effects, TimeMs: o.TimeMs, Source: o.Source, UpdateId: o.UpdateID}
 	}
 	return outcome
 }
@@ -188,14 +188,16 @@ func (b *branch) take(step *api.RemoteStep) {
 		outcome = b.Record(kind, step.Name, nil, &api.Effect{Kind: &api.Effect_Start{Start: step.Start}})
 	case kind == api.StepKind_STEP_KIND_JOIN:
 		outcome = b.parallel(step)
-	case kind == api.StepKind_STEP_KIND_WAIT && step.Wait.GetSignal() != "":
-		outcome = b.WaitForSignal(step.Wait.Signal, step.Wait, func(signal worker.Outcome) *api.Failure {
+	case kind == api.StepKind_STEP_KIND_WIN:
+		outcome = b.Win(step.Name)
+	case kind == api.StepKind_STEP_KIND_WAIT && (step.Wait.GetSignal() != "" || len(step.Wait.GetSources()) > 0):
+		outcome = b.WaitForSignal(step.Name, step.Wait, func(signal worker.Outcome) *api.Failure {
 			if step.Replayed {
 				return nil
 			}
 			return b.offer(&signal)
 		})
-		answered = answered || outcome.Failure == nil
+		answered = answered || outcome.Failure == nil && outcome.Source.GetChildRunId() == ""
 	case kind == api.StepKind_STEP_KIND_WAIT && step.Wait != nil:
 		outcome = b.Wait(step.Name, step.Wait)
 	default:
@@ -227,7 +229,11 @@ func (b *branch) parallel(step *api.RemoteStep) worker.Outcome {
 		b.StandDown()
 	}
 	defer free()
-	return b.Parallel(step.Name, arms, func(i int, arm *worker.Branch) {
+	fork := b.Parallel
+	if step.Race {
+		fork = b.Race
+	}
+	return fork(step.Name, arms, func(i int, arm *worker.Branch) {
 		b.worker.play(arm, b, &api.RemoteBranch{Parent: b.tag, Index: uint32(i)})
 	})
 }

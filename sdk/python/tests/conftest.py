@@ -33,6 +33,27 @@ async def running(work):
         task.cancel()
 
 
+flow = keelson.Workflow("flow", None, str)
+
+
+def working(client, code, **options):
+    worker = keelson.Worker(client, **options)
+    worker.handle(flow, lambda run, _: code(run))
+    return running(worker.run())
+
+
+async def execute(client, code, **options):
+    async with working(client, code, **options), asyncio.timeout(180):
+        return await flow.execute(client, "r", None)
+
+
+async def await_status(client, status, run_id="r"):
+    async def ask():
+        return (await client.runs.describe(run_id)).status
+
+    await eventually(ask, status)
+
+
 class Proxy:
     """Stands before the node. It hangs up in place of a response for which `loses` is true."""
 

@@ -7,30 +7,12 @@ import time
 from dataclasses import dataclass
 
 import pytest
-from conftest import eventually, running
+from conftest import await_status, eventually, execute, flow, working
 
 import keelson
 from keelson._branch import Branch
 
-flow, nudge, counts = keelson.Workflow("flow", None, str), keelson.Signal("nudge", str), keelson.Counters("")
-
-
-def working(client, code, **options):
-    worker = keelson.Worker(client, **options)
-    worker.handle(flow, lambda run, _: code(run))
-    return running(worker.run())
-
-
-async def execute(client, code, **options):
-    async with working(client, code, **options), asyncio.timeout(180):
-        return await flow.execute(client, "r", None)
-
-
-async def await_status(client, status, run_id="r"):
-    async def ask():
-        return (await client.runs.describe(run_id)).status
-
-    await eventually(ask, status)
+nudge, counts = keelson.Signal("nudge", str), keelson.Counters("")
 
 
 @dataclass

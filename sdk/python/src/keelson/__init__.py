@@ -9,12 +9,13 @@ from .keys import Change, Counters, Entry, Keys, Watch
 from .limits import Limit, Limits, Usage
 from .payload import PayloadCodec
 from .queues import Job, Queue, QueueInfo, Undelivered, undelivered
-from .run import Child, Run, StepOptions
+from .run import Child, Run, Selected, StepOptions
 from .runs import History, OpenStep, RunInfo, Runs, Schedule, StepRecord
 from .scope import Pending, Scope, Started
 from .search import RunFilter, RunStatus, Tags, WaitKind
 from .streams import GroupStream, Record, StreamInfo, Streams
 from .tx import Outbox, Tx
+from .updates import Request, Update
 from .worker import StepEvent, Worker
 from .workflows import ContinueAsNew, IdPolicy, NewRun, Signal, Workflow
 
@@ -22,7 +23,7 @@ __all__ = [
     "ApplicationError", "BulkInfo", "Bulks", "Change", "Child", "Client", "CodecError", "ContinueAsNew", "Counters", "DecodeError",
     "Duration", "Entry", "ErrorCode", "Failure", "FailureKind", "GroupStream", "History", "IdPolicy", "Job", "KeelsonError", "Keys",
     "Limit", "Limits", "NewRun", "OpenStep", "Outbox", "PayloadCodec", "Pending", "PermanentError", "Queue", "QueueInfo", "Record",
-    "Run", "RunFilter", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Signal", "Started", "StepEvent", "StepOptions",
-    "StepRecord", "StreamInfo", "Streams", "Tags", "Timeout", "Tx", "Undelivered", "Usage", "WaitKind", "Watch", "Worker", "Workflow",
-    "check_canceled", "connect", "undelivered",
+    "Request", "Run", "RunFilter", "RunInfo", "RunStatus", "Runs", "Schedule", "Scope", "Selected", "Signal", "Started", "StepEvent",
+    "StepOptions", "StepRecord", "StreamInfo", "Streams", "Tags", "Timeout", "Tx", "Undelivered", "Update", "Usage", "WaitKind", "Watch",
+    "Worker", "Workflow", "check_canceled", "connect", "undelivered",
 ]  # fmt: skip

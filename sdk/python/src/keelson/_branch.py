@@ -33,7 +33,8 @@ class Branch:
         self.tag = tag
         self.main: int = parent.main if parent else tag
         self.run_id: str = parent.run_id if parent else begin.run_id
-        self.compensating: bool = parent.compensating if parent else False
+        self.compensating = False
+        self.within_compensation: bool = parent is not None and (parent.compensating or parent.within_compensation)
         self.canceled: bool = begin.canceled
         self.recorded: deque[Message] = deque(begin.history)
         self.unawaited = 0
@@ -133,7 +134,8 @@ class Branch:
     def peek(self, kind: int, name: str) -> Message:
         """Gives the step's event if the history has it, and else None."""
         self.check_own(f'the step "{name}"')
-        event = self.recorded[0] if self.recorded else None
+        # An observer must have heard of the last event before the run goes on, since no later worker would tell of it.
+        event = self.recorded[0] if len(self.recorded) > self.dispatcher.is_observed else None
         return event if event and event.kind == kind and event.name == name and not self._gone else None
 
     def replay(self, **step: Any) -> None:

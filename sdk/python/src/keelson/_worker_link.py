@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import threading
 from collections.abc import Callable
 from functools import partial
@@ -128,7 +129,8 @@ class WorkerLink:
 
 async def work(hello: Message, listener: Callable[[WorkerLink], Listener], shared: Connection, service: Service) -> None:
     """Works through one node after another, until the service is stopped."""
-    connection, pause = Connection(shared.addrs, shared.credentials, shared.layout), Backoff()
+    addrs = random.SystemRandom().sample(shared.addrs, len(shared.addrs))  # Otherwise the first node would serve all workers.
+    connection, pause = Connection(addrs, shared.credentials, shared.layout), Backoff()
     try:
         while not service.is_stopping:
             dialing = asyncio.create_task(connection.dial())

@@ -1,13 +1,14 @@
 """What a workflow's code takes its steps with."""
 
+import contextlib
 import functools
 import logging
 import os
-from collections.abc import Awaitable, Callable, Coroutine, Generator, MutableMapping
+from collections.abc import Awaitable, Callable, Coroutine, Generator, Mapping, MutableMapping
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from random import Random
-from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypedDict, TypeVar, TypeVarTuple, Unpack, overload
+from typing import TYPE_CHECKING, Any, Generic, ParamSpec, TypeAlias, TypedDict, TypeVar, TypeVarTuple, Unpack, overload
 
 from . import _failures
 from ._attempt import Attempt, StepCode, results_of
@@ -18,6 +19,7 @@ from .errors import ApplicationError, CodecError, DecodeError, Failure, KeelsonE
 from .runs import failure_of
 from .scope import answers_in_record
 from .tx import Tx
+from .updates import Request, Update
 from .workflows import ContinueAsNew, IdPolicy, Signal, Workflow
 
 if TYPE_CHECKING:
@@ -54,6 +56,32 @@ class Child(Generic[T]):
     _name: str
     _uid: str
     _results: Values[T]
+
+
+Deadline: TypeAlias = Duration | datetime | None
+Source: TypeAlias = Signal[Any] | Update[Any, Any] | Child[Any]
+
+
+@dataclass(frozen=True, slots=True)
+class Selected:
+    """What has ended a select: `if first.source is paid: payer = first.of(paid)`."""
+
+    source: Source
+    _value: Any
+
+    @overload
+    def of(self, source: Signal[T] | Child[T]) -> T: ...
+
+    @overload
+    def of(self, source: Update[In, T]) -> Request[In, T]: ...
+
+    def of(self, source: Source) -> Any:
+        """Gives what a wait for that source would have, or raises the failure of a child."""
+        if source is not self.source:
+            raise invalid("the select was ended by another source: look at its `source` first")
+        if isinstance(self._value, Failure):
+            raise self._value
+        return self._value
 
 
 class _Question:
@@ -213,34 +241,72 @@ class Run:
             if failure.kind != "timeout":
                 raise
 
+    @overload
+    def wait(self, kind: Signal[T], timeout: Deadline = None) -> Coroutine[Any, Any, T]: ...
+
+    @overload
+    def wait(self, kind: Update[In, T], timeout: Deadline = None) -> Coroutine[Any, Any, Request[In, T]]: ...
+
     @_step
-    async def wait(self, signal: Signal[T], timeout: Duration | datetime | None = None) -> T:  # noqa: ASYNC109
-        """Is a step that gives the run's next signal of a kind, or raises `Timeout` after a duration or at a time.
+    async def wait(self, kind: Signal[Any] | Update[Any, Any], timeout: Deadline = None) -> Any:  # noqa: ASYNC109
+        """Is a step that gives the run's next signal or update of a kind, or raises `Timeout` after a duration or at a time.
 
         Exactly one of the two is recorded, and a signal that loses is kept for the next wait. One whose payload does not fit goes to
-        `undelivered`, and the wait goes on.
+        `undelivered`, such an update fails for its caller, and the wait goes on.
         """
-        branch, wait = self._branch, {"signal": signal.name, **_timer(timeout)}
-        event = branch.peek(StepKind.WAIT, signal.name)
-        if event and event.HasField("failure"):
-            await self._event(StepKind.WAIT, signal.name, wait=wait)
+        wait = {"signal": kind.name, **_timer(timeout)}
+        return await self._receive(
+            kind.name, wait, lambda event: kind._receive(self._branch.open(self._checked(event).result), event.update_id)
+        )
+
+    @_step
+    async def select(self, name: str, *sources: Source, timeout: Deadline = None) -> Selected:  # noqa: ASYNC109
+        """Is a step that waits for the first of some signals, updates and children, or raises `Timeout` as `wait` does.
+
+        Only that one is consumed. A child that has ended stays ready, so leave it out of the next select. New code may reorder and add
+        sources, but a run that is already waiting keeps the old ones for that wait.
+        """
+        by_id = {("", each.id, each._uid) if isinstance(each, Child) else (each.name, "", ""): each for each in sources}
+        if not sources or len(by_id) < len(sources):
+            raise invalid(f'the select "{name}" needs at least one source, and none twice')
+
+        def receive(event: Message) -> Selected:
+            came = event.source if event.HasField("source") else self._checked(event).source
+            if not (source := by_id.get((came.signal, came.child_run_id, came.child_uid))):
+                what = came.signal or came.child_run_id
+                raise self._branch.mismatch(f'the select "{name}" was ended by "{what}", for which the code has no case')
+            if not isinstance(source, Child):
+                return Selected(source, source._receive(self._branch.open(event.result), event.update_id))
+            try:
+                return Selected(source, self._decode(source._results, name, self._checked(event), own=False))
+            except Failure as failure:
+                return Selected(source, failure)
+
+        wanted = [{"signal": signal, "child_run_id": child, "child_uid": uid} for signal, child, uid in by_id]
+        return await self._receive(name, {"sources": wanted, **_timer(timeout)}, receive)
+
+    async def _receive(self, name: str, wait: dict[str, Any], decode: Callable[[Message], T]) -> T:
+        """Takes a wait until `decode` accepts what ends it."""
+        branch = self._branch
+        event = branch.peek(StepKind.WAIT, name)
+        if event and not _is_offered(event):
+            branch.replay(wait=wait)
+            return decode(event)
         if event and not (len(branch.recorded) > 1 and branch.recorded[1].kind == StepKind.SET_ASIDE):
-            try:
-                payload = signal._values.decode(branch.open(event.result))
-            except DecodeError:
-                pass  # The node knows whether that sets the signal aside, or blocks the run.
-            else:
+            with contextlib.suppress(DecodeError):  # The node knows whether that sets the signal aside, or blocks the run.
+                value = decode(event)
                 branch.replay(wait=wait)
-                return payload
-        event = await branch.take(StepKind.WAIT, signal.name, wait=wait)
-        while True:
+                return value
+        event = await branch.take(StepKind.WAIT, name, wait=wait)
+        while _is_offered(event):
             try:
-                payload = signal._values.decode(branch.open(self._checked(event).result))
+                value = decode(event)
             except DecodeError as error:
                 event = (await branch.ask(result={"failure": _failures.record(branch.sealer, error)})).event
             else:
                 branch.tell(result={})
-                return payload
+                return value
+        return decode(event)
 
     @_step
     async def start_child(
@@ -252,6 +318,7 @@ class Run:
         *,
         delay: Duration | None = None,
         fairness_key: str = "",
+        tags: Mapping[str, str] | None = None,
         if_running: IdPolicy | None = None,
         if_ended: IdPolicy | None = None,
         detached: bool = False,
@@ -261,7 +328,8 @@ class Run:
             raise invalid(f'the step "{name}" would make the run its own child: give the child another id')
         effect = Effect()
         if not self._branch.peek(StepKind.CHILD, name):
-            workflow._start(run_id, workflow.new_run(input, delay=delay, fairness_key=fairness_key), if_running, if_ended).into(effect)
+            child = workflow.new_run(input, delay=delay, fairness_key=fairness_key, tags=tags)
+            workflow._start(run_id, child, if_running, if_ended).into(effect)
             if self._branch.sealer.codec is not None:
                 self._branch.sealer.seal_effect(effect)
         effect.start.detached = detached
@@ -281,30 +349,61 @@ class Run:
         They must share nothing that they change. If several fail, it raises one `Failure` that has all of their codes.
         """
         results: list[Any] = [None] * len(branches)
-        errors: dict[int, BaseException] = {}
+        errors: list[list[BaseException]] = [[] for _ in branches]
+
+        async def play(arm: Run, index: int) -> None:
+            results[index], errors[index] = await arm._catch(branches[index])
+
+        await self._fork(name, len(branches), play, race=False)
+        _raise_any(name, errors)
+        return results
+
+    @_step
+    async def race(self, name: str, *branches: Callable[["Run"], Awaitable[T]]) -> tuple[int, T]:
+        """Is a `parallel` that the first branch to end wins. It gives that one's index and result, or raises its failure.
+
+        The others are canceled, with their calls and children, and it waits until each has done its own compensations. A loser keeps
+        a signal that it has already read. To read only the first of several, use `select`.
+        """
+        won: list[tuple[int, T]] = []
+        losses: dict[int, BaseException] = {}
+        errors: list[list[BaseException]] = [[] for _ in branches]
+
+        async def play(arm: Run, index: int) -> None:
+            result, errors[index] = await arm._catch(branches[index])
+            try:
+                await arm._event(StepKind.WIN, name)
+                won.append((index, result))
+            except Failure as loss:
+                losses[index] = loss
+                # Within a compensation every step of a loser is canceled, so its own have to wait for the join.
+                errors[index] = [] if arm._branch.within_compensation else await arm._undo_all()
+
+        if not branches:
+            raise invalid(f'the race "{name}" has no branches')
+        await self._fork(name, len(branches), play, race=True)
+        _raise_any(name, errors if won else [*errors, [losses[0]]])
+        return won[0]
+
+    async def _catch(self, code: Callable[["Run"], Awaitable[Any]]) -> tuple[Any, list[BaseException]]:
+        try:
+            return await code(self), []
+        except (*_FAILURES, ContinueAsNew) as error:
+            return None, [error]
+
+    async def _fork(self, name: str, count: int, play: Callable[["Run", int], Awaitable[None]], *, race: bool) -> None:
         arms: dict[int, Run] = {}
 
-        async def play(branch: Branch, index: int) -> dict[str, Any]:
+        async def new_arm(branch: Branch, index: int) -> dict[str, Any]:
             arms[index] = Run(branch)
-            try:
-                results[index] = await branches[index](arms[index])
-            except (*_FAILURES, ContinueAsNew) as error:
-                errors[index] = error
+            await play(arms[index], index)
             return {}
 
         self._branch.check_own(f'the step "{name}"')
-        self._branch.new_arm = play
-        self._checked(await self._branch.take(StepKind.JOIN, name, arms=len(branches)))
+        self._branch.new_arm = new_arm
+        self._checked(await self._branch.take(StepKind.JOIN, name, arms=count, race=race))
         for index in sorted(arms):
             self._undo += arms[index]._undo
-        failures = [errors[index] for index in sorted(errors) if isinstance(errors[index], Exception)]
-        if len(failures) > 1:
-            raise _failures.as_failure(failures)
-        if len(errors) > 1 and not failures:
-            raise invalid(f'{len(errors)} branches of "{name}" continue as new, and only one may')
-        for error in failures or errors.values():
-            raise error
-        return results
 
     def compensate(self, undo: Callable[["Run"], Awaitable[object]]) -> None:
         """Registers steps that undo earlier ones. If the run fails or is canceled, they are done, the last first.
@@ -353,18 +452,40 @@ class Run:
         except DecodeError as error:
             raise self._branch.mismatch(f"its input does not fit the code: {error}") from None
 
-    async def _fail(self, cause: Exception) -> dict[str, Any]:
-        errors, self._branch.compensating = [cause], True
+    async def _undo_all(self) -> list[BaseException]:
+        errors: list[BaseException] = []
+        self._branch.compensating = True
         while self._undo:
             try:
                 await self._undo.pop()(self)
             except _FAILURES as error:
                 errors.append(Failure("application", f"compensation: {error}", _failures.as_failure([error])._causes))
+        return errors
+
+    async def _fail(self, cause: Exception) -> dict[str, Any]:
+        errors = cause, *await self._undo_all()
         is_canceled = self._branch.canceled and _failures.as_failure([cause]).has("keelson.canceled")
         return {**_failures.record(self._branch.sealer, *errors), "kind": "KIND_CANCELED" if is_canceled else None}
 
 
-def _timer(time: Duration | datetime | None) -> dict[str, Any]:
+def _raise_any(step: str, errors_by_arm: list[list[BaseException]]) -> None:
+    """A failure comes before a wish to continue as new, which would lose it."""
+    errors = [error for some in errors_by_arm for error in some]
+    failures = [error for error in errors if not isinstance(error, ContinueAsNew)]
+    if len(failures) > 1:
+        raise _failures.as_failure(failures)
+    if len(errors) > 1 and not failures:
+        raise invalid(f'{len(errors)} branches of "{step}" continue as new, and only one may')
+    if errors:
+        raise (failures or errors)[0]
+
+
+def _is_offered(event: Message) -> bool:
+    """Tells whether a wait has ended with a signal or an update, which the code may refuse."""
+    return not event.HasField("failure") and not event.source.child_run_id
+
+
+def _timer(time: Deadline) -> dict[str, Any]:
     if isinstance(time, datetime):
         return {"until_ms": time_ms(time)}
     return (

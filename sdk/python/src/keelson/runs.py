@@ -64,6 +64,7 @@ class RunInfo:
     awaits_children: bool
     fairness_key: str
     held_by: Limit | None
+    unanswered_updates: int
     tags: dict[str, str]
 
 
@@ -179,7 +180,7 @@ class Runs:
             page = (await self._client._for_read().ask(list_runs=query)).list_runs
             total, query["page"] = total + int(page.count), page.next_page
             if not page.next_page:
-                return total
+                return int(total)
 
     async def _control(self, action: str, run_id: str, uid: str | None, reason: str = "") -> None:
         control = {"run_id": run_id, "uid": named_if_given("uid", uid), "action": f"ACTION_{action}", "reason": reason}

@@ -109,6 +109,7 @@ class Dispatcher:
 
     def __init__(self, worker: Worker, link: WorkerLink) -> None:
         self.client, self.link, self._worker = worker._client, link, worker
+        self.is_observed = worker._observe is not None
         self.branches: dict[int, Branch] = {}
         self.driving: Branch | None = None
         """The branch whose code between steps is running."""
@@ -154,9 +155,9 @@ class Dispatcher:
 
     def observe_start(self, branch: Branch, code: StepCode, checked_at: float) -> bool:
         """Tells whether there is an observer, which may have taken long."""
-        if self._worker._observe:
+        if self.is_observed:
             self._tell(StepEvent("starting", branch.run_id, "commit" if code.is_commit else "call", code.name, None, checked_at))
-        return self._worker._observe is not None
+        return self.is_observed
 
     def _observe_record(self, seen: Message) -> None:
         failure = failure_of(self.client._sealer, seen.failure) if seen.HasField("failure") else None

@@ -8,7 +8,7 @@ from ._connection import WAIT_MS
 from ._values import Values
 from ._wire import Duration, Message, millis, named, named_if_given, word
 from .client import Client
-from .errors import KeelsonError
+from .errors import DecodeError, KeelsonError
 from .runs import failure_of
 from .scope import GivesBool, GivesStarted, Started, Write
 from .search import Tags, tags_of
@@ -162,11 +162,18 @@ class Signal(Generic[T]):
         """Sends a signal, and reports false if its `key` shows it to be a duplicate. docs/guides/signals.md explains the options."""
 
         def fill(effect: Message) -> None:
-            signal = effect.signal
-            signal.run_id, signal.name, signal.payload, signal.before_start = run_id, self.name, self._values.encode(payload), before_start
-            signal.key, signal.uid = named_if_given("signal's key", key), named_if_given("uid", uid)
-            if start is not None:
-                start._fill(signal.start)
+            self._fill(effect.signal, run_id, payload, uid, start)
+            effect.signal.key, effect.signal.before_start = named_if_given("signal's key", key), before_start
 
         accepted: A = await scope._write(Write(fill, lambda result: result.signal.accepted, idempotency_key))
         return accepted
+
+    def _fill(self, signal: Message, run_id: str, payload: T, uid: str | None, start: NewRun | None) -> None:
+        signal.run_id, signal.name, signal.payload, signal.uid = run_id, self.name, self._values.encode(payload), named_if_given("uid", uid)
+        if start is not None:
+            start._fill(signal.start)
+
+    def _receive(self, payload: bytes, update_id: str) -> T:
+        if update_id:
+            raise DecodeError(f"the run takes {self.name} as a signal, and it was sent as an update")
+        return self._values.decode(payload)
