@@ -195,7 +195,8 @@ func (s *search) isInOtherLists(walked int, place []byte) bool {
 // isExact tells whether all that walk gives is sure to match.
 func (s *search) isExact() bool {
 	q := s.q
-	return !q.ByID() && q.Status == 0 && !q.Failing && !q.Stuck && !q.Unfinished && q.WaitingFor == 0 && (q.AwaitedSignal == "" || len(q.Tags) > 0)
+	hasAwaitedTerm := q.AwaitedSignal != "" && len(q.Tags) > 0
+	return !q.ByID() && q.Status == 0 && !q.Failing && !q.Stuck && q.WaitingFor == 0 && (hasAwaitedTerm || !q.OfUnfinished())
 }
 
 func (s *search) matchesID(id string) bool {
