@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ const (
 	clearedFor = 15 * time.Second
 	// yieldedFor is how long a replica that has given up the lead is not handed it by another that ails.
 	yieldedFor = 30 * time.Second
+	// Successors' round trips are compared in whole steps of sameDistance.
+	sameDistance = 3 * time.Millisecond
 )
 
 // Network is what a Watch needs from its node.
@@ -214,8 +217,12 @@ func (w *Watch) compare(ctx context.Context) (f finding) {
 	usualCommit := w.timings.usualCommit
 	w.mu.Unlock()
 
-	nearer := func(a, b uint32) int { return cmp.Compare(others[a].RoundTripUs, others[b].RoundTripUs) }
-	for _, node := range slices.SortedFunc(maps.Keys(others), nearer) {
+	// Those that are about as near come in any order, or one of them would get all of this node's leads.
+	nodes := slices.Collect(maps.Keys(others))
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	distance := func(node uint32) time.Duration { return micros(others[node].RoundTripUs).Truncate(sameDistance) }
+	slices.SortStableFunc(nodes, func(a, b uint32) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, node := range nodes {
 		v := judge(own, usualCommit, node, others[node])
 		if f.kind == "" || v.costly && !f.costly {
 			f.verdict = v

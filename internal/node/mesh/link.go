@@ -34,6 +34,9 @@ type link struct {
 	// current is the last of conns, or nil. heardOn is the last to have brought a frame.
 	current, heardOn atomic.Pointer[conn]
 
+	// broken is set from when a connection has ended with relay batches on their way, until there is another.
+	broken atomic.Bool
+
 	changing sync.Mutex
 	conns    []*conn
 	// held is by partition, and is nil unless the node is being dialed.
@@ -106,6 +109,7 @@ func (m *Mesh) Serve(node uint32, wire *transport.Conn) {
 	clear(c.held)
 	c.conns = append(c.conns, c)
 	c.current.Store(c)
+	c.broken.Store(false)
 	c.changing.Unlock()
 	if !m.start(c.read) {
 		c.end()

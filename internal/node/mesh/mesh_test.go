@@ -228,6 +228,9 @@ func TestRelaysTakeTheLeadersLinkAndFallBackOnTheGateway(t *testing.T) {
 		c.expect("direct 5")
 		c.wires[1].Close()
 		c.expect("gateway, suspect 5", done)
+		time.Sleep(RedialDelay)
+		c.relay(1)
+		c.expect("gateway, suspect 5", done, "dial 5")
 
 		if time.Sleep(2 * idleTime); c.nodes[1].link(4).current.Load() != nil {
 			t.Error("a link that nothing needs is still open")

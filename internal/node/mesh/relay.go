@@ -56,7 +56,11 @@ func (m *Mesh) Relay(slot uint32, batch []byte, done func(*api.Error)) {
 			return
 		}
 	}
-	m.forward(r, 0)
+	suspect := r.to.leader.Load()
+	if suspect != 0 && !m.link(suspect).broken.Load() {
+		suspect = 0
+	}
+	m.forward(r, suspect)
 }
 
 // shortcut is nil if the batch must go through the gateway. A node with one partition has nobody to share a write with.
@@ -121,13 +125,16 @@ func (c *conn) takeReceipt(answer *api.Answer) {
 	}
 }
 
-// abandonRelays names the node as suspect. The gateway's own link to it has rested, and would need as long again to find it silent.
+// abandonRelays names the node as suspect. The gateway's own links to it have rested, and each would need as long again to find it silent.
 func (c *conn) abandonRelays() {
 	a := &c.relays
 	a.mu.Lock()
 	left := a.byTag
 	a.byTag, a.ended = nil, true
 	a.mu.Unlock()
+	if len(left) > 0 && c.current.Load() == nil {
+		c.broken.Store(true)
+	}
 	for _, tag := range slices.Sorted(maps.Keys(left)) {
 		c.forward(left[tag], c.node)
 	}
