@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -26,7 +25,8 @@ const HealTimeout = 90 * time.Second
 func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 	return c.await(ctx, func() error {
 		layout := c.knownLayout()
-		err := parallel.Each(layout.Partitions, func(p *api.Partition) error { return c.checkHealth(ctx, p) })
+		replicas := c.allReplicas(ctx, layout.Partitions)
+		err := parallel.Each(layout.Partitions, func(p *api.Partition) error { return checkHealth(p, replicas[p.Id]) })
 		if err != nil {
 			c.NewestLayout(ctx) // all of a partition's hosts may have changed
 		}
@@ -37,9 +37,9 @@ func (c *Cluster) AwaitHealthy(ctx context.Context) error {
 	})
 }
 
-func (c *Cluster) checkHealth(ctx context.Context, p *api.Partition) error {
+func checkHealth(p *api.Partition, replicas map[*Node]*api.ReplicaStatus) error {
 	roles, problems := map[string]int{}, ""
-	for n, r := range c.Replicas(ctx, p.Id) {
+	for n, r := range replicas {
 		roles[r.Role]++
 		if r.Problem != "" {
 			problems += fmt.Sprintf("; %s: %s", n.Name, r.Problem)
@@ -69,22 +69,22 @@ func (c *Cluster) AwaitCaughtUp(ctx context.Context) error {
 // had committed at the look before.
 func (n *Node) AwaitCaughtUp(ctx context.Context) error {
 	c := n.cluster
-	return parallel.Each(c.knownLayout().Partitions, func(p *api.Partition) error {
-		committed := uint64(math.MaxUint64)
-		return c.await(ctx, func() error {
-			if !slices.Contains(c.Hosts(p.Id), n) {
-				return nil
+	behind, committed := slices.Clone(c.knownLayout().Partitions), map[uint32]uint64{}
+	return c.await(ctx, func() error {
+		all := c.allReplicas(ctx, behind)
+		behind = slices.DeleteFunc(behind, func(p *api.Partition) bool {
+			before, looked := committed[p.Id]
+			committed[p.Id] = 0
+			for _, r := range all[p.Id] {
+				committed[p.Id] = max(committed[p.Id], r.CommitIndex)
 			}
-			replicas := c.Replicas(ctx, p.Id)
-			if own := replicas[n]; own != nil && own.Problem == "" && own.AppliedIndex >= committed {
-				return nil
-			}
-			committed = 0
-			for _, r := range replicas {
-				committed = max(committed, r.CommitIndex)
-			}
-			return fmt.Errorf("%s has not caught up with partition %d", n.Name, p.Id)
+			own := all[p.Id][n]
+			return !slices.Contains(c.Hosts(p.Id), n) || looked && own != nil && own.Problem == "" && own.AppliedIndex >= before
 		})
+		if len(behind) > 0 {
+			return fmt.Errorf("%s has not caught up with partition %d", n.Name, behind[0].Id)
+		}
+		return nil
 	})
 }
 

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -54,20 +55,42 @@ func (c *Cluster) Hosts(partition uint32) []*Node {
 
 // Replicas is what the hosts that answer say of their replica of a partition.
 func (c *Cluster) Replicas(ctx context.Context, partition uint32) map[*Node]*api.ReplicaStatus {
+	return replicasOn(ctx, c.Hosts(partition))[partition]
+}
+
+// allReplicas is Replicas for many partitions. It asks each node once, since a status costs a node a turn of every replica.
+func (c *Cluster) allReplicas(ctx context.Context, partitions []*api.Partition) map[uint32]map[*Node]*api.ReplicaStatus {
+	hosts, nodes := map[uint32][]*Node{}, map[*Node]bool{}
+	for _, p := range partitions {
+		hosts[p.Id] = c.Hosts(p.Id)
+		for _, n := range hosts[p.Id] {
+			nodes[n] = true
+		}
+	}
+	all := replicasOn(ctx, slices.Collect(maps.Keys(nodes)))
+	for partition, replicas := range all {
+		maps.DeleteFunc(replicas, func(n *Node, _ *api.ReplicaStatus) bool { return !slices.Contains(hosts[partition], n) })
+	}
+	return all
+}
+
+// replicasOn is by partition.
+func replicasOn(ctx context.Context, nodes []*Node) map[uint32]map[*Node]*api.ReplicaStatus {
 	var mu sync.Mutex
-	replicas := map[*Node]*api.ReplicaStatus{}
-	_ = parallel.Each(c.Hosts(partition), func(n *Node) error {
+	all := map[uint32]map[*Node]*api.ReplicaStatus{}
+	_ = parallel.Each(nodes, func(n *Node) error {
 		status, err := n.Status(ctx)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, r := range status.GetReplicas() {
-			if r.Partition == partition {
-				replicas[n] = r
+			if all[r.Partition] == nil {
+				all[r.Partition] = map[*Node]*api.ReplicaStatus{}
 			}
+			all[r.Partition][n] = r
 		}
 		return err
 	})
-	return replicas
+	return all
 }
 
 // Leader waits for a node that leads a partition, in the highest term that any leader reports.
