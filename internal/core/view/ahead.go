@@ -124,6 +124,9 @@ func (f foresight) effect(effect *api.Effect) {
 		f.run(kind.Start.RunId)
 	case *api.Effect_Signal:
 		f.run(kind.Signal.RunId)
+		if s := kind.Signal; s.UpdateId != "" && f.warmer == nil {
+			f.tx.Want(workflow.UpdateKey(f.tx, s.RunId, s.Name, s.UpdateId))
+		}
 	case *api.Effect_Finish:
 		f.run(kind.Finish.Hold.GetRunId())
 	case *api.Effect_Control:

@@ -47,7 +47,7 @@ func (r *run) record(event *api.Event) {
 	r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return samePlace(o.Step.Place, place) })
 	if len(r.Branches) > 0 {
 		inner := innerPrefix(place)
-		r.Winners = withoutJoined(r.Winners, place)
+		r.endRaces(event)
 		r.Branches = slices.DeleteFunc(r.Branches, func(b *pb.Branch) bool { return strings.HasPrefix(b.Name, inner) })
 		r.Open = slices.DeleteFunc(r.Open, func(o *pb.Open) bool { return strings.HasPrefix(o.Step.Place.Branch, inner) })
 	}

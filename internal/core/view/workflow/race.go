@@ -84,6 +84,14 @@ func undoesRun(events []*api.Event) bool {
 	return false
 }
 
+// endRaces is for an event that is being recorded. An operator who has ended a loser's wait for its children has not meant the run's own.
+func (r *run) endRaces(event *api.Event) {
+	decided := len(r.Winners)
+	if r.Winners = withoutJoined(r.Winners, event.Place); len(r.Winners) < decided && !event.Compensating {
+		r.StoppedWaiting = false
+	}
+}
+
 // withoutJoined drops the winners of the races that an event at a place has ended.
 func withoutJoined(winners []*pb.Winner, place *api.Place) []*pb.Winner {
 	winners = slices.DeleteFunc(winners, func(w *pb.Winner) bool { return strings.HasPrefix(w.Branch, innerPrefix(place)) })

@@ -25,11 +25,13 @@ type update struct {
 	topic state.Topic
 }
 
+// UpdateKey is that of the row which a new update is looked up in.
+func UpdateKey(tx *state.Tx, runID, name, id string) state.Key {
+	return tx.Key(Updates).Name(runID).Name(name).Name(id).In(api.NameSlot(tx.Namespace, runID))
+}
+
 func loadUpdate(tx *state.Tx, runID, name, id string) *update {
-	u := &update{
-		tx: tx, key: tx.Key(Updates).Name(runID).Name(name).Name(id).In(api.NameSlot(tx.Namespace, runID)),
-		topic: state.TopicOf(Updates, tx.Namespace, runID+"\x00"+id),
-	}
+	u := &update{tx: tx, key: UpdateKey(tx, runID, name, id), topic: state.TopicOf(Updates, tx.Namespace, runID+"\x00"+id)}
 	tx.Load(u.key, &u.Update)
 	return u
 }
