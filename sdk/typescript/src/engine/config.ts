@@ -6,6 +6,7 @@ import type { Branch } from "./branch.js";
 import type { Postponements } from "./postpone.js";
 import type { Prefetcher } from "./prefetch.js";
 import type { Workload } from "./probation.js";
+import type { CallSlots } from "./slots.js";
 import type { Step } from "./step.js";
 
 /** How long the runs of a dead or frozen worker stay with it. */
@@ -76,32 +77,4 @@ export interface Config {
   observe?: (phase: Phase, run: Activation, step?: Step, event?: Event) => void;
   /** Aborts once no further step may start. */
   stopping: AbortSignal;
-}
-
-/** Bounds the outside calls in progress. Those of one name get half of what the others leave, so a service that hangs blocks no other. */
-export class CallSlots {
-  readonly #used = new Map<string, number>();
-
-  constructor(private free: number) {}
-
-  take(name: string): boolean {
-    const used = this.#used.get(name) ?? 0;
-    if (used >= this.free) return false;
-    this.free--;
-    this.#used.set(name, used + 1);
-    return true;
-  }
-
-  /** Whether the calls of some name have half of the slots that they may take. */
-  get areScarce(): boolean {
-    for (const used of this.#used.values()) if (3 * used >= this.free) return true;
-    return false;
-  }
-
-  give(name: string): void {
-    const used = this.#used.get(name)! - 1;
-    this.free++;
-    if (used > 0) this.#used.set(name, used);
-    else this.#used.delete(name);
-  }
 }

@@ -145,15 +145,13 @@ export class Lease {
     await within(STOP_GRACE_MS, undefined, (limit) => this.#tellAll({ giveUp: true }, limit)).catch(ignore);
   }
 
-  beginCall(run: Execution, name: string): boolean {
-    if (!this.config.calls.take(name)) return false;
+  /** Is for a run that makes a call, or waits for a slot. */
+  lendCredit(run: Execution): void {
     if (++run.calling === 1) this.#free(1);
-    return true;
   }
 
-  endCall(run: Execution, name: string): void {
+  reclaimCredit(run: Execution): void {
     if (--run.calling === 0) this.#credit--;
-    this.config.calls.give(name);
   }
 
   #free(credit: number): void {

@@ -26,3 +26,8 @@ export class Postponements {
     return paced;
   }
 }
+
+/** For how long a call waits for a slot behind so many others, before it is put off. A short line is soon left, since another worker may be idle. */
+export function slotTimeoutMs(ahead: number): number {
+  return Math.min(MIN_POSTPONE_MS + ahead * RETURN_INTERVAL_MS, MAX_POSTPONE_MS);
+}

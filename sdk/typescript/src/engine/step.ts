@@ -1,5 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, leaseClock, never, startDue, type Piece } from "../async.js";
+import { Backoff, ignore, leaseClock, never, onAbort, startDue, type Piece } from "../async.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
@@ -29,6 +29,10 @@ import {
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
 import { awaitingUpgrade, isFinal, isGone, type Lease } from "./lease.js";
+import { slotTimeoutMs } from "./postpone.js";
+
+/** Is about what an event takes in memory beside its size. */
+const DECODED_EVENT_BYTES = 384;
 
 /** Is more than an effect's record takes beside its name. */
 const RECORD_BYTES = 96;
@@ -177,7 +181,12 @@ export class Step {
         openedWith = versions.needed;
         return this.#command({ retry: { postponed: true } });
       }
-      if (!lease.beginCall(run, this.name)) return this.#postponed("the worker has too many calls in progress");
+      if (!lease.config.calls.take(this.name) && !(await this.#awaitSlot())) {
+        if (run.stopped) return never();
+        if (run.mustStandDown) return this.standDown();
+        return this.#isCanceled ? this.#failed(canceledFailure()) : this.#postponed("the worker has too many calls in progress");
+      }
+      lease.lendCredit(run);
       if (!this.#called) run.unrecordedCalls++;
       this.#called = true;
       const holdCheck = setInterval(() => this.#checkHold(), HOLD_CHECK_MS);
@@ -188,10 +197,39 @@ export class Step {
       } finally {
         clearInterval(holdCheck);
         stopKeepingJobs();
-        lease.endCall(run, this.name);
+        lease.reclaimCredit(run);
+        lease.config.calls.give(this.name);
       }
       return this.#judge(policy, product);
     });
+  }
+
+  /** Tells whether the call has got a slot in its time. */
+  async #awaitSlot(): Promise<boolean> {
+    const [run, lease, { popped, used }] = [this.#run, this.#lease, this.branch];
+    const bytes = run.activation.input.length + used.bytes + used.steps * DECODED_EVENT_BYTES;
+    const waiter = lease.config.calls.join(this.name, bytes);
+    if (!waiter) return false;
+    const untilMs = performance.now() + slotTimeoutMs(waiter.ahead);
+    const isWanted = () => !run.stopped && !run.mustStandDown && !this.#isCanceled;
+    const waits = () => !waiter.admitted && isWanted() && !lease.claiming.aborted && performance.now() < untilMs;
+    const wake = () => waiter.bell.ring();
+    const forget = onAbort(lease.config.stopping, wake);
+    const stopKeepingJobs = popped.keep(lease.config.driver, () => !run.stopped);
+    lease.lendCredit(run);
+    while (waits()) {
+      // A long line asks about one of its runs in a millisecond.
+      const timer = setTimeout(wake, Math.min(untilMs - performance.now() + 1, Math.max(waiter.ahead, HOLD_CHECK_MS)));
+      await waiter.bell.next(lease.claiming);
+      clearTimeout(timer);
+      if (waits()) await this.#checkWithHome();
+    }
+    forget();
+    stopKeepingJobs();
+    lease.reclaimCredit(run);
+    if (waiter.admitted && isWanted()) return true;
+    lease.config.calls.quit(waiter);
+    return false;
   }
 
   /** Sends attempts until one is recorded. An attempt gives its command, or else a conflict, if it is already known to have lost. */
