@@ -275,7 +275,7 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 			reply, err = m.perform(tx, cmd)
 			return err
 		})
-		if err.GetClocksDisagree() {
+		if err.GetClocksDisagree() || err.GetBacklogFull() {
 			passing = err
 			return nil
 		}
