@@ -27,6 +27,8 @@ type lease struct {
 	users int
 	// dozing is set from when a doze is asked for until a claim brings runs.
 	dozing bool
+	// For a lease that dozes by itself, lead is what the last renewal made good, less its end on the partition's clock.
+	lead *time.Duration
 }
 
 func (c *cluster) startWorker(id uint32) {
@@ -100,6 +102,10 @@ func (t *task) claim(l *lease) {
 			l.ended = true
 			return
 		}
+		if renewal := reply.Results[0].GetClaim().Renewal; renewal != nil && l.lead != nil && renewal.SlotEnd >= l.slotEnd {
+			l.good = max(l.good, *l.lead+time.Duration(renewal.EndsMs)*time.Millisecond)
+			t.c.counts["leases renewed by a claim"]++
+		}
 		for _, claimed := range reply.Results[0].GetClaim().Runs {
 			l.users++
 			l.dozing = false
@@ -146,13 +152,18 @@ func (t *task) renew(l *lease) {
 	l.dozing = l.users == 1 && !l.split && t.c.Chance(0.5)
 	if l.dozing {
 		renew.DozeMs = dozeTime.Milliseconds()
+		if t.c.hasNewestFormat() && t.c.Chance(0.5) {
+			renew.RouseMs = leaseTime.Milliseconds() * 5 / 6
+		}
 	}
 	result := t.sendRenew(l, renew)
 	if result.GetLease() == 0 {
 		l.ended = true
 		return
 	}
-	l.good = sent + leaseTime
+	if l.good = sent + leaseTime; result.EndsMs != 0 {
+		l.lead = new(l.good - time.Duration(result.EndsMs)*time.Millisecond)
+	}
 	if l.id == 0 {
 		l.id, l.slot, l.slotEnd = result.Lease, result.Slot, result.SlotEnd
 	}

@@ -129,7 +129,7 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	if !leaseLives(tx, req.Lease) {
 		return nil, errLeaseEnded(req.Lease)
 	}
-	c := state.Borrow[claim](tx)
+	c, wasIdle := state.Borrow[claim](tx), isIdle(tx, req.Lease)
 	c.tx, c.lease, c.began, c.result.Runs = tx, req.Lease, tx.Work(), c.runs[:0]
 	room := int(min(max(req.Limit, 1), api.MaxPage))
 	blocked, _ := blockedSupplies(tx, req)
@@ -150,7 +150,7 @@ func Claim(tx *state.Tx, req *api.Claim) (*api.ClaimResult, *api.Error) {
 	c.share(all, room)
 	c.share(backlogs, room)
 	if len(c.result.Runs) > 0 {
-		endDoze(tx, req.Lease)
+		c.result.Renewal = rouse(tx, req.Lease, len(c.result.Runs), wasIdle)
 	} else if c.skipped > 0 { // It is parked, and must look again.
 		tx.Wake(state.WorkTopic(tx.Namespace))
 	}

@@ -12,13 +12,6 @@ import (
 // A worker has one lease on a partition, however many runs it holds there. The lease ends when its
 // row is deleted or a recovery voids it, and at that instant all of its holds are void. Its runs then become ready a batch
 // at a time. Both halves of a split inherit it, and from then on each must be told to renew it.
-//
-// A lease without runs may doze: it is kept past its end, so that an idle worker need not renew it. The
-// worker counts on none of that time, and a claim that takes a run ends it. So dozing touches no fence.
-
-// A lease whose doze is ended by a claim has this fraction of its length left. Its worker has begun
-// none of the runs, so an early end costs little, and a late one would keep them with a worker that has died.
-const afterDozeFraction = 3
 
 func leaseKey(tx *state.Tx, number uint64) state.Key {
 	return tx.Key(Leases).Uint(number).In(state.WholePartition)
@@ -82,7 +75,7 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	if lives {
 		lease = copyLease(tx, stored)
 	}
-	result := &api.RenewResult{Slot: tx.Config().Slot, SlotEnd: tx.Config().SlotEnd}
+	result := newRenewResult(tx)
 	switch {
 	case req.GiveUp, req.Spare && lives && !holdsRuns(tx, number) && fullCrewAfter(tx, number, lease.Crew):
 		if lives {
@@ -106,14 +99,20 @@ func Renew(tx *state.Tx, req *api.Renew) (*api.RenewResult, *api.Error) {
 	case !lives:
 		return nil, errLeaseEnded(number)
 	}
-	var dozeMs int64
-	if req.DozeMs != 0 && !holdsRuns(tx, number) {
-		dozeMs = req.DozeMs
+	if req.RouseMs != 0 && req.DozeMs != 0 {
+		lease.RouseMs, lease.IdleMs = req.RouseMs, req.DozeMs
 	}
 	lease.LengthMs = req.LeaseMs
-	prolong(tx, number, lease, req.LeaseMs, dozeMs)
+	prolong(tx, number, lease, req.LeaseMs, dozeAfter(tx, req, number, lease))
 	result.Lease = number
+	if lease.RouseMs != 0 {
+		result.EndsMs = lease.EndsMs
+	}
 	return result, nil
+}
+
+func newRenewResult(tx *state.Tx) *api.RenewResult {
+	return &api.RenewResult{Slot: tx.Config().Slot, SlotEnd: tx.Config().SlotEnd}
 }
 
 // prolong saves a lease that is to last for at least so long.
@@ -121,21 +120,15 @@ func prolong(tx *state.Tx, number uint64, lease *pb.Lease, ms, dozeMs int64) {
 	// One that stays awake keeps its place on the agenda, which finds the later end when it calls.
 	moves := lease.ScheduledMs == 0 || lease.DozeMs != 0 || dozeMs != 0
 	lease.EndsMs = max(lease.EndsMs, tx.LeaseEnd(ms))
-	lease.DozeMs = dozeMs
+	if lease.DozeMs = dozeMs; dozeMs != 0 {
+		lease.Held = 0
+	}
 	if moves {
 		at := tx.FromSteady(lease.EndsMs + dozeMs)
 		tx.Reschedule(state.LeaseEnds, leaseKey(tx, number), lease.ScheduledMs, at)
 		lease.ScheduledMs = at
 	}
 	leaseOf(tx, number).Replace(lease)
-}
-
-// endDoze is for a lease that has just been given runs.
-func endDoze(tx *state.Tx, number uint64) {
-	if stored := leaseOf(tx, number); stored.Value.DozeMs != 0 {
-		lease := copyLease(tx, stored)
-		prolong(tx, number, lease, lease.LengthMs/afterDozeFraction, 0)
-	}
 }
 
 // holdsRuns must be false of a lease that ends before its worker knows: nothing is then taken from it.
@@ -178,6 +171,9 @@ func leaseDue(tx *state.Tx, number uint64, fromRun string, at int64) (rows int) 
 	lease := copyLease(tx, stored)
 	if lease.ScheduledMs != at {
 		return 1
+	}
+	if lease.IdleMs != 0 && lease.DozeMs == 0 && lease.EndsMs <= tx.Steady && !holdsRuns(tx, number) {
+		lease.DozeMs, lease.Held = lease.IdleMs, 0
 	}
 	// Nobody could renew while there was no leader, so a new one waits a full length.
 	ends := max(lease.EndsMs+lease.DozeMs, tx.TermBegan()+lease.LengthMs+1)

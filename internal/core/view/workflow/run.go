@@ -208,6 +208,9 @@ func (r *run) save() {
 	r.object.Value.keepIndexState(&now)
 	r.object.SaveSummed(sum)
 
+	if r.was.lease != 0 && now.lease != r.was.lease {
+		noteLeft(r.tx, r.was.lease)
+	}
 	if r.was.lease != 0 && (now.lease != r.was.lease || now.news != r.was.news) {
 		r.tx.Wake(stepTopic(r.tx.Namespace, r.id))
 	}
