@@ -86,7 +86,7 @@ func (r *Replica) Unreachable(node NodeID) {
 			if p := r.peer(m.Id); p != nil {
 				p.probe = largeAppend{}
 			}
-		} else if !m.Learner && m.Id < r.home.member {
+		} else if !m.Learner && standsBefore(r.cfg.Group, m.Id, r.home.member) {
 			rank++
 		}
 	}
@@ -98,6 +98,16 @@ func (r *Replica) Unreachable(node NodeID) {
 		}
 		r.hurry(rank)
 	}
+}
+
+// standsBefore orders the members that have lost their leader. Half of all groups reverse the order, so that a dead node's
+// leads do not all go to one survivor. Those groups' ids are evenly spaced, which Fibonacci hashing spreads well.
+func standsBefore(group uint32, a, b uint64) bool {
+	const goldenRatio = 0x9E3779B9
+	if (group-1)*goldenRatio >= 1<<31 {
+		return a > b
+	}
+	return a < b
 }
 
 // slowLeaderMemory is for how long one leader's slow message excuses those of the next.
