@@ -20,6 +20,7 @@ import (
 //	OP [ARGUMENTS] -> ANSWER     The answer must fit. Without "->", it must be no error.
 //	OP [ARGUMENTS] ~> ANSWER     The request is repeated until the answer fits.
 //	other OP ...                 The other subject is asked.
+//	meanwhile OP ...             The story goes on without the answer.
 //	work [ARGUMENTS]             The other subject runs a worker, in place of the last.
 //	own work [ARGUMENTS]         The subject that is asked all else does so.
 //	event NAME                   The worker must come to tell of this.
@@ -63,7 +64,19 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func play(t *testing.T, file string, own, other client) { playText(t, readStory(t, file), own, other) }
+// lacks has the stories that are about something which an SDK does not have.
+var lacks = map[string][]string{"python": {"selects", "updates", "races", "secret-updates"}}
+
+func canPlay(file string, own, other *subject) bool {
+	return !slices.Contains(slices.Concat(lacks[own.sdk], lacks[other.sdk]), filepath.Base(file))
+}
+
+func play(t *testing.T, file string, own, other client) {
+	if !canPlay(file, own.subject, other.subject) {
+		t.Skip("one of the SDKs lacks what the story is about")
+	}
+	playText(t, readStory(t, file), own, other)
+}
 
 // readStory gives each paragraph one line.
 func readStory(t *testing.T, file string) string {
@@ -95,6 +108,8 @@ func playText(t *testing.T, story string, own, other client) {
 		case "own":
 			rest()
 			worker = own.begin("%s", strings.TrimPrefix(request, "own "))
+		case "meanwhile":
+			asked.begin("%s", event)
 		case "event":
 			worker.awaitEvent(event)
 		default:

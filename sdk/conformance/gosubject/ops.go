@@ -8,6 +8,7 @@ import (
 	"iter"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 
@@ -103,14 +104,16 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return script.Await(ctx, c, r.Run, which)
 	case "describe":
 		info, err := c.DescribeRun(ctx, r.Run, which)
-		open, deadline := []string{}, int64(0)
+		open, selects, deadline := []string{}, []string{}, int64(0)
 		for _, step := range info.OpenSteps {
 			open = append(open, fmt.Sprint(step.Place, " ", step.Kind, " ", step.Name))
+			selects = slices.Concat(selects, step.Signals, step.ChildIDs)
 			deadline = max(deadline, step.WakeAt.UnixMilli())
 		}
 		return object{"deadline": deadline, "status": info.Status, "open": open, "generation": info.Generation, "lostLeases": info.LostLeases,
 			"served": info.Served, "uid": info.UID, "previous": info.PreviousUID, "undelivered": info.UndeliveredSignals, "repeats": info.RepeatedStarts,
 			"children": append([]string{}, info.UnfinishedChildIDs...), "awaitsChildren": info.AwaitsChildren,
+			"unanswered": info.UnansweredUpdates, "unread": len(info.UnreadSignals), "selects": strings.Join(selects, " "),
 			"is": nameOf(info.Err), "message": fmt.Sprint(info.Err)}, err
 	case "history":
 		history, err := c.RunHistory(ctx, r.Run, which)
@@ -193,6 +196,8 @@ func direct(ctx context.Context, c *keelson.Client, r request) (any, error) {
 	case "start":
 		started, err := script.Start(ctx, c, r.Run, r.Steps, r.startOptions())
 		return started.Created, err
+	case "update":
+		return ask(ctx, c, r)
 	case "begin":
 		started, err := script.Start(ctx, c, r.Run, r.Steps, r.startOptions())
 		return started.UID, err

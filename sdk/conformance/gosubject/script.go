@@ -121,7 +121,11 @@ func (w *worker) take(run *keelson.Run, step request) (string, error) {
 		return fmt.Sprint(run.Now().Year() > 2000), nil
 	case "change":
 		return w.change(run, step)
-	case "parallel":
+	case "deposit":
+		return takeDeposit(run, step)
+	case "select":
+		return choose(run, step)
+	case "parallel", "race":
 		return w.parallel(run, step)
 	case "child":
 		child, _ := script.StartChild(run, step.Name, strings.ReplaceAll(step.Run, "SELF", run.ID()), step.Steps, step.startOptions())
@@ -300,6 +304,10 @@ func (w *worker) parallel(run *keelson.Run, step request) (string, error) {
 			answers[i], err = w.play(run, steps)
 			return err
 		})
+	}
+	if step.Op == "race" {
+		winner, err := keelson.Race(run, step.Name, branches...)
+		return answers[max(winner, 0)], err
 	}
 	err := keelson.Parallel(run, step.Name, branches...)
 	return "(" + strings.Join(answers, "|") + ")", err

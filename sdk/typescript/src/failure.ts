@@ -13,7 +13,7 @@ import { create, fromBinary, toBinary } from "./protobuf.js";
  *
  * - `"application"`: its own code threw.
  * - `"timeout"`: a wait's timer came first.
- * - `"canceled"`: the run was canceled. Let this pass, and the run's compensations are done.
+ * - `"canceled"`: the run was canceled, or the branch has lost a race. Let this pass, and the compensations are done.
  * - `"terminated"`: the run was ended from outside, without running any more code.
  * - `"refused"`: Keelson would not accept the step, and none of its writes applied. `Failure.code` says why.
  * - `"panic"`: the workflow's code has a bug. The run is blocked, and goes on by itself when mended code is deployed.

@@ -56,6 +56,7 @@ export type {
   StepRecord,
 } from "./runs.js";
 export type { Answer, Committed, Pending, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
+export type { Selectable, Selected } from "./select.js";
 export { signal, type Signal, type SignalOptions } from "./signal.js";
 export {
   streams,
@@ -69,6 +70,7 @@ export {
 } from "./streams.js";
 export type { Outbox, Tx } from "./tx.js";
 export { undelivered } from "./undelivered.js";
+export { update, type Update, type UpdateCodecs, type UpdateOptions, type UpdateRequest } from "./update.js";
 export { checkHistory, runWorker, type StepEvent, type WorkerOptions } from "./worker.js";
 export {
   workflow,

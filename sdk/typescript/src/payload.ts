@@ -108,6 +108,10 @@ export class Sealer {
     if (kind.case === "put") kind.value.value = this.seal(kind.value.value);
     if (kind.case === "append") kind.value.records = kind.value.records.map((record) => this.seal(record));
     if (kind.case === "push" && kind.value.runId && this.codec) kind.value.inputDigest = this.#digest(kind.value.runId, kind.value.payload);
+    if (kind.case === "signal" && kind.value.updateId && this.codec)
+      kind.value.payloadDigest = this.#digest(`${kind.value.runId}\0${kind.value.updateId}`, kind.value.payload);
+    if (kind.case === "answerUpdate" && kind.value.failure) kind.value.failure = this.sealFailure(kind.value.failure);
+    else if (kind.case === "answerUpdate") kind.value.result = this.seal(kind.value.result);
     if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
     if (kind.case === "release") kind.value.error = this.sealText(kind.value.error);
     if (kind.case === "start") this.#sealStart(kind.value.runId, kind.value);

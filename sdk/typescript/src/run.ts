@@ -1,7 +1,7 @@
 import { createHash, randomBytes } from "node:crypto";
 import { never } from "./async.js";
 import type { Client, TraceContext } from "./client.js";
-import { bytes, decode, encode, json, millis, numeric, text, whole, type Codec, type Stored } from "./codec.js";
+import { bytes, encode, json, millis, numeric, text, whole, type Codec, type Stored } from "./codec.js";
 import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
@@ -15,8 +15,10 @@ import type { EffectRecord, Event, Finish } from "./gen/api/workers_pb.js";
 import { isSealed, type Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, recordedAnswerOf, type Committed } from "./scope.js";
+import { describeSource, received, sourceOf, type Selectable, type Selected, type SourceInit } from "./select.js";
 import type { Signal } from "./signal.js";
 import { Contention, Tx, type Draft } from "./tx.js";
+import type { Update, UpdateRequest } from "./update.js";
 import type { StartOptions, Workflow } from "./workflow.js";
 
 /** What a step records in place of the answer to one of its writes. */
@@ -229,21 +231,74 @@ export class Run<In = never> {
   wait<T>(signal: Signal<T>): Promise<T>;
   /** It gives undefined if the deadline comes first. Exactly one of the two is recorded, and a signal that loses is kept for the next wait. */
   wait<T>(signal: Signal<T>, deadline: Deadline): Promise<Received<T> | undefined>;
-  async wait({ name, codec }: Signal<unknown>, deadline?: Deadline): Promise<unknown> {
+  /** The same for an update. One whose input its codec cannot decode fails for its caller as `"invalid"`. */
+  wait<T, Out>(update: Update<T, Out>): Promise<UpdateRequest<T, Out>>;
+  /** It gives undefined if the deadline comes first. */
+  wait<T, Out>(update: Update<T, Out>, deadline: Deadline): Promise<UpdateRequest<T, Out> | undefined>;
+  async wait(what: Signal<unknown> | Update<unknown, unknown>, deadline?: Deadline): Promise<unknown> {
+    const { event, value } = await this.#receive(what.name, { signal: what.name }, deadline, (event) => received(what, event));
+    if (event.failure?.kind === Failure_Kind.TIMEOUT) return undefined;
+    if (event.failure) throw new Failure(event.failure);
+    return deadline && value === undefined ? {} : value;
+  }
+
+  /**
+   * A step that waits for the first of several signals, updates and children. If several have come by then, that is the one that came
+   * first. Only that is consumed: the other signals and updates are kept for a later wait, and the other children go on. A child that
+   * has ended stays ready, so leave it out of the next select.
+   *
+   * The history has the name of what came, so new code may rename and add cases. A run that is already waiting keeps the old ones for
+   * that wait.
+   */
+  select<Cases extends Record<string, Selectable>>(name: string, cases: Cases): Promise<Selected<Cases>>;
+  /** It gives undefined if the deadline comes first. */
+  select<Cases extends Record<string, Selectable>>(name: string, cases: Cases, deadline: Deadline): Promise<Selected<Cases> | undefined>;
+  async select(name: string, cases: Record<string, Selectable>, deadline?: Deadline): Promise<object | undefined> {
+    const { run } = this.#branch;
+    const sources = this.#orBlock(() => Object.values(cases).map(sourceOf));
+    if (!sources) return never();
+    const keys = new Map(Object.keys(cases).map((key, index) => [describeSource(sources[index]!), key]));
+    if (keys.size < sources.length) return run.panic(`the select "${name}" has two cases for the same thing`);
+    if (keys.size === 0 && !deadline) return run.panic(`the select "${name}" has no cases`);
+    const { event, value } = await this.#receive(name, { sources }, deadline, (event) => {
+      const source = event.source ? describeSource(event.source) : "a wait that was no select";
+      const key = keys.get(source);
+      if (key === undefined)
+        return run.mismatch(`step ${placeName(event.place!)}: the select "${name}" was ended by ${source}, for which the code has no case`);
+      const what = cases[key]!;
+      if (!("uid" in what)) return { case: key, value: received(what, event) };
+      return event.failure ? { case: key, failure: new Failure(event.failure) } : { case: key, value: this.#decoded(event, what.output) };
+    });
+    if (run.stopped) return never();
+    if (value) return value;
+    if (event.failure!.kind !== Failure_Kind.TIMEOUT) throw new Failure(event.failure!);
+    return deadline
+      ? undefined
+      : run.mismatch(`step ${placeName(event.place!)}: the select "${name}" timed out, and the code has no deadline`);
+  }
+
+  /**
+   * Waits until `accept` has taken what came, or the wait has failed, and gives the opened event. If `accept` throws, a further step
+   * sets the signal or the update aside, and another wait follows with the same deadline.
+   */
+  async #receive<T>(
+    name: string,
+    { signal, sources }: { signal?: string; sources?: SourceInit[] },
+    deadline: Deadline | undefined,
+    accept: (event: Event) => T,
+  ): Promise<{ event: Event; value?: T }> {
     const branch = this.#branch;
     for (let timer = deadline && this.#orBlock(() => timerOf(deadline)); ;) {
-      const wait = { signal: name, forMs: timer?.forMs, untilMs: timer?.untilMs };
+      const wait = { signal, sources, forMs: timer?.forMs, untilMs: timer?.untilMs };
       const event = this.#opened(await branch.take(StepKind.WAIT, name, (step) => step.wait(wait)));
       if (!event) return never();
-      const { failure, result, place, deadlineMs } = event;
-      if (failure?.kind === Failure_Kind.TIMEOUT) return undefined;
-      if (failure) throw new Failure(failure);
+      const { failure, source, place, deadlineMs } = event;
+      if (failure && !source) return { event };
       // At a replay the history decides which signals were set aside, since other code may have judged them.
       let why: unknown;
       if (branch.nextKind !== StepKind.SET_ASIDE) {
         try {
-          const payload = decode(codec, result, "the signal", name);
-          return deadline && payload === undefined ? {} : payload;
+          return { event, value: accept(event) };
         } catch (error) {
           why = error;
         }
@@ -275,26 +330,59 @@ export class Run<In = never> {
     branches: { [Index in keyof Results]: (run: Run<In>) => Promise<Results[Index]> },
   ): Promise<Results>;
   async parallel(name: string, branches: readonly ((run: Run<In>) => Promise<unknown>)[]): Promise<readonly unknown[]> {
-    const [arms, results, errors, inputs] = [[] as Run<In>[], [] as unknown[], [] as { thrown: unknown }[], [] as Uint8Array[]];
+    const ends: ArmEnd<In>[] = [];
     const join = await this.#branch.parallel(name, branches.length, async (index, arm) => {
-      try {
-        results[index] = await new Promise((resolve, reject) => {
-          const continueWith = (input: Uint8Array) => (inputs.push(input), resolve(undefined), never());
-          Promise.resolve(branches[index]!((arms[index] = new Run(this.#client, this.#sealer, arm, this.#input, continueWith)))).then(
-            resolve,
-            reject,
-          );
-        });
-      } catch (thrown) {
-        if (isBug(thrown)) await arm.run.panic(thrown);
-        errors[index] = { thrown };
-      }
+      ends[index] = await this.#playArm(arm, branches[index]!);
     });
-    for (const arm of arms) this.#undo.push(...arm.#undo);
+    for (const { run } of ends) this.#undo.push(...run.#undo);
     if (join.failure) throw new Failure(join.failure);
-    if (errors.length > 0) throw errors.find(Boolean)!.thrown;
+    const [failed, inputs] = [ends.find((end) => "thrown" in end), ends.flatMap(({ input }) => (input ? [input] : []))];
+    if (failed) throw failed.thrown;
     if (inputs.length > 1) return this.#branch.run.panic(`${inputs.length} branches of "${name}" continue as new, and only one may`);
-    return inputs[0] ? this.#continueWith(inputs[0]) : results;
+    return inputs[0] ? this.#continueWith(inputs[0]) : ends.map(({ result }) => result);
+  }
+
+  /**
+   * Is a `parallel` that the first branch to end wins. It gives that branch's result or throws its error, and registers its compensations.
+   *
+   * The other branches are canceled. Their waits and further steps fail as canceled, the signals of their calls abort, and the children
+   * that they have started are canceled. The race ends once each has ended and done its own compensations. Their errors are dropped,
+   * except for those of compensations.
+   *
+   * A loser keeps a signal or an update that it has already read. To read only the first of several, use `select`.
+   */
+  race<const Results extends readonly unknown[]>(
+    name: string,
+    branches: { [Index in keyof Results]: (run: Run<In>) => Promise<Results[Index]> },
+  ): Promise<Results[number]>;
+  async race(name: string, branches: readonly ((run: Run<In>) => Promise<unknown>)[]): Promise<unknown> {
+    if (branches.length === 0) return this.#branch.run.panic(`the race "${name}" has no branches`);
+    const [ends, verdicts, errors] = [[] as ArmEnd<In>[], [] as Event[], [] as unknown[][]];
+    const join = await this.#branch.race(name, branches.length, async (index, arm) => {
+      const { run } = (ends[index] = await this.#playArm(arm, branches[index]!));
+      const { failure } = (verdicts[index] = await arm.win(name));
+      // Within a compensation, every step of a loser is canceled, so its compensations have to wait for the join.
+      if (failure && !this.#branch.compensating) errors[index] = await run.#compensate().catch((bug: unknown) => arm.run.panic(bug));
+    });
+    for (const { run } of ends) this.#undo.push(...run.#undo);
+    const winner = ends[verdicts.findIndex(({ failure }) => !failure)];
+    if (!winner) throw new Failure(join.failure ?? verdicts[0]!.failure!);
+    const thrown = [...("thrown" in winner ? [winner.thrown] : []), ...errors.flat()];
+    if (thrown.length > 0) throw thrown.reduce(withCompensationError);
+    return winner.input ? this.#continueWith(winner.input) : winner.result;
+  }
+
+  /** Runs the code of one branch. It does not reject. */
+  async #playArm(arm: Branch, code: (run: Run<In>) => Promise<unknown>): Promise<ArmEnd<In>> {
+    let run!: Run<In>;
+    try {
+      return await new Promise((resolve, reject) => {
+        run = new Run(this.#client, this.#sealer, arm, this.#input, (input) => (resolve({ run, input }), never()));
+        Promise.resolve(code(run)).then((result) => resolve({ run, result }), reject);
+      });
+    } catch (thrown) {
+      return isBug(thrown) ? arm.run.panic(thrown) : { run, thrown };
+    }
   }
 
   /**
@@ -390,7 +478,7 @@ export class Run<In = never> {
   }
 
   /**
-   * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals, drops
+   * Begins again with a new input and an empty history, and so never resolves. The run keeps its id and its unread signals and updates, drops
    * its compensations without doing them, and gets new idempotency keys. In a branch of `parallel` it ends that branch, and takes
    * effect once the others have ended, unless one of them has thrown. If the run has compensations, and is canceled before the new
    * beginning, it throws as a canceled step does.
@@ -420,23 +508,25 @@ export class Run<In = never> {
       return { case: "result", value: withinLimit(sealer.seal(await code(run))) } satisfies Finish["outcome"];
     } catch (thrown) {
       if (isBug(thrown)) throw thrown;
-      const failure = sealer.sealFailure(recordOf(await run.#compensate(thrown)));
+      const failure = sealer.sealFailure(recordOf((await run.#compensate()).reduce(withCompensationError, thrown)));
       if (main.run.canceled && isCancellation(thrown)) failure.kind = Failure_Kind.CANCELED;
       return { case: "failure", value: failure } satisfies Finish["outcome"];
     }
   }
 
-  async #compensate(cause: unknown): Promise<unknown> {
+  /** Gives what the compensations have thrown. */
+  async #compensate(): Promise<unknown[]> {
+    const errors = [];
     this.#branch.compensating = true;
     for (let undo; (undo = this.#undo.pop());) {
       try {
         await undo(this);
       } catch (thrown) {
         if (isBug(thrown)) throw thrown;
-        cause = new AggregateError([cause, thrown], `${messageOf(cause)}\ncompensation: ${messageOf(thrown)}`);
+        errors.push(thrown);
       }
     }
-    return cause;
+    return errors;
   }
 
   /**
@@ -468,8 +558,10 @@ export class Run<In = never> {
   /** Decodes a step's record, also the first time, so that a replay can see no difference. */
   #outcome<T>(stored: Event, codec: Codec<T>): T | Promise<never> {
     const event = this.#opened(stored);
-    if (!event) return never();
-    const { failure, result, place, name, kind } = event;
+    return event ? this.#decoded(event, codec) : never();
+  }
+
+  #decoded<T>({ failure, result, place, name, kind }: Event, codec: Codec<T>): T | Promise<never> {
     if (failure) throw new Failure(failure);
     try {
       // A child's result was written by other code, which need not quote an empty text.
@@ -482,6 +574,18 @@ export class Run<In = never> {
       );
     }
   }
+}
+
+/** How a branch's code has ended: with a result, by throwing, or by asking to continue as new with an input. */
+interface ArmEnd<In> {
+  run: Run<In>;
+  result?: unknown;
+  thrown?: unknown;
+  input?: Uint8Array;
+}
+
+function withCompensationError(cause: unknown, thrown: unknown): unknown {
+  return new AggregateError([cause, thrown], `${messageOf(cause)}\ncompensation: ${messageOf(thrown)}`);
 }
 
 class Context implements CallContext {

@@ -36,8 +36,10 @@ export interface RunInfo {
   failure?: Failure;
   /** What it waits for. */
   openSteps: OpenStep[];
-  /** The names of the first few signals that it has been sent, and has not waited for. Lists leave them out. */
+  /** The names of the first few signals and updates that it has been sent, and has not waited for. Lists leave them out. */
   unreadSignals: string[];
+  /** How many updates it has taken and not answered. */
+  unansweredUpdates: number;
   /** How many of its signals have become dead letters of `undelivered`. */
   undeliveredSignals: number;
   /** How many jobs, schedules and starts from an outbox have asked for this same run after it had started. */
@@ -90,6 +92,10 @@ export interface OpenStep extends StepIdentity {
   signal?: string;
   /** The child that it waits for. */
   childId?: string;
+  /** The signals and updates that a select waits for. */
+  signals: string[];
+  /** The children that a select waits for. */
+  childIds: string[];
   /** When its timer fires, or its next attempt may begin. */
   wakeAt?: Date;
   /** Counts those that have failed. */
@@ -289,6 +295,7 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     failure: run.failure && new Failure(sealer.showFailure(run.failure)),
     openSteps: run.openSteps.map((step) => openStepOf(step, sealer)),
     unreadSignals: run.unreadSignals,
+    unansweredUpdates: run.unansweredUpdates,
     undeliveredSignals: run.undeliveredSignals,
     repeatedStarts: run.repeatedStarts,
     lostLeases: run.lostLeases,
@@ -318,6 +325,8 @@ function openStepOf(step: OpenStepMessage, sealer: Sealer): OpenStep {
     ...identityOf(step),
     signal: step.signal || undefined,
     childId: step.childRunId || undefined,
+    signals: step.sources.flatMap(({ signal }) => signal || []),
+    childIds: step.sources.flatMap(({ childRunId }) => childRunId || []),
     wakeAt: dateOf(step.wakeAtMs),
     attempts: step.attempts,
     lastError: sealer.showText(step.lastError) || undefined,

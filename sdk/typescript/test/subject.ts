@@ -21,9 +21,11 @@ import {
   streams,
   text,
   undelivered,
+  update,
   workflow,
 } from "keelson";
 import type { CallContext, Client, ConnectOptions, IdPolicy, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
+import type { Child, UpdateRequest } from "keelson";
 import { encryption } from "../examples/encryption.js";
 
 /** The arguments of every op. Where it is a script's step, `op` says which. */
@@ -53,6 +55,7 @@ const jobs = queue("jobs", text);
 const orders = queue<Request[] | undefined>("orders", json);
 const textSignal = (name: string) => signal(name, text);
 const nudge = textSignal("nudge");
+const deposit = update<number, string>("deposit", { output: text });
 const script = workflow("script", { queue: orders, output: text });
 
 const counted = checked((value) => ({ count: (value as { count: number }).count }));
@@ -142,6 +145,11 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
       return script.execute(client, r.run, r.steps, { ...startOptions(r), signal });
     case "start":
       return (await script.start(client, r.run, r.steps, startOptions(r))).created;
+    case "update": {
+      // It sends text under any name, whatever type the waiting code expects.
+      const options = { id: r.key, uid: r.uid, start: r.steps && script.newRun(r.steps), signal };
+      return update(r.name ?? "deposit", { input: text, output: text }).ask(client, r.run, r.value, options);
+    }
     case "begin":
       return (await script.start(client, r.run, r.steps, startOptions(r))).uid;
     case "result":
@@ -156,6 +164,9 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
         open: openSteps.map(showStep),
         children: run.unfinishedChildIds,
         awaitsChildren: run.awaitsChildren,
+        unanswered: run.unansweredUpdates,
+        unread: run.unreadSignals.length,
+        selects: openSteps.flatMap((step) => [...step.signals, ...step.childIds]).join(" "),
         generation,
         lostLeases,
         served: run.served,
@@ -339,8 +350,14 @@ class Worker {
         const changed = edition >= step.count && (edition >= step.target || run.versionAtLeast(step.count));
         return changed ? `new(${await this.#play(run, step.steps)})` : `old(${await this.#play(run, step.old)})`;
       }
+      case "deposit":
+        return book(run, step, await run.wait(deposit));
+      case "select":
+        return choose(run, step);
+      case "race":
       case "parallel": {
         const branches = step.branches!.map((steps) => (arm: Run) => this.#play(arm, steps));
+        if (step.op === "race") return run.race(name, branches);
         return `(${(await run.parallel(name, branches)).join("|")})`;
       }
       case "child":
@@ -413,6 +430,35 @@ class Worker {
     if (attempt <= step.fails) throw boom().cause;
     return "ok";
   }
+}
+
+/** Adds a deposit to the step's key, and answers with its value. It rejects one that would leave the bounds, and ignores one without a key. */
+async function book(run: Run, step: Request, request: UpdateRequest<number, string>): Promise<string> {
+  if (!step.key) return "ignored";
+  try {
+    await run.commit("book", async (tx) => {
+      await numbers.add(tx, step.key, request.input, { min: step.min, max: step.max });
+      await request.answer(tx, step.value + request.input);
+    });
+    return "booked";
+  } catch (error) {
+    if (nameOf(error) !== "out_of_bounds") throw error;
+    await request.reject(run, new ApplicationError("boom", { code: "declined", details: { reason: step.value } }));
+    return "rejected";
+  }
+}
+
+/** Selects among a nudge, a deposit, a child for each of the step's branches, and its ms. */
+async function choose(run: Run, step: Request): Promise<string> {
+  const children: Record<`child ${string}`, Child<string>> = {};
+  for (const [i, steps] of (step.branches ?? []).entries())
+    children[`child ${step.run + i}`] = await run.startChild("child", script, step.run + i, steps);
+  const cases = Object.assign({ nudge, deposit }, children);
+  const first = await (step.ms ? run.select(step.name, cases, { timeoutMs: step.ms }) : run.select(step.name, cases));
+  if (!first) return "late";
+  if (first.case === "nudge") return first.value;
+  if (first.case === "deposit") return book(run, step, first.value);
+  return `${children[first.case]!.id}:${first.value ?? nameOf(first.failure)}`;
 }
 
 /** Answers with what its swaps have left. Its branches go through the outbox. */

@@ -283,6 +283,7 @@ function tellsOfSteps({ kind, results, error }: Reply): boolean {
   if (code === Code.RUN_ENDED || code === Code.WRONG_STATUS || code === Code.ALREADY_EXISTS) return true;
   if (kind.case === "step") return !!kind.value.event?.effects.length || kind.value.event?.kind === StepKind.WAIT; // It may be for a child.
   if (kind.case === "listRuns") return kind.value.runs.some(({ status }) => status >= RunStatus.COMPLETED);
+  if (kind.case === "update") return true;
   return kind.case === "history" || kind.case === "countRuns" || (kind.case === "run" && kind.value.status >= RunStatus.COMPLETED);
 }
 

@@ -172,6 +172,7 @@ function queryName({ kind }: Query): string | undefined {
     case "awaitStep":
       return kind.value.atSite ? undefined : kind.value.hold?.runId;
     case "describeRun":
+    case "awaitUpdate":
     case "history":
       return kind.value.runId;
     default:

@@ -11,6 +11,7 @@ import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName, type Track } from "./history.js";
 import { PoppedJobs } from "./jobs.js";
 import type { FirstReads } from "./prefetch.js";
+import { Race } from "./race.js";
 import { Step } from "./step.js";
 import { Usage } from "./usage.js";
 
@@ -38,6 +39,9 @@ export class Branch {
   /** The history has the end of a parallel step that this branch lies in. */
   readonly #joined: boolean;
   #next = 0;
+  #race?: Race;
+  /** The race is part of a compensation, so that its loss stops compensating steps too. */
+  readonly #inCompensation: boolean;
   /** Counts the branch's calls and parallel steps by name, for idempotency keys. */
   #occurrences?: Map<string, number>;
   #busy?: Step | "ended";
@@ -52,7 +56,7 @@ export class Branch {
     run.moved(1);
     this.#track = run.history.track(path);
     this.#joined = !!parent && (parent.#joined || !!parent.#track.next);
-    this.compensating = parent?.compensating ?? false;
+    this.#inCompensation = this.compensating = parent?.compensating ?? false;
     this.answeredBySite = parent?.answeredBySite;
     this.heardMs = parent?.heardMs ?? run.claimedMs;
     this.used = new Usage(parent?.used.steps, parent?.used.bytes, parent?.used.warned);
@@ -64,6 +68,11 @@ export class Branch {
   /** Whether the history shows that an earlier activation went on from here. */
   get passed(): boolean {
     return this.#joined || !!this.#track.next || this.run.history.hasBranchesAt(this.path + this.#next);
+  }
+
+  /** The innermost race whose loss would stop the branch. */
+  get racing(): Race | undefined {
+    return this.compensating && !this.#inCompensation ? undefined : this.#race;
   }
 
   /** The kind of the step that the history has next, if it has one. */
@@ -88,7 +97,7 @@ export class Branch {
    * Runs so many branches at once, and records a join when all have returned. `code` must not reject. If the run has no room for the
    * branches, none begins, and the join is recorded with a failure.
    */
-  async parallel(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<Event> {
+  async parallel(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>, race = this.racing): Promise<Event> {
     const [step, begun] = [this.#begin(StepKind.JOIN, name), this.passed];
     if (!step || !this.#assign(step)) return never();
     const { next } = this.#track;
@@ -102,10 +111,22 @@ export class Branch {
       if (message)
         return this.#complete(await this.#goLive(step, () => step.record({ failure: refused({ code: Code.TOO_LARGE, message }) })));
     }
-    if (!recorded?.failure) await this.#fork(step, count, code);
+    if (!recorded?.failure) await this.#fork(step, count, code, race);
     const join = await (this.#replay(step) ?? this.#goLive(step, () => step.record({})));
     if (!recorded) this.run.branches -= count;
     return this.#complete(join);
+  }
+
+  /** Is `parallel` for arms that each end with `win`. */
+  race(name: string, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<Event> {
+    return this.parallel(name, count, code, new Race(this.racing));
+  }
+
+  /** The step by which an arm of a race tells that it is done. It fails unless the arm is the first. Only compensations may follow it. */
+  async win(name: string): Promise<Event> {
+    const event = await this.take(StepKind.WIN, name, (step) => step.record({}));
+    if (isWin(event)) this.#race!.decide();
+    return event;
   }
 
   /**
@@ -125,13 +146,15 @@ export class Branch {
     return undefined;
   }
 
-  async #fork(step: Step, count: number, code: (index: number, arm: Branch) => Promise<void>): Promise<void> {
+  async #fork(step: Step, count: number, code: (index: number, arm: Branch) => Promise<void>, race?: Race): Promise<void> {
     let running = count;
     if (count > 1) this.run.branched(count - 1);
     const arms = Array.from(
       { length: count },
       (_, index) => new Branch(this.run, armPath(step.place, index), this, `${step.keyPath}\t${index}\t`),
     );
+    for (const arm of arms) arm.#race = race;
+    if (race !== this.racing && arms.some((arm) => arm.#track.events.some(isWin))) race!.decide();
     this.popped.shareAmong(arms, () => this.run.history.tracksAt(placeName(step.place)));
     const play = async (arm: Branch, index: number) => {
       noteProgress(); // No continuation lies between the beginnings of two arms.
@@ -204,7 +227,7 @@ export class Branch {
     } else if (busy) {
       void this.run.panic(
         `${what} was started during the step "${busy.name}": await each step before the next, and start none inside another's code. ` +
-          "For steps at the same time use run.parallel, in place of Promise.all or Promise.race",
+          "For steps at the same time use run.parallel, run.race or run.select, in place of Promise.all or Promise.race",
       );
     }
     return !this.run.stopped;
@@ -275,6 +298,10 @@ export class Branch {
       return run.panic(bug); // Only the observer, which is the user's code, can throw here.
     }
   }
+}
+
+function isWin({ kind, failure }: Event): boolean {
+  return kind === StepKind.WIN && !failure;
 }
 
 function isStepName(name: string): boolean {

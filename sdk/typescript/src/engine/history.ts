@@ -2,7 +2,7 @@ import { StepKind as Kind, type OpenStep, type Place } from "../gen/api/runs_pb.
 import type { Activation, Event } from "../gen/api/workers_pb.js";
 
 /** What sort of step something is. A take is a worker's claim of a run, and is in no history. */
-export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "child" | "join" | "set_aside";
+export type StepKind = "take" | "commit" | "call" | "wait" | "value" | "child" | "join" | "win" | "set_aside";
 
 const KIND_NAMES: StepKind[] = [];
 

@@ -10,7 +10,7 @@ import type { Track } from "./history.js";
 /** By how much the leases are extended, and for how long that needs no other extension. */
 const [EXTENSION_MS, TRUST_MS] = [30_000, 10_000];
 const WITHOUT_PAYLOAD = ["extend", "add", "delete"];
-const WITHOUT_EFFECTS = [StepKind.WAIT, StepKind.VALUE, StepKind.JOIN];
+const WITHOUT_EFFECTS = [StepKind.WAIT, StepKind.VALUE, StepKind.JOIN, StepKind.WIN];
 
 const mayEndLeases = ({ kind }: { kind: StepKind }): boolean => !WITHOUT_EFFECTS.includes(kind);
 

@@ -29,6 +29,7 @@ import {
 import { HAND_BACK, type Execution } from "./execution.js";
 import { describeStep, placeName } from "./history.js";
 import { awaitingUpgrade, isFinal, isGone, type Lease } from "./lease.js";
+import { LOST_RACE } from "./race.js";
 import { slotTimeoutMs } from "./postpone.js";
 
 /** Is about what an event takes in memory beside its size. */
@@ -45,10 +46,6 @@ function recordBytes(effects: Effect[]): number {
     size += RECORD_BYTES + Buffer.byteLength(key ?? stream ?? queue ?? lease ?? runId ?? "");
   }
   return size;
-}
-
-function canceledFailure(): Failure {
-  return newFailure(Failure_Kind.CANCELED, "the run was canceled");
 }
 
 type StepFields = Pick<MessageInitShape<typeof StepSchema>, "result" | "failure" | "sent" | "wait" | "retry">;
@@ -100,8 +97,10 @@ export class Step {
     return this.#run.lease!;
   }
 
-  get #isCanceled(): boolean {
-    return this.#run.canceled && !this.branch.compensating;
+  /** The step's failure, if a cancel or a lost race is known to stop it. */
+  get #cancellation(): Failure | undefined {
+    if (this.#run.canceled && !this.branch.compensating) return newFailure(Failure_Kind.CANCELED, "the run was canceled");
+    return this.branch.racing?.lost ? newFailure(Failure_Kind.CANCELED, LOST_RACE) : undefined;
   }
 
   get #beginsNestedArm(): boolean {
@@ -184,7 +183,7 @@ export class Step {
       if (!lease.config.calls.take(this.name) && !(await this.#awaitSlot())) {
         if (run.stopped) return never();
         if (run.mustStandDown) return this.standDown();
-        return this.#isCanceled ? this.#failed(canceledFailure()) : this.#postponed("the worker has too many calls in progress");
+        return this.#cancellation ? this.#failed(this.#cancellation) : this.#postponed("the worker has too many calls in progress");
       }
       lease.lendCredit(run);
       if (!this.#called) run.unrecordedCalls++;
@@ -193,7 +192,7 @@ export class Step {
       const stopKeepingJobs = this.branch.popped.keep(lease.config.driver, () => !run.stopped);
       let product;
       try {
-        product = await this.#try(policy, (attempt) => code(key, attempt));
+        product = await this.#try(policy, (attempt) => this.branch.racing?.during(attempt, () => code(key, attempt)) ?? code(key, attempt));
       } finally {
         clearInterval(holdCheck);
         stopKeepingJobs();
@@ -211,7 +210,7 @@ export class Step {
     const waiter = lease.config.calls.join(this.name, bytes);
     if (!waiter) return false;
     const untilMs = performance.now() + slotTimeoutMs(waiter.ahead);
-    const isWanted = () => !run.stopped && !run.mustStandDown && !this.#isCanceled;
+    const isWanted = () => !run.stopped && !run.mustStandDown && !this.#cancellation;
     const waits = () => !waiter.admitted && isWanted() && !lease.claiming.aborted && performance.now() < untilMs;
     const wake = () => waiter.bell.ring();
     const forget = onAbort(lease.config.stopping, wake);
@@ -241,7 +240,7 @@ export class Step {
     }
     while (!outcome?.event && (!outcome?.refusal || outcome.refusal.code === Code.CONFLICT)) {
       if (this.#run.mustStandDown) return this.standDown();
-      if (this.#isCanceled) return this.record({ failure: canceledFailure() });
+      if (this.#cancellation) return this.record({ failure: this.#cancellation });
       const command = this.#lease.config.workload.hasTooManyAbandoned(this.name)
         ? this.#postponed("the worker has too many attempts whose code has outlasted its time-out and not returned")
         : await attempt(outcome?.refusal);
@@ -292,7 +291,7 @@ export class Step {
     if (this.kind === StepKind.CALL) {
       // At the end of a long line, the news would be too old again.
       if (this.#mustCheckWithHome) return this.#checkWithHome().then(() => this.#try(policy, code, true, observed, "urgent"));
-      if (this.#isCanceled) return Promise.resolve({ failure: canceledFailure(), permanent: true });
+      if (this.#cancellation) return Promise.resolve({ failure: this.#cancellation, permanent: true });
       if (this.branch.popped.mustExtend) return this.#extendJobs().then((failure) => (failure ? { failure, permanent: true } : again()));
     }
     // This must settle, unlike standDown, or a call would keep its slot and its timer for ever.
@@ -339,6 +338,8 @@ export class Step {
       const command = this.#command({ result, sent }, conditions, effects);
       return product.readBusyKey && !this.#site ? this.#openingFor(command) : command;
     }
+    // The loss may be what has failed it.
+    if (this.branch.racing?.lost && !product.permanent) return this.#command({ failure: this.#cancellation });
     if (product.permanent || this.failures + 1 >= policy.maxAttempts) return this.#command({ failure }, conditions);
     return this.#ifConfirmed(product, () => this.#retry(policy, failure));
   }
