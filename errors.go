@@ -32,7 +32,7 @@ var (
 	ErrWrongStatus = codeError(api.Code_CODE_WRONG_STATUS, "the run's status does not allow this")
 	// ErrAlreadyExists means that another run has the id, and the start's [IDPolicy] does not allow using or replacing it.
 	ErrAlreadyExists = codeError(api.Code_CODE_ALREADY_EXISTS, "another run has the id")
-	// ErrRunEnded means that a signal is too late: its run has ended, and has not read it.
+	// ErrRunEnded means that a signal is too late: its run has ended, and has not read it. For an update, see [Update.Ask].
 	ErrRunEnded = codeError(api.Code_CODE_RUN_ENDED, "the run has ended without reading the signal")
 	// ErrTooOld means that the request went unanswered for longer than its retries are recognised.
 	ErrTooOld = codeError(api.Code_CODE_TOO_OLD, "the request was first sent too long ago")

@@ -42,6 +42,7 @@ function banner(page, run, { events }) {
     h("div", statusBadge(run), h("p#verdict", sentence),
       advice && h("p.quiet", advice),
       run.unreadSignals && h("p.quiet", unread(run)),
+      run.unansweredUpdates && h("p.quiet", `It has taken ${plural(run.unansweredUpdates, "update")} that it has yet to answer.`),
       run.undeliveredSignals && h("p.quiet", h("a", { href: href("queue", { name: undeliveredQueue }) }, `${plural(run.undeliveredSignals, "signal")} undelivered`), "."),
       run.cancelRequested && !hasEnded(run) && h("p.quiet", "It has been canceled, and ends when its compensations are done.")),
     !hasEnded(run) && h("div.actions", actions(page, run)));

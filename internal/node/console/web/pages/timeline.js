@@ -5,7 +5,7 @@ import { h } from "../kit/dom.js";
 import { count, duration, num, time, word } from "../kit/format.js";
 import { isShort, preview, value } from "../kit/value.js";
 import { problem } from "../kit/widgets.js";
-import { awaited, hasEnded } from "./verdict.js";
+import { awaited, hasEnded, source } from "./verdict.js";
 
 // How many of the latest steps are shown at first, and how many more at each click.
 const batch = 100;
@@ -53,19 +53,30 @@ function kind({ kind, place, compensating }) {
   return h("span.quiet", [word(kind).replace("set_aside", "set aside"), branch, compensating && "compensation"].filter(Boolean).join(" · "));
 }
 
+const lostRace = "another branch has won the race";
+
+function remark(event) {
+  if (event.updateId) return h("p.quiet", "Ended by the update ", h("code", event.source?.signal ?? event.name), " with the id ", h("code", event.updateId), ".");
+  if (event.source) return h("p.quiet", "Ended by ", event.source.signal && "the signal ", source(event.source), ".");
+  return word(event.kind) === "win" && !event.failure && h("p.quiet", "This branch has won the race.");
+}
+
 function step(event, run) {
   const { failure, result, effects } = event;
   // A wait that its timer ends, such as a sleep, has not gone wrong.
-  const timer = failure?.kind === "KIND_TIMEOUT" && word(event.kind) === "wait";
-  return entry(failure && !timer ? "bad" : "good", event.name, [kind(event), isShort(result) && preview(result)],
+  const timer = failure?.kind === "KIND_TIMEOUT" && word(event.kind) === "wait" && !event.source;
+  const lost = failure?.kind === "KIND_CANCELED" && failure.message === lostRace;
+  return entry(lost ? "idle" : failure && !timer ? "bad" : "good", event.name, [kind(event), isShort(result) && preview(result)],
     time(event.timeMs, `+${duration(num(event.timeMs) - num(run.createdAtMs))}`),
-    timer ? h("p.quiet", "Ended by its timer.") : failure && h("pre.failure", failure.message ?? word(failure.kind)),
+    remark(event),
+    timer || lost ? h("p.quiet", timer ? "Ended by its timer." : "Another branch has won the race.") : failure && h("pre.failure", failure.message ?? word(failure.kind)),
     result && !isShort(result) && value(result),
     event.resultApart && h("p.quiet", "Its result is kept apart, since the history was full."),
     effects && h("ul.effects", effects.map((effect) => h("li", h("span.tag", effect.kind), describe(effect)))));
 }
 
 function describe({ kind, name, sent, position, number, jobs = [] }) {
+  if (kind === "answer_update") return h("code", name);
   const ids = jobs.map((job) => job.id).join(", ");
   const [subject, outcome] = {
     put: [link("key", name), `version ${position}`],

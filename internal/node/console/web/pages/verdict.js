@@ -93,6 +93,11 @@ function heldBy(limit) {
   return ["Held back by the limit of ", bounds(limit), " on ", name(scope.workflow ?? scope.queue), scope.key && [" for ", name(scope.key)], "."];
 }
 
+// source names one of the things that a select waits for. Its signal may be an update.
+export const source = ({ signal, childRunId }) => (childRunId ? ["the child ", link("run", childRunId)] : name(signal));
+
+const mostCauses = 5;
+
 // awaited says what keeps a step open. For one that has failed, it goes on from the step's name.
 export function awaited(step) {
   if (step.attempts) {
@@ -101,7 +106,8 @@ export function awaited(step) {
   if (step.remote) return ["Committing ", name(step.name), " in another partition."];
   if (word(step.kind) !== "wait" && !step.wakeAtMs) return ["Step ", name(step.name), " has begun."];
   if (word(step.kind) !== "wait") return ["Step ", name(step.name), " was put off until ", when(step.wakeAtMs), ": ", quote(step.lastError), "."];
-  const causes = [step.signal && ["the signal ", name(step.signal)], step.childRunId && ["the child ", link("run", step.childRunId)]].filter(Boolean);
+  const causes = step.sources?.map(source) ?? [step.signal && ["the signal ", name(step.signal)], step.childRunId && source(step)].filter(Boolean);
+  if (causes.length > mostCauses + 1) causes.push(`${count(causes.splice(mostCauses).length)} others`);
   if (causes.length === 0) return step.wakeAtMs ? ["Sleeping until ", when(step.wakeAtMs), "."] : "Waiting until it is canceled.";
-  return ["Waiting for ", causes[0], causes[1] && [" or ", causes[1]], step.wakeAtMs ? [" until ", when(step.wakeAtMs), "."] : ", with no deadline."];
+  return ["Waiting for ", causes.map((cause, i) => [i > 0 && (i < causes.length - 1 ? ", " : " or "), cause]), step.wakeAtMs ? [" until ", when(step.wakeAtMs), "."] : ", with no deadline."];
 }
