@@ -132,6 +132,7 @@ func (w *trial) auditEffects() {
 			}
 		}
 	}
+	w.auditUpdates(appended, letters)
 	for token := range w.accepted {
 		w.tally["signals audited"]++
 		if _, read := w.readAt[token]; !read && letters[token] == 0 || letters[token] > 1 && !w.forked {

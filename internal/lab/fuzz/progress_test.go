@@ -35,7 +35,7 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		}
 	}
 	if r.Workflow == "" || r.EndedAtMs != 0 {
-		if r.ScheduledMs == 0 || r.EndedAtMs != 0 && (len(unread) > 0 || r.Successor != nil || len(r.Permits) > 0) {
+		if r.ScheduledMs == 0 || r.EndedAtMs != 0 && (len(unread) > 0 || r.TakenUpdates != nil || r.Successor != nil || len(r.Permits) > 0) {
 			w.fail("ended", "%s: %v", r.ID, r.Run)
 		}
 		return
@@ -51,24 +51,19 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		if waits && r.Cancel != nil && !o.Compensating {
 			w.fail("cancel", "%s is canceled and still waits: %v", r.ID, s)
 		}
-		if o.UndecidedUntilMs != 0 {
-			w.checkUndecided(r, o, unread[s.Signal] > 0)
-		} else if unread[s.Signal] > 0 {
-			w.fail("signal wait", "%s waits for a signal that it has", r.ID)
+		if waits && !o.Compensating && hasLost(r, s.Place.Branch) {
+			w.fail("race", "%s has lost a race and still waits: %v", r.ID, s)
 		}
-		if s.ChildRunId != "" {
-			child := new(pb.Child)
-			v, ok := p.Store.Get(rows.Key("children").Name(r.ID).Name(s.ChildRunId).Name(s.ChildUid).In(slot))
-			rows.Must(child.UnmarshalVT(v))
-			if !ok || child.End != nil {
-				w.fail("child wait", "%s waits for %s, whose end it has or cannot get", r.ID, s.ChildRunId)
+		hasSignal := false
+		for _, source := range sourcesOf(s) {
+			if hasSignal = hasSignal || unread[source.Signal] > 0; source.ChildRunId != "" && o.UndecidedUntilMs == 0 {
+				w.checkChildWait(r, source, quiet)
 			}
-			if c := w.Run(s.ChildRunId); quiet {
-				mine := func(f *pb.Follower) bool { return f.GetRunId() == r.ID && f.Ticket == child.Ticket }
-				if (c.EndedAtMs != 0 || !slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) && !standInWillTell(c, mine) {
-					w.fail("follower", "%s waits for %s, which will not tell it: %v", r.ID, c.ID, c.Followers)
-				}
-			}
+		}
+		if o.UndecidedUntilMs != 0 {
+			w.checkUndecided(r, o, hasSignal)
+		} else if hasSignal {
+			w.fail("signal wait", "%s waits for a signal that it has", r.ID)
 		}
 		if s.Remote && quiet && !w.owner(o.Site).Has(rows.Key("visits").Name(r.ID).Name(s.Place.Branch).Uint(uint64(s.Place.Number)).In(o.Site)) {
 			w.fail("remote", "%s has a step out that nobody knows", r.ID)
@@ -85,6 +80,26 @@ func (w *trial) checkRun(r rows.Run, onAgenda func(int64, state.Key) bool, quiet
 		w.fail("stuck", "%s: %v", r.ID, r.Run)
 	}
 
+}
+
+func sourcesOf(s *api.OpenStep) []*api.Source {
+	return append([]*api.Source{{Signal: s.Signal, ChildRunId: s.ChildRunId, ChildUid: s.ChildUid}}, s.Sources...)
+}
+
+func (w *trial) checkChildWait(r rows.Run, s *api.Source, quiet bool) {
+	p, slot := r.Home, r.Key.Slot()
+	child := new(pb.Child)
+	v, ok := p.Store.Get(rows.Key("children").Name(r.ID).Name(s.ChildRunId).Name(s.ChildUid).In(slot))
+	rows.Must(child.UnmarshalVT(v))
+	if !ok || child.End != nil {
+		w.fail("child wait", "%s waits for %s, whose end it has or cannot get", r.ID, s.ChildRunId)
+	}
+	if c := w.Run(s.ChildRunId); quiet {
+		mine := func(f *pb.Follower) bool { return f.GetRunId() == r.ID && f.Ticket == child.Ticket }
+		if (c.EndedAtMs != 0 || !slices.ContainsFunc(c.Followers, mine)) && !mine(c.Successor.GetParent()) && !standInWillTell(c, mine) {
+			w.fail("follower", "%s waits for %s, which will not tell it: %v", r.ID, c.ID, c.Followers)
+		}
+	}
 }
 
 // checkUndecided is for a wait that cannot tell yet whether its signal came in time. It must look again soon, or at its deadline.
@@ -149,8 +164,10 @@ func (w *trial) checkQuiet() {
 		for _, r := range p.Runs() {
 			count(r.Permits)
 			for _, o := range r.Open {
-				if o.Step.ChildRunId != "" && w.Run(o.Step.ChildRunId).Successor == nil {
-					follows[r.ID] = append(follows[r.ID], o.Step.ChildRunId)
+				for _, s := range sourcesOf(o.Step) {
+					if s.ChildRunId != "" && w.Run(s.ChildRunId).Successor == nil && o.UndecidedUntilMs == 0 {
+						follows[r.ID] = append(follows[r.ID], s.ChildRunId)
+					}
 				}
 			}
 		}

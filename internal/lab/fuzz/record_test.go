@@ -8,6 +8,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
+	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
@@ -22,6 +23,8 @@ type record struct {
 	// accepted has the signals that must arrive, and readAt the step that read each.
 	accepted map[string]bool
 	readAt   map[string]string
+	// outcomes has the last final one of each update, by the key of its row.
+	outcomes map[string]*pb.Update
 	// acked has jobs' ids, and begun runs' incarnations.
 	acked, begun map[string]bool
 	forked       bool
@@ -35,7 +38,7 @@ type commit struct {
 func newRecord() record {
 	return record{
 		answered: map[uint64][]byte{}, commits: map[string]commit{}, recorded: map[string]bool{}, accepted: map[string]bool{},
-		readAt: map[string]string{}, acked: map[string]bool{}, begun: map[string]bool{},
+		readAt: map[string]string{}, acked: map[string]bool{}, begun: map[string]bool{}, outcomes: map[string]*pb.Update{},
 	}
 }
 
@@ -67,7 +70,7 @@ func (w *trial) checkReply(c *api.Command, r *api.Reply, hadRule bool) {
 		kind, _ := c.Effects[i].Describe()
 		w.tally[kind]++
 		w.forked = w.forked || kind == "fork"
-		if result.GetSignal().GetAccepted() {
+		if result.GetSignal().GetAccepted() && c.Effects[i].GetSignal().UpdateId == "" {
 			w.accepted[generate.TokenOf(c.Effects[i].GetSignal().Payload)] = true
 		}
 		for _, job := range result.GetPop().GetJobs() {
@@ -98,6 +101,7 @@ func (w *trial) observe(p *partition) {
 	if !w.commands.OnlyTame {
 		return
 	}
+	w.observeUpdates(p)
 	for _, r := range slices.Concat(p.Runs(), p.PastRuns()) {
 		events := r.Events()
 		if len(events) != int(r.Steps) {
@@ -134,6 +138,12 @@ func (p *partition) awaited() map[state.Topic]string {
 		}
 		if len(r.Ticket) > 0 && r.WakeAtMs == 0 {
 			all[state.WorkTopic(rows.Namespace)] = "ready"
+		}
+	}
+	for _, u := range p.updates() {
+		topic := state.TopicOf(rows.Table("updates"), rows.Namespace, u.runID+"\x00"+u.id)
+		if all[topic] = ""; u.Outcome.IsFinal() {
+			all[topic] = "over"
 		}
 	}
 	for _, j := range p.Jobs() {

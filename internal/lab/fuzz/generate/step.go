@@ -80,6 +80,10 @@ func (g *Generator) step(r rows.Run) *api.Command {
 	case 5:
 		s.Kind, s.Yield = Pick(g.Dice, api.StepKind_STEP_KIND_CALL, api.StepKind_STEP_KIND_COMMIT), g.OneIn(2)
 		s.Retry = &api.Retry{Error: "503", AfterMs: Pick[int64](g.Dice, 0, 1, 40, 800), Postponed: g.OneIn(4)}
+	case 8:
+		if s.Kind = api.StepKind_STEP_KIND_WIN; !g.selects() || s.Place.Branch == "" {
+			g.wait(r, s)
+		}
 	case 6, 7:
 		s.Kind, s.Sent = api.StepKind_STEP_KIND_CHILD, []*api.Effect{effect(g.start(g.runID()))}
 	default:
@@ -144,6 +148,7 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 		for _, tag := range g.tags(true) {
 			s.Sent = append(s.Sent, effect(tag))
 		}
+		s.Sent = append(s.Sent, g.answers(r, token)...)
 		s.Sent = append(s.Sent, effect(&api.Append{Stream: "{" + g.route() + "}" + SentStream, Records: [][]byte{[]byte(token + " ")}}))
 	}
 }
@@ -152,7 +157,7 @@ func (g *Generator) commit(r rows.Run, c *api.Command, visit *pb.Open) {
 func (g *Generator) wait(r rows.Run, s *api.Step) {
 	s.Kind, s.Wait, s.Yield = api.StepKind_STEP_KIND_WAIT, new(api.Wait), g.OneIn(3)
 	events := r.Events()
-	if last := len(events) - 1; last >= 0 && events[last].Kind == api.StepKind_STEP_KIND_WAIT && strings.HasPrefix(TokenOf(events[last].Result), "sig") && g.OneIn(3) {
+	if last := len(events) - 1; last >= 0 && events[last].Kind == api.StepKind_STEP_KIND_WAIT && (strings.HasPrefix(TokenOf(events[last].Result), "sig") || events[last].UpdateId != "") && g.OneIn(3) {
 		e := events[last]
 		s.Kind, s.Wait, s.Name, s.Failure = api.StepKind_STEP_KIND_SET_ASIDE, nil, e.Name, &api.Failure{Message: "undecodable"}
 		s.Place = &api.Place{Branch: e.Place.Branch, Number: e.Place.Number + 1}
@@ -167,5 +172,8 @@ func (g *Generator) wait(r rows.Run, s *api.Step) {
 	}
 	if s.Wait.ChildRunId+s.Wait.Signal == "" || g.OneIn(3) {
 		s.Wait.ForMs = new(Pick[int64](g.Dice, 0, 3, 50, 3000))
+	}
+	if g.selects() && g.OneIn(3) {
+		g.makeSelect(s.Wait, children)
 	}
 }

@@ -32,7 +32,7 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 	case n < 69:
 		return Lone(g.start(g.runID()))
 	case n < 77:
-		return Lone(g.signal(g.runID()))
+		return Lone(g.signalOrUpdate())
 	case n < 82:
 		return Lone(&api.Control{RunId: g.runID(), Action: api.Control_Action(Pick(g.Dice, 1, 1, 2, 3, 4, 4, 4))})
 	case n < 85 && len(runs) > 0:
