@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
 )
 
@@ -41,6 +42,23 @@ func (w *trial) checkSearch(p *partition) {
 		w.fail("search", "%v counts %d and finds %v, and these match: %v", filter, count, found, matching)
 	}
 	w.tally["runs found"] += count
+}
+
+// endBulks demands that each bulk action comes to its end by itself. However far the clock leaps, that gives it one turn.
+func (w *trial) endBulks() {
+	for round := 0; ; round++ {
+		left := 0
+		for _, p := range w.parts {
+			p.Each("bulks", func(state.Key, []byte) { left++ })
+		}
+		if left == 0 {
+			return
+		} else if round > 20 {
+			w.fail("bulks", "%d shares do not end", left)
+		}
+		w.pass(hoursMs)
+		w.settle()
+	}
 }
 
 func meets(r rows.Run, info *api.RunInfo, f *api.ListRuns) bool {

@@ -24,6 +24,8 @@ type request struct {
 	Route, OrderKey, FairnessKey, Cron, Status, Stop          string
 	Detached                                                  bool
 	UID, IfRunning, IfEnded                                   string
+	Action, Awaits, WaitingFor                                string
+	Tags                                                      keelson.Tags
 	Values                                                    []string
 	Provenance                                                string
 	IfValue                                                   *string

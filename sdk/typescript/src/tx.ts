@@ -19,6 +19,7 @@ import { KeyValueSchema, type KeyValue } from "./gen/api/keys_pb.js";
 import type { Sealer } from "./payload.js";
 import { create } from "./protobuf.js";
 import { Pending, type Commit, type Committed, type WriteOptions } from "./scope.js";
+import { tagOf } from "./search.js";
 
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
@@ -189,6 +190,15 @@ export class Tx {
   get outbox(): Outbox {
     if (!this.#step) throw invalid("only a workflow step has an outbox: a transaction keeps to one route");
     return new Outbox((make, options) => this.#collect(make, options, (effect) => void this.#sent.push(this.#sealed(effect, options))));
+  }
+
+  /**
+   * Sets a tag of the step's own run, or with an empty value removes it. Searches see that from the log entry that records the step,
+   * whichever route the step has.
+   */
+  tag(name: string, value: string): Promise<void> {
+    if (!this.#step) throw invalid("only a workflow step can set a tag, since that is for its own run");
+    return this.outbox.write(() => ({ case: "tag", value: tagOf(name, value) }));
   }
 
   /**

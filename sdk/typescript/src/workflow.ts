@@ -15,6 +15,7 @@ import type { Queue } from "./queue.js";
 import { Run } from "./run.js";
 import type { RunOptions } from "./runs.js";
 import { write, type Answer, type RequestOptions, type Scope, type WriteOptions } from "./scope.js";
+import { tagsOf, type Tags } from "./search.js";
 
 /**
  * A workflow's code. `Run` says what it may do.
@@ -87,6 +88,8 @@ export interface StartOptions {
   delayMs?: number;
   /** Ready runs of one workflow take turns by this key, so that one tenant cannot starve the rest. Limits can name it. */
   fairnessKey?: string;
+  /** For finding the run. A start that gives an existing run leaves that one's as they are. */
+  tags?: Tags;
   /** For an id whose run is live. */
   ifRunning?: Exclude<IdPolicy, "replace_if_failed">;
   /** For an id whose run has ended. */
@@ -194,9 +197,9 @@ export class Workflow<In, Out> {
     return { case: "start", value: start };
   }
 
-  #startMessage(runId: string, input: In, { delayMs, fairnessKey, ifRunning, ifEnded }: StartOptions): StartInit {
-    const policies = { ifRunning: policyOf(ifRunning), ifEnded: policyOf(ifEnded) };
-    return { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey, ...policies };
+  #startMessage(runId: string, input: In, { delayMs, fairnessKey, ifRunning, ifEnded, tags }: StartOptions): StartInit {
+    const others = { ifRunning: policyOf(ifRunning), ifEnded: policyOf(ifEnded), tags: tagsOf(tags) };
+    return { runId, workflow: this.name, input: encode(this.input, input), delayMs: millis("delayMs", delayMs), fairnessKey, ...others };
   }
 }
 

@@ -47,15 +47,15 @@ export function runs(page) {
   const { state = "" } = page.params;
   const filter = filterOf(page.params);
   const filtered = Object.keys(filter).length > 0;
-  const total = h("span", h("button.plain", { onclick: () => total.replaceChildren(tally(page, filter, (n) => plural(n, "run"))) }, "Count"));
+  const total = h("span", h("button", { onclick: () => total.replaceChildren(tally(page, filter, (n) => plural(n, "run"))) }, "Count"));
   return [
-    heading("Runs", null, h("a", { href: href("bulks") }, "Bulk actions")),
+    heading("Runs", null, h("div.heading",
+      filtered && [total, action("Act on all…", "admin", () => beginBulk(page, filter))], h("a", { href: href("bulks") }, "Bulk actions"))),
     form(page.params),
     !filtered && live(page, () => census(page), () => 2000),
     h("div.heading",
       choices("State", states.map((s) => [s || "all", href("runs", { ...page.params, state: s }), s === state])),
-      h("div.heading", filtered && [total, action("Act on all…", "admin", () => beginBulk(page, filter), "plain")],
-        h("span.quiet", "Listed ", ago(Date.now())))), // Rows that moved could not be read or reached, so they stay as they were.
+      h("span.quiet", "Listed ", ago(Date.now()))), // Rows that moved could not be read or reached, so they stay as they were.
     meanings.has(state) && h("p.quiet", meanings.get(state)),
     card(null, paged(page, {
       columns,
@@ -91,11 +91,11 @@ function form(params) {
   const choice = (name, options) => h(`select#${name}`, options.map(([value, label]) => h("option", { value, selected: value === params[name] }, label)));
   const inputs = [
     ["Run id, or any part of one", text("id", "An order number, for instance", { type: "search", "data-first": true })],
-    ["Id begins with", text("prefix", "Anything", { size: 11 })],
-    ["Tags", text("tags", "shipper=acme lane=7")],
-    ["Workflow", text("workflow", "Any", { size: 11 })],
+    ["Id begins with", text("prefix", "Anything", { size: 8 })],
+    ["Tags", text("tags", "shipper=acme lane=7", { size: 18 })],
+    ["Workflow", text("workflow", "Any", { size: 8 })],
     ["Waits for", choice("wait", waits)],
-    ["Awaited signal", text("awaited", "Any", { size: 11 })],
+    ["Awaited signal", text("awaited", "Any", { size: 8 })],
     ["Created", choice("age", ages)],
   ];
   const submit = () => go("runs", { state: params.state, ...Object.fromEntries(inputs.map(([, input]) => [input.id, input.value.trim()])) });
