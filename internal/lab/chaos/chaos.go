@@ -6,6 +6,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type Options struct {
 	Duration time.Duration // for which faults begin
 	// Aimed spends all of that time on faults that are aimed at splits and moves.
 	Aimed bool
+	// Partitions, unless 0, takes the place of the seed's number.
+	Partitions int
 	// Dir is an empty folder for the record, the logs and the nodes' disks. The caller removes it.
 	Dir string
 	Out io.Writer
@@ -61,7 +64,7 @@ type Options struct {
 // process crashed, if replicas disagreed, or if the cluster did not heal by itself.
 func Run(ctx context.Context, opts Options) error {
 	shape := shapeOf(opts.Seed)
-	shape.Dir = opts.Dir
+	shape.Dir, shape.Partitions = opts.Dir, cmp.Or(opts.Partitions, shape.Partitions)
 	fmt.Fprintf(opts.Out, "seed %d: %d nodes in %d zones, %d partitions of %d replicas, short log %t, secure %t, faults for %s\n",
 		opts.Seed, shape.Nodes, len(shape.Zones), shape.Partitions, shape.Replicas, shape.ShortLog, shape.Secure, opts.Duration)
 	c, err := cluster.Start(ctx, shape)

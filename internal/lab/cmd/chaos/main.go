@@ -19,14 +19,15 @@ import (
 // --aimed strikes at the 17 brief moments of a split or a move more often. How much more it finds was not measured. It is
 // off because it leaves out all other faults. Turn it on after a change to splits or moves. See journal/design/chaos.md.
 var (
-	seconds = flag.Int("seconds", 300, "for how long faults begin")
-	seed    = flag.Uint64("seed", 0, "chooses the cluster's shape and the faults (default any)")
-	aimed   = flag.Bool("aimed", false, "deal only the faults that are aimed at stages of splits and moves")
-	judge   = flag.String("judge", "", "only check the record.jsonl that a failed run has left")
-	work    = flag.String("work", "", "be a worker, and write down steps in this file")
-	addr    = flag.String("addr", "", "with --work: the nodes")
-	gateway = flag.String("gateway", "", "with --work: the payment gateway")
-	version = flag.Uint("version", 0, "with --work: the version of the booking's code")
+	seconds    = flag.Int("seconds", 300, "for how long faults begin")
+	seed       = flag.Uint64("seed", 0, "chooses the cluster's shape and the faults (default any)")
+	aimed      = flag.Bool("aimed", false, "deal only the faults that are aimed at stages of splits and moves")
+	partitions = flag.Int("partitions", 0, "how many to found, in place of the seed's few")
+	judge      = flag.String("judge", "", "only check the record.jsonl that a failed run has left")
+	work       = flag.String("work", "", "be a worker, and write down steps in this file")
+	addr       = flag.String("addr", "", "with --work: the nodes")
+	gateway    = flag.String("gateway", "", "with --work: the payment gateway")
+	version    = flag.Uint("version", 0, "with --work: the version of the booking's code")
 )
 
 func main() {
@@ -56,7 +57,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opts := chaos.Options{Seed: *seed, Duration: time.Duration(*seconds) * time.Second, Aimed: *aimed, Dir: dir, Out: os.Stdout}
+	opts := chaos.Options{Seed: *seed, Duration: time.Duration(*seconds) * time.Second, Aimed: *aimed, Partitions: *partitions, Dir: dir, Out: os.Stdout}
 	if err := chaos.Run(ctx, opts); err != nil {
 		return fmt.Errorf("%w\nThe record, logs and disks of seed %d are in %s", err, *seed, dir)
 	}
