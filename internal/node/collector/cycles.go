@@ -34,7 +34,19 @@ func RanWithin(past time.Duration) bool {
 	if collecting.Load() {
 		return true
 	}
-	var stats debug.GCStats
-	debug.ReadGCStats(&stats)
-	return time.Since(stats.LastGC) <= past
+	last := lastCycle.Load()
+	if last == nil || time.Since(last.readAt).Abs() > readEvery {
+		var stats debug.GCStats
+		debug.ReadGCStats(&stats)
+		last = &cycle{endedAt: stats.LastGC, readAt: time.Now()}
+		lastCycle.Store(last)
+	}
+	return time.Since(last.endedAt) <= past
 }
+
+// readEvery spares a node that is short of CPU, on which every turn of every loop asks. Each reading locks the heap.
+const readEvery = time.Millisecond
+
+type cycle struct{ endedAt, readAt time.Time }
+
+var lastCycle atomic.Pointer[cycle]
