@@ -172,3 +172,5 @@ In about the order of the work.
 | [engine](engine.md) | The engine: what it gained, and how far the roofline is |
 | [select-and-updates](select-and-updates.md) | Select, updates and races |
 | [shedding](shedding.md) | Shedding the other half of a split |
+| [crowds](crowds.md) | Crowds of workers, followers and clients |
+| [self-dozing-leases](self-dozing-leases.md) | Leases that doze by themselves |
