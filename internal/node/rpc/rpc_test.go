@@ -111,7 +111,7 @@ func TestReflectionDescribesEveryService(t *testing.T) {
 	stream := grpcreflect.NewClient(g.http, g.url, connect.WithGRPC()).NewStream(g.ctx)
 	defer stream.Close()
 	services := must(stream.ListServices())(g)
-	if len(services) != 9 || !slices.Contains(services, apiconnect.ClusterName) {
+	if len(services) != 10 || !slices.Contains(services, apiconnect.ClusterName) {
 		t.Errorf("the services are %v", services)
 	}
 	for _, name := range services {
