@@ -62,7 +62,7 @@ func TestCodeIsTakenFromProgramsThatAreTested(t *testing.T) {
 		}
 	}
 	guides, _ := fs.Glob(repository, "docs/guides/*.md")
-	for _, page := range append(guides, "README.md", "docs/tutorial.md", "sdk/python/README.md") {
+	for _, page := range append(guides, "README.md", "docs/tutorial.md", "docs/tutorial-python.md", "sdk/python/README.md") {
 		for _, block := range fenced.FindAllStringSubmatch(read(t, page), -1) {
 			if block[1] != "console" && !strings.Contains(programs, squeeze(block[2])) {
 				t.Errorf("%s has code that is in no example:\n%s", page, block[2])
@@ -144,7 +144,7 @@ func TestCommandsPrintWhatThePagesSay(t *testing.T) {
 	}
 	guides, _ := fs.Glob(repository, "docs/guides/*.md")
 	guides = slices.DeleteFunc(guides, func(guide string) bool { return !strings.Contains(read(t, guide), "```console") })
-	for _, page := range append(guides, "README.md", "docs/tutorial.md") {
+	for _, page := range append(guides, "README.md", "docs/tutorial.md", "docs/tutorial-python.md") {
 		t.Run(page, func(t *testing.T) {
 			follow(t, checkout, read(t, page))
 			if err := os.RemoveAll(filepath.Join(checkout, "keelson-data")); err != nil {

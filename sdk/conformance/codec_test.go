@@ -38,9 +38,7 @@ func TestNoPayloadPassesTheCodecBy(t *testing.T) {
 				}))
 				place := with(with(newPlace(c), "addr", p.addr), "secret", strings.Repeat("k", 32))
 				play(t, "testdata/secrets", client{own, t, place}, client{other, t, place})
-				if canPlay("secret-updates", own, other) {
-					play(t, "testdata/secret-updates", client{own, t, place}, client{other, t, place})
-				}
+				play(t, "testdata/secret-updates", client{own, t, place}, client{other, t, place})
 				if cmd := leak.Load(); cmd != nil || seen.Load() == 0 {
 					t.Errorf("of %d commands, this one was in the clear: %v", seen.Load(), cmd)
 				}

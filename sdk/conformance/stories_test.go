@@ -64,19 +64,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-// lacks has the stories that are about something which an SDK does not have.
-var lacks = map[string][]string{"python": {"selects", "updates", "races", "secret-updates"}}
-
-func canPlay(file string, own, other *subject) bool {
-	return !slices.Contains(slices.Concat(lacks[own.sdk], lacks[other.sdk]), filepath.Base(file))
-}
-
-func play(t *testing.T, file string, own, other client) {
-	if !canPlay(file, own.subject, other.subject) {
-		t.Skip("one of the SDKs lacks what the story is about")
-	}
-	playText(t, readStory(t, file), own, other)
-}
+func play(t *testing.T, file string, own, other client) { playText(t, readStory(t, file), own, other) }
 
 // readStory gives each paragraph one line.
 func readStory(t *testing.T, file string) string {

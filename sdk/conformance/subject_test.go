@@ -74,7 +74,6 @@ type line struct {
 // subject is a process that does what it is told, with one SDK.
 type subject struct {
 	*os.Process
-	sdk    string
 	in     io.Writer
 	exited chan struct{}
 	// ending says how the process ended, once exited is closed.
@@ -102,7 +101,7 @@ func startProgram(t *testing.T, sdk string, command ...string) *subject {
 	in, _ := cmd.StdinPipe() // these fail only after the start
 	out, _ := cmd.StdoutPipe()
 	check(t, cmd.Start())
-	s := &subject{sdk: sdk, Process: cmd.Process, in: in, exited: make(chan struct{}), pending: map[int]chan line{}}
+	s := &subject{Process: cmd.Process, in: in, exited: make(chan struct{}), pending: map[int]chan line{}}
 	go func() {
 		defer close(s.exited)
 		s.listen(json.NewDecoder(out))

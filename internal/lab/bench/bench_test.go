@@ -95,8 +95,21 @@ func TestSmokeWithWorkersInTypeScript(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	smokeWith(t, "node", filepath.Join(sdk, "dist", "test", "bench-worker.js"))
+}
+
+func TestSmokeWithWorkersInPython(t *testing.T) {
+	t.Parallel()
+	python, err := process.Python()
+	if err != nil {
+		t.Fatal(err)
+	}
+	smokeWith(t, python, filepath.Join(filepath.Dir(python), "..", "sdk", "python", "tests", "bench_worker.py"))
+}
+
+func smokeWith(t *testing.T, workerCommand ...string) {
 	opts := options(t, string(workloads.Smoke))
-	opts.WorkerCommand = []string{"node", filepath.Join(sdk, "dist", "test", "bench-worker.js")}
+	opts.WorkerCommand = workerCommand
 	if ended := pass(t, opts).Bookings; min(ended["paid"], ended["full"], ended["declined"]) == 0 {
 		t.Errorf("the bookings ended as %v", ended)
 	}

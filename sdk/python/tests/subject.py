@@ -169,6 +169,9 @@ async def operate(client, r):
     match r["op"]:
         case "execute":
             return await script.execute(client, run, r["steps"], **start_options(r))
+        case "update":
+            start = None if r["steps"] is None else script.new_run(r["steps"])
+            return await keelson.Update(r["name"] or "deposit", str, str).ask(client, run, r["value"], id=r["key"], uid=uid, start=start)
         case "result":
             return await script.result(client, run, uid=uid)
         case "describe":
@@ -178,6 +181,8 @@ async def operate(client, r):
                 "status": i.status, "open": list(map(show_step, i.open_steps)), "generation": i.generation, "lostLeases": i.lost_leases,
                 "served": i.served, "uid": i.uid, "previous": i.previous_uid, "undelivered": i.undelivered_signals,
                 "repeats": i.repeated_starts, "children": i.unfinished_child_ids, "awaitsChildren": i.awaits_children,
+                "unanswered": i.unanswered_updates, "unread": len(i.unread_signals),
+                "selects": " ".join(name for step in i.open_steps for name in step.signals + step.child_ids),
                 "is": name_of(i.failure), "message": str(i.failure),
             }  # fmt: skip
         case "history":

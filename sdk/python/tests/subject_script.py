@@ -15,6 +15,8 @@ from subject_ops import Boom, apply, name_of, numbers, orders, say, script, seco
 
 import keelson
 
+nudge, deposit = keelson.Signal("nudge", str), keelson.Update("deposit", int, str)
+
 
 @dataclass
 class Counted:
@@ -47,6 +49,37 @@ def decline(_key, reason):
     if not reason:
         raise keelson.PermanentError("boom")
     raise keelson.PermanentError("charge: boom", code="declined", details={"reason": reason})
+
+
+async def book(run, step, taken):
+    async def add_and_answer(tx) -> None:
+        await apply(tx, fields(step | {"op": "add", "by": taken.input}))
+        await taken.answer(tx, f"{step['value'] or ''}{taken.input}")
+
+    if not step["key"]:
+        return "ignored"
+    try:
+        await run.commit("book", add_and_answer)
+    except keelson.Failure as failure:
+        if failure.code != "out_of_bounds":
+            raise
+        await taken.reject(run, keelson.ApplicationError("boom", code="declined", details={"reason": step["value"] or ""}))
+        return "rejected"
+    return "booked"
+
+
+async def choose(run, step):
+    children = [await run.start_child("child", script, f"{step['run']}{i}", steps) for i, steps in enumerate(step["branches"] or ())]
+    try:
+        first = await run.select(step["name"], nudge, deposit, *children, timeout=seconds(step["ms"]))
+    except keelson.Timeout:
+        return "late"
+    if first.source is deposit:
+        return await book(run, step, first.of(deposit))
+    try:
+        return first.of(nudge) if first.source is nudge else f"{first.source.id}:{first.of(first.source)}"
+    except keelson.Failure as failure:
+        return f"{first.source.id}:{name_of(failure)}"
 
 
 class Scripts:
@@ -114,11 +147,17 @@ class Scripts:
             case "sleep":
                 return await run.sleep(name, seconds(step["ms"]) or 0)
             case "wait" | "amount":
-                kind = keelson.Signal("nudge", str) if step["op"] == "wait" else keelson.Signal("amount", str if self.edition else int)
+                kind = nudge if step["op"] == "wait" else keelson.Signal("amount", str if self.edition else int)
                 try:
                     return str(await run.wait(kind, seconds(step["ms"])))
                 except keelson.Timeout:
                     return "late"
+            case "deposit":
+                return await book(run, step, await run.wait(deposit))
+            case "select":
+                return await choose(run, step)
+            case "race":
+                return (await run.race(name, *(partial(self.play, steps=steps) for steps in step["branches"])))[1]
             case "twins":
                 return await self.twins(run, step)
             case "now":

@@ -302,7 +302,8 @@ class Run:
             try:
                 value = decode(event)
             except DecodeError as error:
-                event = (await branch.ask(result={"failure": _failures.record(branch.sealer, error)})).event
+                why = ApplicationError(f"{error}; it begins with {branch.open(event.result)[:64]!r}")
+                event = (await branch.ask(result={"failure": _failures.record(branch.sealer, why)})).event
             else:
                 branch.tell(result={})
                 return value

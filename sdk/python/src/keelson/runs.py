@@ -21,13 +21,15 @@ T = TypeVar("T")
 
 @dataclass(frozen=True, slots=True)
 class OpenStep:
-    """A step that has begun and has no outcome yet. `attempts` counts those that have failed."""
+    """A step that has begun and has no outcome yet. `attempts` counts those that have failed. The two lists are for a select."""
 
     place: str
     name: str
     kind: str
     signal: str
     child_id: str
+    signals: list[str]
+    child_ids: list[str]
     wake_at: datetime | None
     attempts: int
     last_error: str
@@ -135,7 +137,11 @@ class Runs:
 
     def _open_step(self, step: Message) -> OpenStep:
         wake_at, last_error = time_or_none(step.wake_at_ms), self._sealer.show_text(step.last_error)
-        return _copy(OpenStep, step, **_identity(step), child_id=step.child_run_id, wake_at=wake_at, last_error=last_error)
+        sources = {
+            "signals": [source.signal for source in step.sources if source.signal],
+            "child_ids": [source.child_run_id for source in step.sources if source.child_run_id],
+        }
+        return _copy(OpenStep, step, **_identity(step), **sources, child_id=step.child_run_id, wake_at=wake_at, last_error=last_error)
 
     def _step(self, event: Message) -> StepRecord:
         outcome = {"result": self._sealer.show(event.result), "result_omitted": event.result_apart > 0, "failure": self._failure(event)}
