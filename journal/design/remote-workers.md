@@ -12,7 +12,7 @@ Only the last was built. The others were judged by reading.
 |---|---|
 | A Go library in the Python process | It is not pure Python, and needs a wheel for each platform. |
 | A node that hosts `worker/steps` with no goroutines, as [planned](step-machine.md) | That machine is only one step. Leases, claims, replay, versions, branches, time-outs and probation lie around it, and would have needed a second host. |
-| A node that runs the whole worker, with a goroutine in place of each branch's code | Chosen. `node/remote` has about 850 lines, and the worker got two hooks. It costs a stack for each branch. Select, updates and races then took 10 lines there. |
+| A node that runs the whole worker, with a goroutine in place of each branch's code | Chosen. `node/remote` has about 850 lines, and the worker got three hooks. It costs a stack for each branch. Select, updates and races then took 10 lines there. |
 
 A commit's reads go through the node too, by `client/txread`, which was carved out of `Tx`. So Python's commits have turns on several
 keys, prefetched keys and retry rights, none of which its SDK knows of.
@@ -28,6 +28,8 @@ The node holds the lease and the process runs the code, so the two must be tied 
   the link would have added its length to the lease's.
 - **No code may begin without it.** An attempt comes with a time on the process's own clock, made from its last ping. Delays only make
   that earlier. The node gives up neither the run nor the lease while such a time may lie ahead.
+- **Silence is no failure of the code.** At first the node abandoned an attempt a second after its time-out, as a Go worker does. A process
+  that was frozen just then lost an attempt that may never have begun. The node now waits for a later ping first.
 - **A link's end is no hand-over.** The node could free the runs at once, but a run that has killed the process would then never
   become a suspect, and the process may still be running code. The price is that a node's restart costs its workers their leases.
 

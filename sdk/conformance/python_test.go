@@ -137,6 +137,6 @@ func TestAPythonCallThatBlocksTheEventLoopKeepsItsLeaseAndCostsOthersNoAttempt(t
 	worker := user.begin("work")
 	other := user.begin(`execute {"run": "other", "steps": [{"op": "call", "name": "other", "takesMs": 500, "timeoutMs": 10000, "maxAttempts": 1}]}`)
 	worker.awaitEvent("called other")
-	user.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "block", "blocksMs": 12000, "maxAttempts": 1}]}`).want(`"ok"`)
+	user.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "block", "blocksMs": 12000}]}`).want(`"ok"`)
 	other.want(`"ok"`)
 }

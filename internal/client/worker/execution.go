@@ -215,6 +215,9 @@ func (e *execution) watch() {
 			}
 		}
 	}
+	if r.worker.Remote != nil {
+		r.worker.Remote.AwaitWord()
+	}
 	if r.worker.executions.abandon(e) {
 		e.replaceBranch()
 	}

@@ -12,6 +12,9 @@ type Remote interface {
 	// Await returns once an effect on a lease may be sent. It must come before each renewal, claim and giving up,
 	// so that a lease is worth as much as if that process kept it.
 	Await(ctx context.Context, effect *api.Effect) error
+	// AwaitWord returns once the process has had its say about all attempts so far, or has died. Until then, code that seems
+	// to hang may never have begun, or its process may be frozen.
+	AwaitWord()
 	// Admit takes the memory for a run, and gives what frees that. It gives nil if there is no room.
 	Admit(activation *api.Activation) (free func())
 }

@@ -12,12 +12,8 @@ import (
 	"keelson.dev/keelson/internal/client/worker"
 )
 
-const (
-	// maxClearance bounds how old the news of a run may be when its code begins.
-	maxClearance = 750 * time.Millisecond
-	// lateClearance is how long after its time-out code may still begin. It is abandoned, and its run handed on, only later.
-	lateClearance = 500 * time.Millisecond
-)
+// maxClearance bounds how old the news of a run may be when its code begins.
+const maxClearance = 750 * time.Millisecond
 
 func policyOf(step *api.RemoteStep, timeout time.Duration) worker.Policy {
 	return worker.Policy{
@@ -75,10 +71,7 @@ func (a *attempt) run(key string) worker.Attempt {
 	w := a.worker
 	defer a.forCluster.set(a.ctx, false)
 	defer a.forThread.set(a.ctx, false)
-	by := w.clear(func() time.Duration {
-		deadline, _ := a.ctx.Deadline()
-		return min(a.LeaseLeft(), time.Until(deadline)+lateClearance)
-	})
+	by := w.clear(a.LeaseLeft)
 	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
 	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
 		select {

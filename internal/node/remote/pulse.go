@@ -34,6 +34,8 @@ type pulse struct {
 	jam atomic.Pointer[chan struct{}]
 	// clearedAt is when code was last allowed to begin.
 	clearedAt atomic.Pointer[time.Time]
+	// clearedUntilUs is the latest time that has been given for that.
+	clearedUntilUs atomic.Int64
 }
 
 type ping struct {
@@ -64,7 +66,23 @@ func (p *pulse) jammedFor(main uint64) time.Duration {
 func (p *pulse) clear(length func() time.Duration) (byUs int64) {
 	last, now := p.last.Load(), time.Now()
 	p.clearedAt.Store(&now)
-	return last.ClockUs + (now.Sub(last.readAt) + min(length(), maxClearance)).Microseconds()
+	byUs = last.ClockUs + (now.Sub(last.readAt) + min(length(), maxClearance)).Microseconds()
+	for latest := p.clearedUntilUs.Load(); latest < byUs && !p.clearedUntilUs.CompareAndSwap(latest, byUs); {
+		latest = p.clearedUntilUs.Load()
+	}
+	return byUs
+}
+
+// AwaitWord is for worker.Remote.
+func (w *Worker) AwaitWord() {
+	for untilUs, heard := w.clearedUntilUs.Load(), false; !heard; {
+		heard = w.last.Load().ClockUs > untilUs
+		select { // This also gives the branches time for the frames that came with that ping.
+		case <-time.After(5 * lookEvery):
+		case <-w.dead:
+			return
+		}
+	}
 }
 
 // Await is for worker.Remote.

@@ -123,18 +123,20 @@ func TestABacklogPassesThroughASmallBudgetAndLeavesItFree(t *testing.T) {
 	})
 }
 
-func TestASilentProcessLosesItsRunsAndItsLink(t *testing.T) {
+func TestASilentProcessLosesItsRunsAndItsLinkButNoAttempt(t *testing.T) {
 	t.Parallel()
 	p := startProcess(t, 1<<30)
 	p.start("r")
 	p.serveUntil(func() bool { return p.silent.Load() && p.describe("r").LostLeases > 0 }, func(tag uint64, message *api.ToWorker) {
 		if message.GetBegin() != nil {
-			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_CALL}))
+			p.say(tag, step(&api.RemoteStep{Kind: api.StepKind_STEP_KIND_CALL, TimeoutMs: 1, MaxAttempts: 1}))
 		} else if message.GetAttempt() != nil {
 			p.silent.Store(true)
 		}
 	})
-	<-p.hungUp
+	if <-p.hungUp; p.describe("r").Steps > 0 {
+		t.Error("the silence has been recorded as a failure of the call")
+	}
 }
 
 func TestAnAttemptThatIsLateDoesNotCount(t *testing.T) {

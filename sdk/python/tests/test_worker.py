@@ -109,8 +109,10 @@ def catching(step):
 async def test_a_mistake_blocks_the_run_until_the_code_is_mended(client, code, why):
     async def blocked():
         failure = (await client.runs.describe("r")).failure
-        assert failure is None or (failure.kind == "panic" and why in str(failure))
-        return failure is not None
+        if failure is None or failure.kind != "panic":
+            return False
+        assert why in str(failure)
+        return True
 
     async def mended(run):
         return "mended"
@@ -145,18 +147,19 @@ async def test_a_plain_function_has_a_thread_and_the_workflows_context_and_hears
     tenant, seen = contextvars.ContextVar("tenant"), set()
 
     def slow(_):
-        seen.add((tenant.get(), threading.current_thread() is threading.main_thread()))
-        while True:
-            time.sleep(0.01)
-            keelson.check_canceled()
+        try:
+            while not seen:
+                time.sleep(0.01)
+                keelson.check_canceled()
+        finally:
+            seen.add((tenant.get(), threading.current_thread() is threading.main_thread()))
+        return "again"
 
     async def code(run):
         tenant.set("acme")
-        with pytest.raises(keelson.Failure) as caught:
-            await run.call("slow", slow, timeout=0.5, max_attempts=1)
-        return str(caught.value.has("keelson.deadline_exceeded"))
+        return await run.call("slow", slow, timeout=0.5)
 
-    assert await execute(client, code) == "True" and seen == {("acme", False)}
+    assert await execute(client, code) == "again" and seen == {("acme", False)}
 
 
 async def test_a_call_is_canceled_with_its_link_and_made_again_with_its_key(proxy):

@@ -86,11 +86,11 @@ class WorkerLink:
 
     def _tick(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(_PING_MS / 1000, self._tick)
+        for tag in [tag for tag, clearance in self._clearances.items() if not clearance.holds()]:
+            self._revoke(tag)
         self._write_ping()
         self._unanswered_pings += 1
         self.service._to_user.post(partial(setattr, self, "_unanswered_pings", 0))
-        for tag in [tag for tag, clearance in self._clearances.items() if not clearance.holds()]:
-            self._revoke(tag)
 
     def _receive(self, tag: int, message: Message) -> None:
         if not (kind := message.WhichOneof("kind")):
