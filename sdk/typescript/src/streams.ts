@@ -2,6 +2,7 @@ import { turnDue } from "./async.js";
 import type { Client } from "./client.js";
 import { decode, encode, fullName, json, millis, whole, type Codec, type Stored, type UnlessText } from "./codec.js";
 import { partOf } from "./driver/driver.js";
+import { readWithOthers } from "./driver/follow.js";
 import { KEEPS_BOUNDS_SINCE, MAX_PAGE, MAX_WAIT_MS } from "./driver/limits.js";
 import type { Read } from "./gen/api/streams_pb.js";
 import { invalid, KeelsonError } from "./errors.js";
@@ -225,9 +226,12 @@ export class Streams<T> {
       } as const;
       // It waits only once it knows an offset and its epoch, or a recovery or retention during the wait would go unnoticed.
       const query = { consistency: consistencyOf(options), waitMs: seen.epoch === undefined || from.case !== "offset" ? 0 : waitMs, kind };
+      const shared = query.waitMs === MAX_WAIT_MS;
       let reply;
       try {
-        reply = await client.driver.ask(query, options.signal);
+        const read = () => client.driver.ask(query, options.signal);
+        const place = `${query.consistency} ${from.value} ${seen.epoch} ${seen.provenance} ${name}`;
+        reply = await (shared ? readWithOthers(client.driver, place, read, options.signal) : read());
       } catch (gone) {
         if (sinceMs === undefined || from.case !== "offset" || !(gone instanceof KeelsonError) || gone.code !== "truncated") throw gone;
         // If the first record that is kept is too old, so were those before it. The next read shows that it was still kept.
@@ -251,7 +255,7 @@ export class Streams<T> {
           epoch: Number(epoch),
           provenance,
           time: new Date(Number(timeMs)),
-          value: decode(this.#codec, client.sealer.open(data), "a record of", name),
+          value: decode(this.#codec, client.sealer.open(shared ? copyOf(data) : data), "a record of", name),
         };
       }
       if (waitMs === 0 && nextOffset >= end) return;
@@ -263,4 +267,9 @@ export class Streams<T> {
   #short(name: string): string {
     return name.startsWith(this.#prefix) ? name.slice(this.#prefix.length) : name;
   }
+}
+
+/** Gives a follower bytes of its own, of the same class, since a codec may keep or change them. */
+function copyOf(data: Uint8Array): Uint8Array {
+  return Uint8Array.prototype.slice.call(data);
 }

@@ -1,14 +1,42 @@
 // Requests that wait take room, and must not keep out the requests that would end their wait.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { queue, streams } from "keelson";
+import { test, type TestContext } from "node:test";
+import { queue, streams, type Client } from "keelson";
+import { Lane } from "../src/driver/lane.js";
 import { eventually, open } from "./fixture.js";
+
+/** Starts more followers than there is room for, once most of that is taken. The first of them stay for 30 seconds. */
+async function crowd(t: TestContext, client: Client, stop: AbortController) {
+  const borrow = t.mock.method(Lane.prototype, "borrowSession");
+  await streams<number>("").append(client, "{r}", 1);
+  const { records } = (borrow.mock.calls[0]!.this as Lane).waitingRooms;
+  assert.equal(records.enter(64 << 20), true);
+  const waiting = Promise.allSettled(Array.from({ length: 9000 }, (_, i) => streams("").follow(client, `{r}/${i}`, stop).next()));
+  await eventually(() => !records.hasSpace(4096));
+  return { waiting };
+}
+
+test("followers of one stream share a read, and outlive the one who sent it", async (t) => {
+  const [client, first, events] = [await open(t), new AbortController(), streams<number>("")];
+  await events.append(client, "s", 1);
+  const ask = t.mock.method(client.driver, "ask");
+  const waits = () => ask.mock.calls.filter(({ arguments: [query] }) => query.waitMs).length;
+  const [leaver, ...others] = [first, {}, {}, {}].map((options) => events.follow(client, "s", options));
+  for (const follower of [leaver!, ...others]) await follower.next();
+  const left = leaver!.next().catch(() => {});
+  const heard = Promise.all(others.map(async (follower) => (await follower.next()).value?.value));
+  await eventually(() => waits() > 0);
+  assert.equal(waits(), 1);
+  first.abort();
+  await left;
+  await events.append(client, "s", 2);
+  assert.deepEqual(await heard, [2, 2, 2]);
+});
 
 test("a consumer is not kept out by its own client's followers", { timeout: 29_000 }, async (t) => {
   const [client, jobs, stop] = [await open(t), queue<number>("jobs"), new AbortController()];
-  // They are more than a partition has room for, and the first of them stay for 30 seconds.
-  const waiting = Promise.allSettled(Array.from({ length: 9000 }, () => streams("").follow(client, "{r}", stop).next()));
+  const { waiting } = await crowd(t, client, stop);
   await jobs.push(client, 1, { route: "r" });
   const popped = await new Promise(
     (resolve) => void jobs.consume(client, (job) => resolve(job.payload), { route: "r", signal: stop.signal }),
@@ -20,7 +48,7 @@ test("a consumer is not kept out by its own client's followers", { timeout: 29_0
 
 test("a follower is not kept out by its own client's other followers", { timeout: 29_000 }, async (t) => {
   const [client, stop] = [await open(t), new AbortController()];
-  const waiting = Promise.allSettled(Array.from({ length: 9000 }, () => streams("").follow(client, "{r}", stop).next()));
+  const { waiting } = await crowd(t, client, stop);
   const { driver } = client;
   const ask = driver.ask.bind(driver);
   const asked = new Promise<void>((resolve) => {

@@ -7,7 +7,7 @@ import type { Answer, Command, EffectSchema, Reply } from "../gen/api/command_pb
 import { Code } from "../gen/api/errors_pb.js";
 import { RunStatus, StepKind } from "../gen/api/runs_pb.js";
 import { create, toBinary } from "../protobuf.js";
-import type { Activation, ClaimSchema } from "../gen/api/workers_pb.js";
+import type { Activation, ClaimSchema, RenewResult } from "../gen/api/workers_pb.js";
 import { LONG_AGO_MS } from "./clock.js";
 import type { Connection } from "./connection.js";
 import { Lane, REQUEST_BYTES } from "./lane.js";
@@ -117,16 +117,23 @@ export class Driver {
   }
 
   /** Applies a claim. Its keys are taken in at once, since the order of answers says whether they are out of date. */
-  async claim(value: MessageInitShape<typeof ClaimSchema>, slot: number, waitMs: number, signal: Abort): Promise<Claimed[]> {
+  async claim(
+    value: MessageInitShape<typeof ClaimSchema>,
+    slot: number,
+    waitMs: number,
+    signal: Abort,
+  ): Promise<{ claimed: Claimed[]; renewal?: RenewResult }> {
     let claimed: Claimed[] = [];
+    let renewal: RenewResult | undefined;
     const onReply = ({ results }: Reply) => {
       if (results[0]?.kind.case !== "claim") return;
       const { runs, partition, index } = results[0].kind.value;
+      renewal = results[0].kind.value.renewal;
       const fresh = this.#lanes.get(partition)?.index === index;
       claimed = runs.map((activation) => ({ activation, keys: activation.prefetched.map((key) => this.turns.receive(key, fresh)) }));
     };
     await this.#apply({ slot, waitMs, effects: [{ kind: { case: "claim", value } }] }, signal, { onReply });
-    return claimed;
+    return { claimed, renewal };
   }
 
   async #apply(init: CommandInit, signal: Abort | undefined, { turn, pop, onReply }: Sending): Promise<Reply> {

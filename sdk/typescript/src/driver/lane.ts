@@ -6,6 +6,8 @@ const SESSION_BYTES = 16;
 const LANE_BYTES = 16 << 20;
 /** What a request counts for, on top of its size. */
 export const REQUEST_BYTES = 2 << 10;
+/** Followers have more room. With the waits for other news, that is still less than a partition has for reads. */
+const RECORDS_BYTES = 5 * LANE_BYTES;
 /** A long wait that finds no room polls after this time. Many such take longer, so that they make about POLLS_PER_SECOND in all. */
 const POLL_AFTER_MS = 1000;
 const POLLS_PER_SECOND = 4096;
@@ -41,7 +43,7 @@ export class Lane {
   /** For pushes and starts, which a saturated leader paces. */
   readonly intakeRoom = new Room(LANE_BYTES);
   /** For requests that wait at the leader, so that they never keep out the writes that they wait for, nor the consumers that would make those. */
-  readonly waitingRooms = { jobs: new Room(LANE_BYTES), records: new Room(LANE_BYTES), news: new Room(LANE_BYTES) };
+  readonly waitingRooms = { jobs: new Room(LANE_BYTES), records: new Room(RECORDS_BYTES), news: new Room(LANE_BYTES) };
   /** The highest log index in any answer. */
   index = 0n;
   /** How many of the effects that the driver has heard of are known to lie at or below that index. */

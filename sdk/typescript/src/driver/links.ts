@@ -34,6 +34,9 @@ const IDLE_LINK_MS = 60_000;
 const FIRST_REDIAL_MS = 1000;
 const LAST_REDIAL_MS = 60_000;
 
+/** A new client looks for another node if its first has so many connections. */
+const CROWD = 32;
+
 /** How a client reaches the cluster. */
 export interface Reach {
   addrs: string[];
@@ -96,6 +99,24 @@ export class Links {
 
   /** Takes a new link into use as the main one. */
   start(link: Link): void {
+    this.main = link;
+    this.#add(link);
+    if (link.greeting.clients >= CROWD && !this.reach.oneConnection) void this.#spread(link);
+  }
+
+  /** Draws a node, and moves the main link there if that has fewer connections. So clients with the same addresses spread over all nodes. */
+  async #spread(first: Link): Promise<void> {
+    const { layout, life } = this.owner;
+    const sound = layout.nodes.filter((node) => !isDoubtful(node));
+    const near = sound.filter(({ zone }) => zone && zone === this.reach.zone);
+    const nodes = near.length > 0 ? near : sound;
+    const node = nodes[Math.floor(Math.random() * nodes.length)];
+    if (!node || node.id === first.node) return;
+    const link = await race([node.addr], this.reach.credentials, layout, life);
+    if (Array.isArray(link)) return;
+    const isBetter = link.node === node.id && link.greeting.clients < first.greeting.clients;
+    if (!isBetter || life.aborted || this.main !== first || this.#replacing) return link.close();
+    this.#drain(first);
     this.main = link;
     this.#add(link);
   }

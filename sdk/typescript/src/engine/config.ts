@@ -14,7 +14,13 @@ export const LEASE_MS = 3000;
 export const RENEW_EVERY_MS = 1000;
 /** A lease that has had no run for so many renewals dozes, and is renewed only as often as its claims end. */
 export const DOZE_AFTER = 5;
-/** How long after those renewals the claims end, so that the partition is still awake, and has seen them waiting. */
+/** From this format on, a lease dozes whenever it has no run, and the claim that rouses it renews it. */
+export const SELF_DOZING_SINCE = 8;
+/** What such a claim leaves of the lease. It is less than LEASE_MS, since a frozen worker may claim until its connection is given up. */
+export const ROUSE_MS = 2500;
+/** So many runs a second make a lease worth keeping, however many other workers its partition has. */
+export const BUSY_RUNS = 16;
+/** How long after a dozing lease's renewals the claims end, so that the partition is still awake, and has seen them waiting. */
 export const CLAIM_LAG_MS = 100;
 /** Covers clocks that run at different rates, and log time's rounding. */
 export const LEASE_SLACK_MS = 50;

@@ -7,9 +7,10 @@ import { codeOf, isRetryable, KeelsonError } from "../errors.js";
 import { newFailure, refused } from "../failure.js";
 import { Code, type Error as Refusal } from "../gen/api/errors_pb.js";
 import { Failure_Kind } from "../gen/api/runs_pb.js";
-import type { RenewResult } from "../gen/api/workers_pb.js";
+import type { Renew, RenewResult } from "../gen/api/workers_pb.js";
 import { YoungMap } from "../young.js";
 import {
+  BUSY_RUNS,
   CLAIM_LAG_MS,
   CLAIM_LIMIT,
   CUT_OFF_GRACE_MS,
@@ -21,12 +22,28 @@ import {
   MAX_EXTRA_CLAIMS,
   PARKED_CLAIMS,
   RENEW_EVERY_MS,
+  ROUSE_MS,
+  SELF_DOZING_SINCE,
   STOP_GRACE_MS,
   type Config,
 } from "./config.js";
 import { Execution, HAND_BACK, troubleOf, type Exit } from "./execution.js";
 import { FirstReads } from "./prefetch.js";
 import { Probation } from "./probation.js";
+
+type Renewal = Partial<Omit<Renew, "$typeName" | "$unknown">>;
+
+/** How a worker comes to a partition. */
+export interface Offer {
+  /** Is equal for workers that can stand in for each other. */
+  crew: bigint;
+  /** The partition may decline it. */
+  spare: boolean;
+  /** Whether the worker has enough other partitions to do without this one. */
+  canSpare(): boolean;
+  /** Hears that the partition had too few workers. */
+  onShortHanded(): void;
+}
 
 /** Whether a refusal means that the worker does not hold the run. */
 export function isGone({ code }: Refusal): boolean {
@@ -52,8 +69,9 @@ export function awaitingUpgrade({ message }: Refusal): Exit {
  *   sent the last renewal that was granted, on the later of its clocks, which is earlier than the partition can have begun to count.
  * - While a lease lives, nobody else can take its runs. So each run that was claimed under it is finished or yielded, even one
  *   that is said to be lost. If the worker cannot be sure of that, it ends the lease.
- * - The lease ends here before the partition is told so.
- * - An idle lease dozes. The worker counts none of that time, so the next run that it claims waits for a renewal.
+ * - The lease ends here before the partition is told so. Only a spare one that holds no run may end there first.
+ * - An idle lease dozes. The worker counts none of that time, so the next run that it claims needs a renewal, which the
+ *   claim may bring.
  * - If the partition is split, both halves have the lease, and a renewal counts once both have granted it. The lease then claims
  *   no more, and ends with its last run.
  */
@@ -61,7 +79,7 @@ export class Lease {
   /** Rings at each renewal, and at the end. */
   readonly changed = new Bell();
   readonly #life = new AbortController();
-  /** Aborts, with the reason, once the lease claims no more. After a split the reason is "split". */
+  /** Aborts, with the reason, once the lease claims no more. That may be "split", "spare" or "empty". */
   readonly #claiming = childOf(this.#life.signal);
   readonly #runs = new YoungMap<Execution, true>();
   /** Rings when a run has left, or has lent its credit. */
@@ -79,6 +97,13 @@ export class Lease {
   #slot: number;
   #slotEnd = 0;
   #sureUntil = 0;
+  /** The end that the last renewal gave it, here and on the partition's clock. It is set only if the lease dozes by itself. */
+  #granted?: { sureUntil: number; endsMs: bigint };
+  /** The runs that it has claimed since the last renewal, and whether that called it spare. */
+  #claimed = 0;
+  #calledSpare = false;
+  /** Is set by an answer that is slow to arrive, until the next renewal. */
+  #mayBeClaiming = false;
   /** When the last renewal of a long turn that was granted was sent. No step starts on the strength of that. */
   #relayedMs = -Infinity;
   /** Is set from a claim that brings runs until a renewal finds none. */
@@ -91,11 +116,14 @@ export class Lease {
   /** The credit that claims under way have taken. */
   #reserved = 0;
 
-  /** Takes out a lease on the partition that owns a slot. */
-  static async open(config: Config, slot: number): Promise<Lease> {
-    const lease = new Lease(config, slot);
+  /** Takes out a lease on the partition that owns a slot. It throws "spare" if that declines. */
+  static async open(config: Config, slot: number, offer: Offer): Promise<Lease> {
+    const lease = new Lease(config, slot, offer.canSpare);
     const workflows = [...config.handlers.keys()].sort();
-    const opened = await lease.#renew({ worker: config.name, workflows, codeId: config.codeId }, config.stopping);
+    const opening = { worker: config.name, workflows, codeId: config.codeId, crew: offer.crew, spare: offer.spare };
+    const doze = config.driver.hasFormat(SELF_DOZING_SINCE) ? lease.#doze : {};
+    const opened = await lease.#renew({ ...opening, ...doze }, config.stopping);
+    if (opened.shortHanded && !offer.spare) offer.onShortHanded();
     [lease.#id, lease.#slot, lease.#slotEnd] = [opened.lease, opened.slot, opened.slotEnd];
     lease.#mayDoze = opened.slot === slot;
     return lease;
@@ -104,6 +132,7 @@ export class Lease {
   private constructor(
     readonly config: Config,
     slot: number,
+    private readonly canSpare: () => boolean,
   ) {
     this.#slot = slot;
     this.#credit = config.maxRuns;
@@ -161,7 +190,9 @@ export class Lease {
 
   #end(reason: unknown): void {
     // A lease without runs is left to run out during a block, so that new runs go to other workers. That is no news.
-    this.#life.abort(this.#runs.size === 0 && codeOf(reason) === Code.LEASE_LOST ? "empty" : reason);
+    // A waiting claim may also hear that it was spare before the renewal does.
+    const lapsed = this.#runs.size === 0 && codeOf(reason) === Code.LEASE_LOST;
+    this.#life.abort(!lapsed ? reason : this.#calledSpare ? "spare" : "empty");
     this.#updateRenewer();
     for (const run of this.#runs.keys()) run.stop();
     this.changed.ring();
@@ -184,16 +215,21 @@ export class Lease {
     const [{ slowAnswer }, { signal }] = [this.config.driver.connection, this.#life];
     for (await slowAnswer.next(signal); !signal.aborted; await slowAnswer.next(signal)) {
       this.#idle = 0;
+      this.#mayBeClaiming = true;
       this.#gotRuns.ring();
     }
   }
 
   async #keepRenewing(): Promise<never> {
     for (const { signal } = this.#life; ;) {
-      if (this.#idle >= DOZE_AFTER) await within(this.#untilMoment(0), signal, (limit) => this.#gotRuns.next(limit));
-      else await sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - leaseClock(), signal);
+      const began = leaseClock();
+      await this.#untilRenewal(signal);
       this.#idle = this.#mayDoze && this.#runs.size === 0 ? this.#idle + 1 : 0;
-      await this.#renew(this.#idle >= DOZE_AFTER ? { dozeMs: BigInt(MAX_WAIT_MS) } : {}, signal);
+      const busy = this.#claimed >= BUSY_RUNS * Math.max((leaseClock() - began) / RENEW_EVERY_MS, 1);
+      const dozes = this.#idle >= DOZE_AFTER || (this.#idle > 0 && this.#granted && !this.#mayBeClaiming);
+      this.#calledSpare = this.#idle > 0 && !busy && !this.claiming.aborted && this.canSpare();
+      [this.#claimed, this.#mayBeClaiming] = [0, false];
+      await this.#renew({ spare: this.#calledSpare, ...(dozes ? this.#doze : {}) }, signal);
       this.#updateRenewer();
       const wasBlocked = leaseClock() < this.#relayedMs + LEASE_MS;
       for (const run of this.#runs.keys()) {
@@ -202,6 +238,35 @@ export class Lease {
         else run.blockIfStuck();
       }
     }
+  }
+
+  async #untilRenewal(signal: AbortSignal): Promise<void> {
+    const second = (limit: AbortSignal) => sleep(this.#sureUntil - (LEASE_MS - RENEW_EVERY_MS) - leaseClock(), limit);
+    if (!this.#mayDoze || (!this.#granted && this.#idle < DOZE_AFTER)) return second(signal);
+    const isEmpty = () => this.#runs.size === 0 && !this.#mayBeClaiming;
+    await within(this.#untilMoment(0), signal, async (limit) => {
+      do {
+        if (isEmpty()) (this.#updateRenewer(), await this.#gotRuns.next(limit));
+        if (this.#granted) await second(limit);
+      } while (this.#granted && isEmpty() && !limit.aborted);
+    });
+  }
+
+  get #doze(): Renewal {
+    return { dozeMs: BigInt(MAX_WAIT_MS), rouseMs: BigInt(this.config.driver.hasFormat(SELF_DOZING_SINCE) ? ROUSE_MS : 0) };
+  }
+
+  /**
+   * Takes the renewal that has come with a claim. The partition's clock takes at least as long as real time to get from one end to the
+   * other, and a share is left out for that as it is of LEASE_MS. After a split, the other half knows nothing of this renewal.
+   */
+  #noteRoused({ slotEnd, endsMs }: RenewResult): void {
+    if (!this.#granted || slotEnd < this.#slotEnd) return;
+    const gainMs = Number(endsMs - this.#granted.endsMs);
+    const until = this.#granted.sureUntil + gainMs - (Math.abs(gainMs) * LEASE_SLACK_MS) / LEASE_MS;
+    if (until <= this.#sureUntil || until > leaseClock() + ROUSE_MS) return; // More would mean that a clock has run wild.
+    this.#sureUntil = until;
+    this.changed.ring();
   }
 
   /**
@@ -227,13 +292,12 @@ export class Lease {
     return MAX_WAIT_MS - ((Date.now() - lagMs + Math.floor((MAX_WAIT_MS * this.#slot) / SLOTS)) % MAX_WAIT_MS);
   }
 
-  async #renew(
-    rest: { worker?: string; workflows?: string[]; codeId?: bigint; dozeMs?: bigint },
-    signal: AbortSignal,
-  ): Promise<RenewResult> {
+  async #renew(rest: Renewal, signal: AbortSignal): Promise<RenewResult> {
     const sent = leaseClock();
     const result = await this.#tellAll({ ...rest, leaseMs: BigInt(LEASE_MS) }, signal);
+    if (!result.lease) throw "spare";
     this.#sureUntil = sent + LEASE_MS - LEASE_SLACK_MS;
+    if (result.endsMs) this.#granted = { sureUntil: this.#sureUntil, endsMs: result.endsMs };
     this.changed.ring();
     return result;
   }
@@ -255,10 +319,12 @@ export class Lease {
   }
 
   /** Sends a Renew to each partition that has some of the lease's slots. */
-  async #tellAll(renew: { leaseMs?: bigint; giveUp?: boolean }, signal: AbortSignal): Promise<RenewResult> {
+  async #tellAll(renew: Renewal, signal: AbortSignal): Promise<RenewResult> {
     for (let slot = this.#slot; ; this.#claiming.abort("split")) {
       const { value } = await this.config.driver.applyOne({ case: "renew", value: { ...renew, lease: this.#id } }, { slot }, signal);
-      if ((slot = (value as RenewResult).slotEnd) >= this.#slotEnd) return value as RenewResult;
+      const result = value as RenewResult;
+      if ((slot = result.slotEnd) >= this.#slotEnd || (renew.spare && !result.lease)) return result;
+      renew = { ...renew, spare: false }; // It lives on in the first half, and so does any claim that waits there.
     }
   }
 
@@ -287,10 +353,12 @@ export class Lease {
       this.#credit -= limit;
       this.#reserved += limit;
       const claim = { lease: this.#id, sources, limit, busy: !!connection.zone && calls.areScarce, prefetch: prefetcher.asked };
-      const claimed = await driver.claim(claim, this.#slot, this.#untilMoment(CLAIM_LAG_MS), this.#life.signal);
+      const { claimed, renewal } = await driver.claim(claim, this.#slot, this.#untilMoment(CLAIM_LAG_MS), this.#life.signal);
       if (this.#life.signal.aborted) return claimed.forEach(({ keys }) => keys.forEach((key) => key.drop()));
       this.#reserved -= limit;
       this.#free(limit - claimed.length);
+      this.#claimed += claimed.length;
+      if (renewal) this.#noteRoused(renewal);
       for (const each of claimed) this.#execute(each);
       if (claimed.length > 0) this.#claimMore(claimed);
       else if (extra) return;
