@@ -12,6 +12,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,22 @@ const (
 	blockCacheBytes = 192 << 20
 	rowCacheBytes   = 384 << 20
 )
+
+// They also take turns at flushes and compactions, each of which holds buffers and files, and can fill a core.
+const (
+	// backgroundTurns is how many of each run at once with resources.StandardMemory, if there are enough cores and files.
+	backgroundTurns    = 8
+	minBackgroundTurns = 2
+	turnsPerCore       = 2
+	filesPerTurn       = 512
+	// smallStoreBytes is for store.Options.
+	smallStoreBytes = 4 << 20
+)
+
+func newTurns(memory resources.Memory) *store.Turns {
+	n := max(min(memory.Scale(backgroundTurns), turnsPerCore*runtime.GOMAXPROCS(0), int(resources.OpenFiles()/filesPerTurn)), minBackgroundTurns)
+	return store.NewTurns(n, n)
+}
 
 // Machine is what replicas run on. node.Config explains the fields.
 type Machine struct {
@@ -110,6 +127,7 @@ type Set struct {
 	blockCache *pebble.Cache
 	rowCache   *store.RowCache
 	fileCache  *store.FileCache
+	storeTurns *store.Turns
 	waiting    *hosting.WaitingBudget
 	scrubPace  scrub.Pace
 	log        sharedLog
@@ -136,7 +154,7 @@ func New(cfg Config) *Set {
 		turn: make(chan struct{}, 1), witnesses: map[uint32]*witness.File{}, running: map[uint32]*hosting.Hosted{},
 		recalled: map[uint32]bool{},
 		// Clients may have half of the descriptors. That leaves an eighth for logs, new files and links to other nodes.
-		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8),
+		fileCache: store.NewFileCache(resources.OpenFiles() * 3 / 8), storeTurns: newTurns(cfg.Memory),
 	}
 	s.startSharedLog()
 	return s
@@ -258,7 +276,10 @@ func (s *Set) stop(partition uint32) {
 func (s *Set) configure(partition uint32) replica.Config {
 	cfg := replica.Config{
 		Group: partition, Node: s.cfg.Node, FS: s.cfg.Folder.FS, Dir: s.cfg.Folder.ReplicaDir(partition), Logger: s.cfg.Logger,
-		Store: store.Options{BlockCache: s.blockCache, RowCache: s.rowCache, FileCache: s.fileCache, Logger: s.cfg.Logger.With("partition", partition)},
+		Store: store.Options{
+			BlockCache: s.blockCache, RowCache: s.rowCache, FileCache: s.fileCache, Turns: s.storeTurns, SmallBytes: smallStoreBytes,
+			Logger: s.cfg.Logger.With("partition", partition),
+		},
 
 		SharedLog:     s.log.Shared,
 		HoldLoneVoter: func(known *replica.Placement) string { return s.cfg.HoldLoneVoter(partition, known) },

@@ -15,6 +15,8 @@ const (
 	maxWanted     = 4096
 	maxAheadBytes = 2 << 20
 	aheadOverhead = 192 // of a row in memory
+	// Rows that have been read stay for a second read, within the store's share divided by readShare.
+	readShare = 4
 
 	// A read that spends this long in the file system has waited for the disk. The time of such reads pays for fetches and for
 	// naming their rows, so a store whose files are in memory spends nothing on those.
@@ -34,9 +36,9 @@ type ahead struct {
 	// A range takes many reads in a row, so no single row shares a Fetch with one.
 	rows, ranges lane
 	// Once young is full it takes the place of old.
-	young, old map[string]*fetched
-	youngBytes int
-	credit     time.Duration
+	young, old            map[string]*fetched
+	youngBytes, readBytes int
+	credit                time.Duration
 
 	// awaited has the fetches of the rows that have been wanted within Awaiting or Attempt.
 	awaited              Wait
@@ -52,10 +54,22 @@ func (a *ahead) find(key []byte) *fetched {
 
 func (a *ahead) remember(key []byte, row *fetched) {
 	if a.young == nil || a.youngBytes > maxAheadBytes {
-		a.old, a.young, a.youngBytes = a.young, map[string]*fetched{}, 0
+		a.old, a.young, a.youngBytes, a.readBytes = a.young, map[string]*fetched{}, 0, 0
 	}
 	a.young[string(key)] = row
 	a.youngBytes += aheadOverhead + 2*len(key)
+}
+
+func (a *ahead) noteUse(row *fetched, limit int) {
+	if !row.used {
+		row.used, a.readBytes = true, a.readBytes+aheadOverhead+2*len(row.key)+len(row.value)
+	}
+	if a.readBytes > limit {
+		used := func(_ string, row *fetched) bool { return row.used }
+		maps.DeleteFunc(a.young, used)
+		maps.DeleteFunc(a.old, used)
+		a.youngBytes, a.readBytes = max(a.youngBytes-a.readBytes, 0), 0
+	}
 }
 
 // forget drops the rows that a flush has changed. The frozen layers must still have them.
@@ -75,7 +89,9 @@ func (a *ahead) noteRead(waited time.Duration) {
 }
 
 // Cold tells whether reads have lately waited for the disk. Until then nothing is read ahead.
-func (s *Store) Cold() bool { return s.ahead.credit > 0 && !s.disk.inMemory || s.disk.repeatable || s.strict }
+func (s *Store) Cold() bool {
+	return s.ahead.credit > 0 && !s.disk.inMemory || s.disk.repeatable || s.strict
+}
 
 // Want says that a row will soon be read. If that would take the disk, a Fetch brings the row, and Want returns true.
 func (s *Store) Want(key []byte) (coming bool) {
@@ -138,6 +154,7 @@ func (s *Store) inMemory(key []byte) bool {
 func (s *Store) readFiles(t *table, key []byte) (value []byte, ok bool) {
 	a := &s.ahead
 	if row := a.find(key); row != nil && row.fetch == nil && row.known {
+		a.noteUse(row, s.share()/readShare)
 		return row.value, row.exists
 	}
 	if a.attempting && !s.scanning && s.want(key, fetched{key: key}) {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keelson.dev/keelson/internal/storage/durable"
@@ -19,6 +21,9 @@ type Clone struct {
 	disk *disk
 	// unflushed are the frozen layers and then the active ones.
 	unflushed []*Flush
+	// The new store starts with empty caches. These keep it from reading on its loop.
+	filters [ownTable]*filter
+	credit  time.Duration
 }
 
 // Clone ends all savepoints, and captures everything written so far. Any goroutine may use the result.
@@ -26,10 +31,12 @@ func (s *Store) Clone() *Clone {
 	s.Forget()
 	s.writeBackAll()
 	frozen, active := new(Flush), &Flush{size: s.dirty, digest: s.digest, kept: s.kept}
+	c := &Clone{disk: s.disk, unflushed: []*Flush{active}, credit: s.ahead.credit}
 	for id, t := range s.tables {
 		if t == nil {
 			continue
 		}
+		c.filters[id] = t.filter
 		capture := func(f *Flush, l *layer) (rows []*row) {
 			if l.empty() {
 				return nil
@@ -44,11 +51,11 @@ func (s *Store) Clone() *Clone {
 			r.given = true // so that its memory is not reused
 		}
 	}
-	if s.flush == nil {
-		return &Clone{s.disk, []*Flush{active}}
+	if s.flush != nil {
+		frozen.size, frozen.digest, frozen.kept = s.flush.size, s.flush.digest, s.flush.kept
+		c.unflushed = []*Flush{frozen, active}
 	}
-	frozen.size, frozen.digest, frozen.kept = s.flush.size, s.flush.digest, s.flush.kept
-	return &Clone{s.disk, []*Flush{frozen, active}}
+	return c
 }
 
 // Checkpoint creates dir with the files that the new store shares. It must be alone in its parent folder.
@@ -81,5 +88,24 @@ func (c *Clone) Open(fs vfs.FS, dir string, opts Options) (*Store, error) {
 		s.digest, s.kept = f.digest, f.kept
 	}
 	s.disk.measure()
+	c.passOnShortcuts(s)
 	return s, nil
+}
+
+func (c *Clone) passOnShortcuts(s *Store) {
+	s.ahead.credit = c.credit
+	for id, f := range c.filters {
+		if f != nil {
+			t := s.table(tableStart(id))
+			t.filter = f.clone()
+			t.builder = &filterBuilder{ready: t.filter}
+		}
+	}
+	for _, f := range c.unflushed {
+		for _, p := range f.parts {
+			for i := 0; c.filters[p.table] != nil && i < len(p.rows); i++ {
+				s.tables[p.table].filter.follow(xxhash.Sum64(p.rows[i].key()), p.rows[i])
+			}
+		}
+	}
 }

@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -108,4 +110,37 @@ func (sc script) losePowerInAClone(t *testing.T) {
 			expectOneOf(t, c.fs, "node/child/store", states[max(c.confirmed, 2):])
 		}
 	}
+}
+
+func TestACloneWaitsForNoCompactionAndHasItsStoresFilters(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		fs, opts := vfs.NewMem(), Options{Turns: NewTurns(1, 0)}
+		s, err := Open(fs, dir, opts)
+		succeed(t, err)
+		defer s.Close()
+		const written = maxDepth + 2
+		for n := range vainReadsForFilter {
+			s.Get(runKey(1000 + n))
+		}
+		for n := range written {
+			if s.Put(runKey(n), []byte("row")); n < written-1 {
+				mustFlush(t, s)
+			}
+		}
+		var syncs durable.Batch
+		clone := s.Clone()
+		succeed(t, errors.Join(clone.Checkpoint("scratch/clone", &syncs), syncs.Sync()))
+		copied, err := clone.Open(fs, "scratch/clone", opts)
+		succeed(t, err)
+		defer copied.Close()
+		if copied.Get(runKey(999)); copied.tables[runsTable].vainReads > 0 {
+			t.Error("it looked in its files for a row that there never was")
+		}
+		for n := range written {
+			if _, ok := copied.Get(runKey(n)); !ok {
+				t.Errorf("it lacks row %d", n)
+			}
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -52,11 +53,13 @@ type disk struct {
 	segments     segments
 	historyBytes atomic.Uint64 // the part of bytes that is in segments
 
-	idleSince time.Time // the end of the last flush
-	paces     paces
-	wasteful  atomic.Bool // much of the blob files is dead
-	late      lateSyncs
-	anchors   map[byte]*anchors
+	idleSince  time.Time // the end of the last flush
+	paces      paces
+	wasteful   atomic.Bool // much of the blob files is dead
+	smallBytes int
+	isSmall    atomic.Bool // with its last flush
+	late       lateSyncs
+	anchors    map[byte]*anchors
 
 	inMemory    bool // A slow read of such files has only lost its core.
 	repeatable  bool
@@ -66,9 +69,9 @@ type disk struct {
 
 func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err error) {
 	g := newGuard(cmp.Or(opts.Logger, slog.New(slog.DiscardHandler)))
-	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g), idleSince: time.Now(), repeatable: opts.Repeatable}
+	d := &disk{dir: dir, guard: g, scheduler: newScheduler(g, opts.Turns), idleSince: time.Now(), repeatable: opts.Repeatable}
 	d.flushEnded, d.fileCache = make(chan struct{}, 1), opts.FileCache
-	d.blocks.cache = opts.BlockCache
+	d.blocks.cache, d.paces.compaction.turns, d.smallBytes = opts.BlockCache, opts.Turns, opts.SmallBytes
 	_, d.inMemory = fs.(*vfs.MemFS)
 	if !d.repeatable {
 		d.paces.scan.restPercent.Store(100)
@@ -95,7 +98,7 @@ func openDisk(fs vfs.FS, dir string, opts Options) (_ *disk, digest uint64, err 
 		return nil, 0, errors.Join(err, d.close())
 	}
 	d.measure()
-	d.scheduler.Done() // compactions may start
+	d.scheduler.seekTurn() // compactions may start
 	d.awaitCleaning()
 	d.tidier = newTidier(d, cmp.Or(opts.tidyAfter, defaultTidyAfter))
 	return d, digest, nil
@@ -180,10 +183,7 @@ func (d *disk) writeMarker(dir string) error {
 // write makes a flush durable, as one batch.
 func (d *disk) write(f *Flush) error {
 	if !d.repeatable {
-		d.paceCompactions()
-		if f.hurried.Load() {
-			d.paces.flush.restPercent.Store(0)
-		}
+		defer d.awaitTurn(f)()
 		defer func() { d.idleSince = time.Now() }()
 	}
 	if err := d.guard.err(); err != nil {
@@ -197,6 +197,7 @@ func (d *disk) write(f *Flush) error {
 	for _, p := range f.parts {
 		size += p.batchBytes
 	}
+	d.isSmall.Store(d.smallBytes > 0 && int64(d.bytes.Load()-d.historyBytes.Load())+int64(size) < int64(d.smallBytes))
 	b := d.db.NewBatchWithSize(size)
 	defer b.Close()
 	files, drafts, err := d.fill(b, f)
@@ -236,7 +237,10 @@ func (d *disk) fill(b *pebble.Batch, f *Flush) (files []*segmentFile, drafts []s
 			d.segments.shapes[p.table] = p.shape
 			file, draft, err = d.addHistory(b, p)
 		}
-		if err = errors.Join(err, d.anchor(b, p)); err != nil {
+		if f.disk == d { // A clone's first anchors would each cost a read.
+			err = errors.Join(err, d.anchor(b, p))
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 		if file != nil {
@@ -288,14 +292,24 @@ func (d *disk) measure() *pebble.Metrics {
 	return m
 }
 
-// paceCompactions sets how the next compactions work, and waits for them if they are far behind.
-func (d *disk) paceCompactions() {
-	m := d.measure()
+// awaitTurn sets how a flush and the next compactions work, and waits for those if they are far behind. It gives what ends the turn.
+func (d *disk) awaitTurn(f *Flush) (end func()) {
+	m, idle, ofClone := d.measure(), time.Since(d.idleSince), f.disk != d
+	hurried := ofClone || f.hurried.Load()
+	if hurried { // It has come early for a split, and not because writes are many.
+		idle = math.MaxInt64
+	}
 	d.wasteful.Store(float64(m.BlobFiles.ReferencedValueSize) < (1-maxBlobWaste)*float64(m.BlobFiles.ValueSize))
-	d.paces.set(time.Since(d.idleSince), int(m.Levels[0].Sublevels))
-	for m.Levels[0].Sublevels > maxDepth && d.scheduler.awaitCompaction() {
+	d.scheduler.depth.Store(m.Levels[0].Sublevels)
+	d.paces.set(idle, int(m.Levels[0].Sublevels))
+	for !ofClone && m.Levels[0].Sublevels > maxDepth && d.scheduler.awaitCompaction() {
 		m = d.db.Metrics()
 	}
+	if !hurried {
+		return d.scheduler.node.awaitFlush()
+	}
+	d.paces.flush.restPercent.Store(0)
+	return func() {}
 }
 
 // addRows is given them in order, which spares Pebble from sorting.

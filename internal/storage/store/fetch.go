@@ -47,6 +47,7 @@ type fetched struct {
 	// fetch is nil once that has finished. Until then, the results belong to it.
 	fetch *Fetch
 	table *table // for the loop alone
+	used  bool   // likewise
 	key   []byte
 	shape shape
 	// For a range, end is where it ends, and rows how many are wanted.

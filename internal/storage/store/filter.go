@@ -14,10 +14,10 @@ const (
 	vainReadsForFilter = 64
 	// A full filter takes about two in a hundred absent keys for present.
 	keysPerWord = 5
-	// A filter has room for this many times the keys that it begins with, in at most 64 MiB.
+	// A filter has room for this many times the keys that it begins with, in at most the store's share divided by filterShare.
 	filterGrowth  = 4
 	minFilterKeys = 64
-	maxFilterKeys = keysPerWord << 23
+	filterShare   = 3
 )
 
 // filter is a Bloom filter of all the keys in a table's files. Each new run and each idempotency key is
@@ -62,6 +62,19 @@ func (f *filter) follow(hash uint64, r *row) {
 	}
 }
 
+// clone may be called while a flush adds to f.
+func (f *filter) clone() *filter {
+	const bitsPerKey = 4
+	c, set := &filter{words: make([]atomic.Uint64, len(f.words))}, 0
+	for i := range f.words {
+		word := f.words[i].Load()
+		c.words[i].Store(word)
+		set += bits.OnesCount64(word)
+	}
+	c.added = set / bitsPerKey
+	return c
+}
+
 func (f *filter) full() bool { return f.added > keysPerWord*len(f.words) }
 
 // filterBuilder keeps a table supplied with a filter, and belongs to its flushes.
@@ -95,12 +108,12 @@ func (b *filterBuilder) renew(db *pebble.DB, p *part) error {
 	case b.tooMany:
 	case b.next != nil:
 		if b.next.full() {
-			b.begin(p.table, b.next.added)
+			b.begin(p, b.next.added)
 		}
 	case b.ready == nil:
-		b.begin(p.table, len(p.rows))
+		b.begin(p, len(p.rows))
 	case b.ready.full():
-		b.begin(p.table, b.ready.added-b.ready.deleted)
+		b.begin(p, b.ready.added-b.ready.deleted)
 	}
 	if b.next == nil {
 		return nil
@@ -108,14 +121,15 @@ func (b *filterBuilder) renew(db *pebble.DB, p *part) error {
 	return b.readOn(db, p)
 }
 
-func (b *filterBuilder) begin(table byte, keys int) {
-	if keys > maxFilterKeys/2 {
+func (b *filterBuilder) begin(p *part, keys int) {
+	most := max(p.filterBytes/8*keysPerWord, filterGrowth*minFilterKeys)
+	if keys > most/2 {
 		*b = filterBuilder{tooMany: true}
 		return
 	}
-	room := min(filterGrowth*max(keys, minFilterKeys), maxFilterKeys)
+	room := min(filterGrowth*max(keys, minFilterKeys), most)
 	b.next = &filter{words: make([]atomic.Uint64, room/keysPerWord)}
-	b.resume = tableStart(int(table))
+	b.resume = tableStart(int(p.table))
 }
 
 // readOn reads several keys for each that the flush wrote, so that it outruns them.

@@ -37,8 +37,9 @@ type part struct {
 	// keyBytes is the part of that which is not values, for each kind of row.
 	keyBytes [appended]int
 
-	cached  bool
-	builder *filterBuilder
+	cached      bool
+	builder     *filterBuilder
+	filterBytes int // the most that a new filter may take
 }
 
 func (p *part) list(l *layer) { p.rows, p.series = l.unordered(), l.appended.lists() }
@@ -79,7 +80,7 @@ func (s *Store) Freeze() *Flush {
 		t.freeze()
 		p := &part{table: byte(id), shape: t.files.shape, frozen: t.frozen}
 		if !p.shape.hasSeries() {
-			p.cached, p.builder = t.cached, t.builder
+			p.cached, p.builder, p.filterBytes = t.cached, t.builder, s.share()/filterShare
 		}
 		s.flush.parts = append(s.flush.parts, p)
 	}

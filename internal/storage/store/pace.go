@@ -51,6 +51,7 @@ func (p *paces) hurry() {
 // goroutines, which share one.
 type pacer struct {
 	restPercent atomic.Int64 // of the time worked
+	turns       *Turns       // No rest keeps another store waiting for one of these.
 
 	mu     sync.Mutex
 	rested time.Time
@@ -59,7 +60,7 @@ type pacer struct {
 // rest is called between small steps of the work.
 func (p *pacer) rest() {
 	percent := time.Duration(p.restPercent.Load())
-	if percent == 0 {
+	if percent == 0 || p.turns.areShort() {
 		return
 	}
 	p.mu.Lock()

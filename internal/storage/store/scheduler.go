@@ -2,30 +2,33 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// scheduler lets Pebble run one compaction at a time, and none once the guard has failed. Pebble's
-// own wakes ten times a second, in every idle store.
+// scheduler lets Pebble run one compaction at a time, when the store has one of the node's Turns, and none once the guard
+// has failed. Pebble's own wakes ten times a second, in every idle store.
 //
 // Its exported methods make it a pebble.CompactionScheduler, and the handle of the running compaction.
 type scheduler struct {
 	guard *guard
+	node  *Turns
+	depth atomic.Int32 // of level 0, as of the last flush
 
 	offering sync.Mutex             // held across calls of db, which take mu
 	db       pebble.DBForCompaction // nil once it is closing
 
 	mu         sync.Mutex
 	changed    sync.Cond // at the end of a compaction
-	compacting bool
-	refused    bool // Pebble asked for a turn during this one
+	compacting bool      // or waiting for the node
+	refused    bool      // Pebble asked for a turn during this one
 	turns      int
 }
 
-// newScheduler returns one whose first turn is taken: no compaction runs before Done.
-func newScheduler(g *guard) *scheduler {
-	s := &scheduler{guard: g, compacting: true}
+// newScheduler returns one whose first turn is taken: no compaction runs before seekTurn.
+func newScheduler(g *guard, node *Turns) *scheduler {
+	s := &scheduler{guard: g, node: node, compacting: true}
 	s.changed.L = &s.mu
 	return s
 }
@@ -62,22 +65,36 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 		s.refused = true
 		return false, nil
 	}
-	s.compacting = true
+	if s.compacting = true; !s.node.take(s) {
+		return false, nil
+	}
 	return true, s
 }
 
-// Done offers the turn to the next compaction. Once refused, Pebble asks no more until it has
-// declined such an offer.
+// Done gives the node's turn back, since another store may need it more.
 func (s *scheduler) Done() {
-	for !s.offer() {
-		if s.release() {
-			return
-		}
-	}
+	s.node.giveBack()
+	s.seekTurn()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.turns++
 	s.changed.Broadcast()
+}
+
+func (s *scheduler) seekTurn() {
+	if s.node.take(s) {
+		s.useTurn()
+	}
+}
+
+// useTurn offers it to the next compaction. Once refused, Pebble asks no more until it has declined such an offer.
+func (s *scheduler) useTurn() {
+	for !s.offer() {
+		if s.release() {
+			s.node.giveBack()
+			return
+		}
+	}
 }
 
 func (s *scheduler) offer() (accepted bool) {

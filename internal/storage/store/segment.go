@@ -103,6 +103,7 @@ func (d *disk) loadSegments() error {
 	}
 	slices.SortFunc(files, func(a, b *segmentFile) int { return cmp.Compare(a.first, b.first) })
 	d.segments.add(files)
+	d.segments.added = 0
 	for table := range d.segments.tables {
 		d.segments.suspect(table)
 	}

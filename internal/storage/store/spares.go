@@ -10,6 +10,8 @@ const (
 	// garbage collector gets the rest.
 	maxRetired = 4096
 	maxSpares  = 128
+	// The free ones together may take the store's share divided by sparesShare.
+	sparesShare = 16
 )
 
 // spares give the memory of replaced rows to new ones. Most rows are replaced within milliseconds, when
@@ -18,8 +20,9 @@ const (
 // A row is retired once neither its layer nor a savepoint has it, and is free from the next Recycle.
 // One that Get has given out, or that was ever frozen, is never reused.
 type spares struct {
-	retired []*row
-	free    [maxSpareBytes/spareStep + 1][]*row // by steps
+	retired   []*row
+	free      [maxSpareBytes/spareStep + 1][]*row // by steps
+	freeBytes int
 }
 
 func stepsFor(bodyBytes int) int { return (rowHeader + bodyBytes + spareStep - 1) / spareStep }
@@ -42,6 +45,7 @@ func (s *spares) take(bodyBytes int) *row {
 	}
 	free := s.free[steps]
 	r := free[len(free)-1]
+	s.freeBytes -= steps * spareStep
 	free[len(free)-1], s.free[steps] = nil, free[:len(free)-1]
 	return r
 }
@@ -49,14 +53,19 @@ func (s *spares) take(bodyBytes int) *row {
 // Recycle ends all savepoints, and the life of all values from Peek.
 func (s *Store) Recycle() {
 	s.Forget()
-	spares := &s.spares
+	spares, limit := &s.spares, s.share()/sparesShare
 	for _, r := range spares.retired {
 		if s.strict {
 			clear(r.body())
 		}
 		if steps := stepsFor(len(r.body())); len(spares.free[steps]) < maxSpares {
+			spares.freeBytes += steps * spareStep
 			spares.free[steps] = append(spares.free[steps], r)
 		}
+	}
+	if spares.freeBytes > limit { // Sizes that are no longer written would keep their room.
+		clear(spares.free[:])
+		spares.freeBytes = 0
 	}
 	clear(spares.retired)
 	spares.retired = spares.retired[:0]

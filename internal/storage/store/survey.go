@@ -35,7 +35,7 @@ func (unlocked) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil 
 // OpenSurvey opens a store or a checkpoint.
 func OpenSurvey(fs vfs.FS, dir string) (*Survey, error) {
 	g := newGuard(slog.New(slog.DiscardHandler))
-	d := &disk{fs: unlocked{fs}, guard: g, scheduler: newScheduler(g)}
+	d := &disk{fs: unlocked{fs}, guard: g, scheduler: newScheduler(g, nil)}
 	opts := pebbleOptions(d, Options{Repeatable: true})
 	opts.ReadOnly, opts.DisableConsistencyCheck = true, true
 	db, err := pebble.Open(dir, opts)

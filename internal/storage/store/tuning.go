@@ -78,7 +78,12 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	x.FileCacheShards = 1 // each has a goroutine
 	x.ReadSamplingMultiplier = -1
 	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job
-	x.SpanPolicyFunc = opts.splitAtTables
+	x.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		if d.isSmall.Load() {
+			return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, nil, nil
+		}
+		return opts.splitAtTables(key)
+	}
 	x.ValueSeparationPolicy = d.blobPolicy
 	return o
 }

@@ -30,7 +30,8 @@ const (
 	maxSpareRows      = maxFreshRows
 	maxSpareSequences = 16
 	maxSpareOrder     = 64
-	// One item can need far more than a table's limit. A table starts afresh once its room for rows is this many times that.
+	// One item can need far more than a table's limit. A table starts afresh once its room for rows is this many times that,
+	// or sooner if all tables together keep more room than the overlay's memory.
 	maxRoomFactor = 4
 )
 
@@ -69,6 +70,8 @@ type sequenceCache struct {
 	// changes are the present item's, and unsettled has the tables that it has changed or added to.
 	changes   []sequenceChange
 	unsettled []*sequenceTable
+	// room is the sum of the tables' countedRoom.
+	room int
 }
 
 type sequenceChange struct {
@@ -134,7 +137,7 @@ type sequenceTable struct {
 	// spare rows still have their memory, and vacant ones do not. retired ones become either when the item ends.
 	spare, vacant, retired   []rowHandle
 	fresh, freshBytes, bytes int
-	spareBytes               int
+	spareBytes, countedRoom  int
 	// serial is that of the newest fresh row, and settledSerial was so when the last item ended.
 	serial, settledSerial uint32
 	unsettled             bool
@@ -331,9 +334,11 @@ func (t *sequenceTable) settle() {
 			t.evict(t.hand)
 		}
 	}
-	if t.room() > maxRoomFactor*t.limit {
+	c := &t.tx.sequences
+	if room := t.room(); room > maxRoomFactor*t.limit || c.room > sequenceShare*t.limit && 2*room > t.limit {
 		t.release()
 	}
+	c.room, t.countedRoom = c.room+t.room()-t.countedRoom, t.room()
 	t.unsettled = false
 }
 

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxFlushWait is how long a flush waits for its turn. So flushes that hang slow the others, and do not stop them.
+	maxFlushWait = time.Second
+	// A store that waits for a compaction counts as one level deeper for each turnsPerLevel that go to others.
+	turnsPerLevel = 4
+)
+
+// Turns bound the flushes and the compactions that some stores run at once, and so the memory, the open files
+// and the share of the disk that those take. Nil bounds nothing.
+type Turns struct {
+	flushing chan struct{}
+
+	mu sync.Mutex
+	// free is how many more compactions may begin, and granted how many turns have gone to stores that waited.
+	free, granted int
+	waiting       []waiter
+	crowded       atomic.Bool
+}
+
+type waiter struct {
+	*scheduler
+	since int // Turns.granted
+}
+
+// NewTurns allows so many of each.
+func NewTurns(flushes, compactions int) *Turns {
+	return &Turns{flushing: make(chan struct{}, flushes), free: compactions}
+}
+
+// awaitFlush gives what ends the turn.
+func (t *Turns) awaitFlush() (end func()) {
+	if t != nil {
+		select {
+		case t.flushing <- struct{}{}:
+			return func() { <-t.flushing }
+		case <-time.After(maxFlushWait):
+		}
+	}
+	return func() {}
+}
+
+// take gives a turn at compacting. If there is none, it calls the scheduler's useTurn once there is.
+func (t *Turns) take(s *scheduler) bool {
+	if t == nil {
+		return true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.free > 0 {
+		t.free--
+		return true
+	}
+	t.waiting = append(t.waiting, waiter{s, t.granted})
+	t.crowded.Store(true)
+	return false
+}
+
+// giveBack passes a turn to the deepest store, whose flushes are the nearest to waiting for it.
+func (t *Turns) giveBack() {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.waiting) == 0 {
+		t.free++
+		return
+	}
+	urgency := func(w waiter) int { return int(w.depth.Load())*turnsPerLevel - w.since }
+	next := slices.MaxFunc(t.waiting, func(a, b waiter) int { return cmp.Compare(urgency(a), urgency(b)) })
+	t.waiting = slices.DeleteFunc(t.waiting, func(w waiter) bool { return w == next })
+	t.granted++
+	t.crowded.Store(len(t.waiting) > 0)
+	go next.useTurn()
+}
+
+// areShort tells whether a store is waiting for a turn at compacting.
+func (t *Turns) areShort() bool { return t != nil && t.crowded.Load() }

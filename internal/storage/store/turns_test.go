@@ -1,0 +1,99 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// gatedFS calls gate before it creates a table.
+type gatedFS struct {
+	vfs.FS
+	gate func(compaction bool)
+}
+
+func (fs gatedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, tableSuffix) {
+		fs.gate(category == compactionWrites)
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestStoresTakeTurnsAtCompactingAndTheDeepestGoesFirst(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		turns, proceed, began := NewTurns(1, 1), make(chan struct{}), make(chan int, 16)
+		for n, flushes := range []int{enoughToCompact, enoughToCompact, enoughToCompact + 8, enoughToCompact + 4} {
+			s, err := Open(gatedFS{vfs.NewMem(), func(compaction bool) {
+				if compaction {
+					began <- n
+					<-proceed
+				}
+			}}, dir, Options{Turns: turns, SmallBytes: 1 << 20})
+			succeed(t, err)
+			defer s.Close()
+			for i := range flushes {
+				s.Put([]byte("key"), noise(i, 10))
+				mustFlush(t, s)
+			}
+		}
+		var order []int
+		for synctest.Wait(); len(began) == 1; synctest.Wait() {
+			order = append(order, <-began)
+			proceed <- struct{}{}
+		}
+		if close(proceed); !slices.Equal(order, []int{0, 2, 3, 1}) {
+			t.Errorf("they compacted alone in the order %v, and then %d began", order, len(began))
+		}
+	})
+}
+
+func TestFlushesTakeTurnsButOneThatHangsStopsNoOther(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		turns, start := NewTurns(1, 1), time.Now()
+		began := make([]time.Duration, 3)
+		var all sync.WaitGroup
+		for n, takes := range []time.Duration{maxFlushWait / 4, time.Hour, 0} {
+			s, err := Open(gatedFS{vfs.NewMem(), func(bool) {
+				began[n] = time.Since(start)
+				time.Sleep(takes)
+			}}, dir, Options{Turns: turns, SmallBytes: 1 << 20})
+			succeed(t, err)
+			defer s.Close()
+			all.Go(func() {
+				if err := flush(s); err != nil {
+					t.Error(err)
+				}
+			})
+			synctest.Wait()
+		}
+		if all.Wait(); !slices.Equal(began, []time.Duration{0, maxFlushWait / 4, maxFlushWait}) {
+			t.Errorf("they began after %v", began)
+		}
+	})
+}
+
+func TestASmallStoreFlushesToOneFileUntilItHasGrown(t *testing.T) {
+	t.Parallel()
+	s, err := Open(vfs.NewMem(), dir, Options{SmallBytes: 64 << 10})
+	succeed(t, err)
+	defer s.Close()
+	want := rows{}
+	for round, c := range []struct{ valueBytes, files int }{{1000, 1}, {1000, 2}, {30_000, 2 + 3*2 + 1}} {
+		for table := byte(1); table <= 3; table++ {
+			key, value := []byte{table, byte(round)}, noise(round, c.valueBytes)
+			s.Put(key, value)
+			want[string(key)] = string(value)
+		}
+		if mustFlush(t, s); len(s.disk.liveFiles()) != c.files || !maps.Equal(contents(s), want) {
+			t.Errorf("after flush %d, it has %d rows in the files %v", round, len(contents(s)), s.disk.liveFiles())
+		}
+	}
+}
