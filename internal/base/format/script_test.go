@@ -146,7 +146,7 @@ func (h *held) step(step, effects string) {
 }
 
 func (s *script) workflows() {
-	s.lease = s.do(`renew {lease_ms: 60000 worker: "w" workflows: "flow"}`).GetRenew().Lease
+	s.lease = s.do(`renew {lease_ms: 60000 doze_ms: 60000 rouse_ms: 60000 worker: "w" workflows: "flow"}`).GetRenew().Lease
 	s.do(`signal {run_id: "{here}/run" name: "go" payload: "now" key: "k" before_start: true}`)
 	s.do(`signal {run_id: "{here}/run" name: "unread" before_start: true}`)
 	s.send(`trace {traceparent: "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01"} effects {push {queue: "orders" run_id: "{here}/run" payload: "input"}}`)

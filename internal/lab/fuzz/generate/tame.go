@@ -21,7 +21,7 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 	case n < 50 && len(held) > 0:
 		return g.step(Pick(g.Dice, held...))
 	case len(leases) < 2 && g.OneIn(2):
-		return Lone(&api.Renew{LeaseMs: Pick[int64](g.Dice, 500, 4000, 20000), DozeMs: Pick[int64](g.Dice, 0, 3000), CodeId: uint64(g.IntN(3))})
+		return Lone(&api.Renew{LeaseMs: Pick[int64](g.Dice, 500, 4000, 20000), DozeMs: Pick[int64](g.Dice, 0, 3000), RouseMs: Pick[int64](g.Dice, 0, 400), CodeId: uint64(g.IntN(3))})
 	case n < 62 && len(leases) > 0:
 		version := uint32(g.IntN(3))
 		return Lone(&api.Claim{Lease: Pick(g.Dice, leases...), Limit: uint32(1 + g.IntN(4)), Sources: []*api.Claim_Source{{Workflow: "x", Queue: "x", Version: version}, {Workflow: "y", Version: version}}})
