@@ -12,7 +12,7 @@ import (
 // queue is the requests that wait for an entry. While they all fit in the next, it is first come,
 // first served. When they don't, it decides who waits and who is refused:
 //
-//   - Each client's session has a line, and lines take turns. One that floods only waits for itself.
+//   - Each client's session has a line, and lines take turns. One that floods only waits for itself. See also bystanders.
 //   - All that moves runs on stands in one line, whose turn is worth runsWeight rounds of the others'.
 //     So an overloaded partition finishes what it has begun, and new work waits where it is cheapest.
 //   - Workers' renewals have such a line too. If they waited among the steps a lease could lapse, and
@@ -28,6 +28,8 @@ type queue struct {
 	added      uint64
 	// heavy has the bytes of the commands that are not light, by namespace.
 	heavy map[string]int
+
+	bystanders bystanders
 
 	// entries counts those that were taken, and lastExhausted is that count when one last used up its budget.
 	entries, lastExhausted uint64
@@ -202,12 +204,14 @@ func (q *queue) takeUpTo(bytes int) []*Request {
 	if q.len == 0 {
 		return nil
 	}
-	taken, size := make([]*Request, 0, min(q.len, entryRequests)), 0
+	q.surveyNamespaces()
+	mostRequests, fullBytes := q.entrySize()
+	taken, size := make([]*Request, 0, min(q.len, mostRequests)), 0
 	deferring := q.beginEntry()
 	// While entries run out of budget, more of the costly clients' commands would only take the places of others'.
 	rationed, costly := deferring && q.fillsEntry() && q.entries-q.lastExhausted <= undeferredEvery, 0
 	fits := func(r *Request) bool {
-		return len(taken) < cap(taken) && (size < entryBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.isCostly(r)) &&
+		return len(taken) < cap(taken) && (size < fullBytes || r.weight <= lightBytes) && (costly < costlyRequests || !q.isCostly(r)) &&
 			(size+r.weight <= bytes || r.line == renewalsLine)
 	}
 	var passed []*line // They keep their places.
@@ -302,13 +306,13 @@ func (r *Request) turn() uint64 {
 
 // share is how many requests a line may put into an entry before the next line has its turn.
 func (q *queue) share(l *line) int {
-	switch {
-	case !q.fillsEntry():
+	switch requests, bytes := q.entrySize(); {
+	case q.len < requests && q.bytes < bytes:
 		return len(l.requests)
-	case l.name == runsLine || l.name == renewalsLine || l.name == relayLine:
-		return runsWeight * max(len(q.lines)-1, 1)
+	case l.name.isShared():
+		return runsWeight * max(len(q.lines)-1, q.bystanders.turns())
 	}
-	return 1
+	return q.bystanders.turnOf(l)
 }
 
 func (l *line) pop() *Request {
