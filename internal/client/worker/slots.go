@@ -12,11 +12,10 @@ const (
 	// waitersPerSlot bounds the line of a name by the slots that it has, and maxWaitingBytes the histories of all who wait.
 	waitersPerSlot  = 8
 	maxWaitingBytes = 128 << 20
-	// While new calls keep coming, less than arrivalGap apart, they get free slots first. Those that have waited then begin
-	// catchUpInterval apart, or a service that recovers would have them all end at once, in front of every other step.
-	arrivalGap      = 100 * time.Millisecond
-	catchUpInterval = 500 * time.Microsecond
-	catchUpBurst    = 10 * catchUpInterval
+	// A call that has waited first asks its home for news. While new calls keep coming, less than arrivalGap apart, only resumingAtOnce
+	// do so at a time. So a line catches up at a pace that falls as the worker or the cluster slows, and new calls get free slots first.
+	arrivalGap     = 100 * time.Millisecond
+	resumingAtOnce = 8
 	// A line asks whether its runs are still held once in checkInterval, and each run at most once in holdCheckEvery.
 	checkInterval = time.Millisecond
 )
@@ -30,15 +29,15 @@ type callSlots struct {
 	// lines has none that is empty.
 	lines        map[string]*slotLine
 	waitingBytes int
-	// catchingUp is set while a timer will admit more.
-	catchingUp bool
+	// resuming counts the waiters that are admitted, and have neither resumed nor quit.
+	resuming int
 }
 
 // slotLine has a *slotWaiter for each call of one name that waits, the oldest first.
 type slotLine struct {
 	list.List
-	// arrivedAt is when a call of that name last came, and nextAt when the next that has waited may begin beside such.
-	arrivedAt, nextAt time.Time
+	// arrivedAt is when a call of that name last came.
+	arrivedAt time.Time
 }
 
 type slotWaiter struct {
@@ -123,6 +122,7 @@ func (c *callSlots) quit(w *slotWaiter) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if isClosed(w.admitted) {
+		c.resuming--
 		c.giveLocked(w.name)
 	} else {
 		c.removeLocked(w)
@@ -139,39 +139,22 @@ func (c *callSlots) removeLocked(w *slotWaiter) {
 
 func (c *callSlots) admitLocked() {
 	for name, line := range c.lines {
-		for now := time.Now(); line.Len() > 0 && c.used[name] < c.free; {
-			if now.Sub(line.arrivedAt) < arrivalGap && !line.takeTurn(now) {
-				c.admitLaterLocked()
-				break
-			}
+		for line.Len() > 0 && c.used[name] < c.free && (c.resuming < resumingAtOnce || time.Since(line.arrivedAt) >= arrivalGap) {
 			w := line.Front().Value.(*slotWaiter)
 			c.takeLocked(name)
 			c.removeLocked(w)
+			c.resuming++
 			close(w.admitted)
 		}
 	}
 }
 
-// takeTurn keeps the pace of catchUpInterval.
-func (l *slotLine) takeTurn(now time.Time) bool {
-	unused := now.Sub(l.nextAt)
-	if unused >= 0 {
-		l.nextAt = now.Add(catchUpInterval - min(unused, catchUpBurst))
-	}
-	return unused >= 0
-}
-
-func (c *callSlots) admitLaterLocked() {
-	if c.catchingUp {
-		return
-	}
-	c.catchingUp = true
-	time.AfterFunc(catchUpBurst/2, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.catchingUp = false
-		c.admitLocked()
-	})
+// resumed is for an admitted waiter that is about to make its call.
+func (c *callSlots) resumed() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.resuming--
+	c.admitLocked()
 }
 
 // awaitSlot tells whether the step has got one in its time. A short line is soon left, since another worker may be idle.
@@ -198,6 +181,8 @@ func (s *step) awaitSlot() (admitted bool) {
 		select {
 		case <-w.admitted:
 			s.leaveIfStopping()
+			s.checkWithHome()
+			slots.resumed()
 			return true
 		case <-s.callScope().Done():
 			r.leaveIfStopped()

@@ -45,11 +45,12 @@ func TestALineCatchesUpAtAPaceOnlyWhileNewCallsCome(t *testing.T) {
 		for range taken {
 			c.give("a")
 		}
-		time.Sleep(arrivalGap / 2)
-		if paced := int(arrivalGap / 2 / catchUpInterval); !isClosed(line[paced/2].admitted) || isClosed(line[2*paced].admitted) || !c.take("a") {
+		c.resumed()
+		if !isClosed(line[resumingAtOnce].admitted) || isClosed(line[resumingAtOnce+1].admitted) || !c.take("a") {
 			t.Fatal("the line has not kept its pace, or has left no slot for a new call")
 		}
-		if time.Sleep(2 * arrivalGap); !isClosed(line[taken-2].admitted) {
+		time.Sleep(arrivalGap)
+		if c.resumed(); !isClosed(line[taken-2].admitted) {
 			t.Fatal("slots stay unused")
 		}
 	})

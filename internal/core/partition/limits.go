@@ -72,9 +72,9 @@ const (
 	minDeadlines = 8
 	maxDeadlines = 2 * entryRequests
 	// Deadlines get at least leastDeadlineRate a second, and as many again for each latenessUnit that they are late, up to maxLateness.
-	leastDeadlineRate = 1000
-	latenessUnit      = 5 * time.Second
-	maxLateness       = 20 * time.Second
+	leastDeadlineRate = 500
+	latenessUnit      = 10 * time.Second
+	maxLateness       = 30 * time.Second
 	// An entry counts as at most deepestCut times the goal too slow.
 	deepestCut = 1
 	// A wave of deadlines may make entries take waveSlowdown times as long as usual, or quickEntry.
