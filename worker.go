@@ -23,7 +23,7 @@ type WorkerOptions struct {
 	// or 256 KiB. A worker keeps up to a quarter as many of those, with 64 MiB of history in all, to spare them their replays.
 	MaxRuns int
 	// MaxCalls bounds the Calls in progress. Those of one step name get at most half, so a service
-	// that hangs holds up no other. A call that finds no room is put off. The default is 8192.
+	// that hangs holds up no other. A call that finds no room waits. The default is 8192.
 	MaxCalls int
 	// StopTimeout is how long steps in progress may go on once the worker is told to stop. After that their contexts
 	// end, and another worker begins them again. The default is 25 seconds, and a negative value is no time at all.

@@ -56,14 +56,17 @@ func (l *line) namespace() string { return l.requests[0].command.GetNamespace() 
 
 func (n lineName) isShared() bool { return n == runsLine || n == renewalsLine || n == relayLine }
 
-// turnOf is how many requests a client's line may put into a crowded entry at a time. turns is about the sum of all those.
+// turnOf is how many requests a client's line may put into a crowded entry at a time.
 func (b *bystanders) turnOf(l *line) int {
 	return max(b.mostLines/max(b.byNamespace[l.namespace()].lines, 1), 1)
 }
 
+// turns is about the sum of turnOf for all lines.
 func (b *bystanders) turns() int { return max(b.mostLines*len(b.byNamespace), 1) }
 
-func (q *queue) wantsShortEntries() bool { return q.entries < q.bystanders.until && !q.bystanders.distant }
+func (q *queue) wantsShortEntries() bool {
+	return q.entries < q.bystanders.until && !q.bystanders.distant
+}
 
 // entrySize is what closes the next entry.
 func (q *queue) entrySize() (requests, bytes int) {

@@ -34,7 +34,7 @@ func (t *task) setLimits() {
 	for _, l := range []*api.Limit{
 		{Scope: &api.LimitScope{Queue: jobQueue}, Concurrency: pick(c, []uint32{0, 6}), Rate: 12, Burst: 3},
 		{Scope: &api.LimitScope{Queue: jobQueue, EachKey: true}, Concurrency: pick(c, []uint32{1, 2})},
-		{Scope: &api.LimitScope{Queue: runQueue}, Concurrency: 8},
+		{Scope: &api.LimitScope{Queue: runQueue}, Concurrency: 8, Backlog: 12},
 		{Scope: &api.LimitScope{Workflow: workflow, EachKey: true}, Concurrency: 3, Rate: 4, Burst: 1},
 	} {
 		if c.Chance(0.3) {

@@ -72,7 +72,9 @@ func Asking(permits []*viewpb.Permit) bool {
 }
 
 // CountsAsHeld is Asking for the census.
-func CountsAsHeld(permits []*viewpb.Permit) bool { return Asking(permits) && permits[len(permits)-1].Counted }
+func CountsAsHeld(permits []*viewpb.Permit) bool {
+	return Asking(permits) && permits[len(permits)-1].Counted
+}
 
 // HeldBy is the limit that the work waits for, or nil.
 func HeldBy(tx *state.Tx, permits []*viewpb.Permit) *api.Limit {
