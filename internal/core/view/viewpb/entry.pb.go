@@ -102,7 +102,9 @@ type Entry struct {
 	// In a term's first entries: the leader's monotonic clock has counted all of the time since this earlier term, if any.
 	CountedSinceTerm uint64 `protobuf:"varint,14,opt,name=counted_since_term,json=countedSinceTerm,proto3" json:"counted_since_term,omitempty"`
 	// After a split: the next part of what the leader has found the other half's rows to count for.
-	Deductions    *Deductions `protobuf:"bytes,60,opt,name=deductions,proto3" json:"deductions,omitempty"`
+	Deductions *Deductions `protobuf:"bytes,60,opt,name=deductions,proto3" json:"deductions,omitempty"`
+	// Likewise: the key up to which the entry may sweep, since the leader has found few rows before it, deleted ones included.
+	SweepTo       []byte `protobuf:"bytes,61,opt,name=sweep_to,json=sweepTo,proto3" json:"sweep_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Entry) GetCountedSinceTerm() uint64 {
 func (x *Entry) GetDeductions() *Deductions {
 	if x != nil {
 		return x.Deductions
+	}
+	return nil
+}
+
+func (x *Entry) GetSweepTo() []byte {
+	if x != nil {
+		return x.SweepTo
 	}
 	return nil
 }
@@ -1678,7 +1687,7 @@ var File_internal_core_view_viewpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\xe7\x03\n" +
+	"%internal/core/view/viewpb/entry.proto\x12\fkeelson.view\x1a\x11api/cluster.proto\"\x82\x04\n" +
 	"\x05Entry\x12,\n" +
 	"\x06config\x18\x02 \x01(\v2\x14.keelson.view.ConfigR\x06config\x12\x18\n" +
 	"\arelayed\x18\x03 \x03(\fR\arelayed\x12\x1c\n" +
@@ -1695,7 +1704,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"\x12counted_since_term\x18\x0e \x01(\x04R\x10countedSinceTerm\x128\n" +
 	"\n" +
 	"deductions\x18< \x01(\v2\x18.keelson.view.DeductionsR\n" +
-	"deductions\"T\n" +
+	"deductions\x12\x19\n" +
+	"\bsweep_to\x18= \x01(\fR\asweepTo\"T\n" +
 	"\x05Split\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x19\n" +
