@@ -193,6 +193,29 @@ func TestTransactionsOnSeveralBusyKeysWorkWithNodesOfFormat5(t *testing.T) {
 	})
 }
 
+func TestSearchesAreRefusedUntilTheRaiseAndThenFindTheRunsOfFormat5(t *testing.T) {
+	t.Parallel()
+	c, _ := startReleasedCluster(t, process.Format5, 1)
+	check(t, c.Nodes[0].Kill())
+	startThisBuild(t, c.Nodes[0])
+	places := map[string]object{}
+	for sdk := range sdks {
+		user := client{startSubject(t, sdk), t, newPlace(c)}
+		user.begin(`start {"run": "old", "steps": []}`).value()
+		for _, request := range []string{`search {"tags": {"a": "b"}}`, `countRuns {}`, `bulk {"name": "b", "action": "cancel", "prefix": "o"}`} {
+			user.begin("%s", request).want(`error {"code": "invalid"}`)
+		}
+		places[sdk] = user.options
+	}
+	raise(t, c)
+	for sdk, place := range places {
+		user := client{startSubject(t, sdk), t, place}
+		user.begin(`search {"prefix": "o"}`).want(`["old"]`)
+		user.begin(`bulk {"name": "b", "action": "terminate", "status": "ready"}`).value()
+		user.begin(`bulkResult {"name": "b"}`).want(`"b terminate completed 1"`)
+	}
+}
+
 // The two releases' SDKs say the same when they connect.
 func TestOnlyAnSDKThatIsTooOldIsRefused(t *testing.T) {
 	t.Parallel()

@@ -23,16 +23,28 @@ func (d *Driver) StartBulk(ctx context.Context, namespace string, bulk *api.Bulk
 	return info, perhapsApplied(err)
 }
 
-// StopBulk tells each partition itself, so that one which is down holds up no other. It returns once the action is over in all.
-func (d *Driver) StopBulk(ctx context.Context, namespace, id string) (*api.BulkInfo, error) {
-	_, err := eachPart(ctx, d, allSlots, func(ctx context.Context, s span) (*api.Reply, error) {
-		stop := &api.Effect{Kind: &api.Effect_StopBulk{StopBulk: &api.StopBulk{Id: id}}}
-		return d.Do(ctx, &api.Command{Namespace: namespace, Slot: s.slot, Effects: []*api.Effect{stop}})
-	})
-	if err != nil {
-		return nil, perhapsApplied(err)
+// StopBulk returns once the action is over everywhere. It tells each partition that is at work itself, so that one which is down holds up no other.
+// A repeat writes only where there is still something to stop.
+func (d *Driver) StopBulk(ctx context.Context, namespace, id string) (info *api.BulkInfo, err error) {
+	stop := func(ctx context.Context, slot uint32) (*api.Reply, error) {
+		effect := &api.Effect{Kind: &api.Effect_StopBulk{StopBulk: &api.StopBulk{Id: id}}}
+		return d.Do(ctx, &api.Command{Namespace: namespace, Slot: slot, Effects: []*api.Effect{effect}})
 	}
-	info, err := d.AwaitBulk(ctx, namespace, id)
+	_, err = eachPart(ctx, d, allSlots, func(ctx context.Context, s span) (*api.Reply, error) {
+		reply, err := d.askSpan(ctx, namespace, s, &api.Query{Kind: &api.Query_ListBulks{ListBulks: &api.ListBulks{Id: id}}})
+		if shares := reply.GetListBulks().GetBulks(); len(shares) > 0 && shares[0].Status == api.BulkInfo_STATUS_RUNNING {
+			return stop(ctx, s.slot)
+		}
+		return nil, err
+	})
+	if err == nil {
+		info, err = d.DescribeBulk(ctx, namespace, id)
+	}
+	if info.GetStatus() == api.BulkInfo_STATUS_RUNNING { // It had yet to come to some, and the first partition's order follows it there.
+		if _, err = stop(ctx, 0); err == nil {
+			info, err = d.AwaitBulk(ctx, namespace, id)
+		}
+	}
 	return info, perhapsApplied(err)
 }
 

@@ -24,6 +24,7 @@ func (w *trial) drain() {
 			w.do(w.parts[0], &api.Limit{Scope: scope, Concurrency: 2})
 		}
 	}
+	w.endBulks()
 	for range 2 {
 		w.pass(hoursMs)
 		w.settle()

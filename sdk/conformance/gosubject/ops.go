@@ -127,6 +127,8 @@ func operate(ctx context.Context, c *keelson.Client, r request) (any, error) {
 		return steps, nil
 	case "runs":
 		return collect(c.Runs(ctx, keelson.RunFilter{Status: keelson.RunStatus(r.Status)}), 0, func(run keelson.RunInfo) any { return run.ID })
+	case "search", "countRuns", "bulk", "bulkResult", "bulkStop", "bulks":
+		return search(ctx, c, r)
 	case "cancel":
 		return nil, c.CancelRun(ctx, r.Run, "", which)
 	case "terminate":
@@ -235,7 +237,7 @@ func (r request) startOptions() keelson.StartOptions {
 	policies := map[string]keelson.IDPolicy{
 		"use_existing": keelson.IDUseExisting, "fail": keelson.IDFail, "replace": keelson.IDReplace, "replace_if_failed": keelson.IDReplaceIfFailed,
 	}
-	return keelson.StartOptions{IfRunning: policies[r.IfRunning], IfEnded: policies[r.IfEnded], IdempotencyKey: r.Once, Detached: r.Detached}
+	return keelson.StartOptions{IfRunning: policies[r.IfRunning], IfEnded: policies[r.IfEnded], IdempotencyKey: r.Once, Detached: r.Detached, Tags: r.Tags}
 }
 
 func showEntry(entry keelson.Entry[string], err error) (any, error) {
@@ -322,6 +324,9 @@ func send(w keelson.Writer, r request) (answer, error) {
 }
 
 func add(tx *keelson.Tx, r request) (keelson.Pending[int64], error) {
+	for name, value := range r.Tags {
+		_ = tx.Tag(name, value) // The next write gives the error too.
+	}
 	least, most := r.bounds()
 	return numbers.WithTTL(r.Ms.duration()).AddWithinTx(tx, r.Key, r.By, least, most)
 }

@@ -3,6 +3,7 @@
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { childOf, ignore, paced } from "./async.js";
+import { Bulks } from "./bulks.js";
 import { Connection } from "./driver/connection.js";
 import { Driver, partOf, type CommandInit, type EffectInit } from "./driver/driver.js";
 import { MAX_TRACE_BYTES } from "./driver/limits.js";
@@ -125,6 +126,8 @@ async function credentialsOf(options: ConnectOptions): Promise<Credentials> {
 export class Client {
   /** Finds, describes and steers workflows' runs. */
   readonly runs: Runs = new Runs(this);
+  /** Cancels, signals or steers all runs that a filter finds. */
+  readonly bulks: Bulks = new Bulks(this);
   /** Sets and shows the limits of queues and workflows. */
   readonly limits: Limits = new Limits(this);
   /** @internal */

@@ -7,6 +7,7 @@
  * @module
  */
 
+export type { BulkFilter, BulkInfo, BulkOptions, Bulks } from "./bulks.js";
 export { connect, type Client, type ConnectOptions, type TraceContext } from "./client.js";
 export { bytes, checked, json, text, type Codec, type Stored } from "./codec.js";
 export type { ConsumeOptions } from "./consume.js";
@@ -46,7 +47,6 @@ export type {
   ControlOptions,
   History,
   OpenStep,
-  RunFilter,
   RunInfo,
   RunOptions,
   Runs,
@@ -57,6 +57,7 @@ export type {
 } from "./runs.js";
 export type { Answer, Committed, Pending, ReadOptions, ReadScope, RequestOptions, Scope, WriteOptions } from "./scope.js";
 export type { Selectable, Selected } from "./select.js";
+export type { RunFilter, Tags, WaitKind } from "./search.js";
 export { signal, type Signal, type SignalOptions } from "./signal.js";
 export {
   streams,

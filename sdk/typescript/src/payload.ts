@@ -113,6 +113,8 @@ export class Sealer {
     if (kind.case === "answerUpdate" && kind.value.failure) kind.value.failure = this.sealFailure(kind.value.failure);
     else if (kind.case === "answerUpdate") kind.value.result = this.seal(kind.value.result);
     if (kind.case === "push" || kind.case === "signal") kind.value.payload = this.seal(kind.value.payload);
+    if (kind.case === "bulk" && kind.value.signal && this.codec) kind.value.payloadDigest = this.#digest(kind.value.id, kind.value.payload);
+    if (kind.case === "bulk" && kind.value.signal) kind.value.payload = this.seal(kind.value.payload);
     if (kind.case === "release") kind.value.error = this.sealText(kind.value.error);
     if (kind.case === "start") this.#sealStart(kind.value.runId, kind.value);
     if (kind.case === "signal" && kind.value.start) this.#sealStart(kind.value.runId, kind.value.start);

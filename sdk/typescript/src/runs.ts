@@ -1,10 +1,9 @@
 import { toJson, type JsonValue } from "@bufbuild/protobuf";
 import type { Client } from "./client.js";
-import { dateOf, whole } from "./codec.js";
+import { dateOf } from "./codec.js";
 import { partOf } from "./driver/driver.js";
 import { compareNames, merge, spanOf } from "./driver/spans.js";
 import { kindName, placeName, type StepKind } from "./engine/history.js";
-import { invalid } from "./errors.js";
 import { Failure } from "./failure.js";
 import { Control_Action, RunStatus as Status } from "./gen/api/runs_pb.js";
 import type { ListSchedulesResult_Entry, OpenStep as OpenStepMessage, RunInfo as RunMessage } from "./gen/api/runs_pb.js";
@@ -12,6 +11,7 @@ import { HistoryResultSchema, type Event } from "./gen/api/workers_pb.js";
 import { limitOf, type Limit } from "./limits.js";
 import type { Sealer } from "./payload.js";
 import type { RequestOptions } from "./scope.js";
+import { countRuns, listRuns, type RunFilter, type Tags } from "./search.js";
 
 /** Where a run stands. A ready one needs a worker. One waits for a signal, a timer, a retry, a child, another partition or a limit. */
 export type RunStatus = Exclude<Lowercase<keyof typeof Status>, "unspecified">;
@@ -72,6 +72,8 @@ export interface RunInfo {
   awaitsChildren: boolean;
   /** As it was started. */
   fairnessKey?: string;
+  /** As its start and its steps have set them. */
+  tags: Tags;
   /** The limit that keeps it from beginning. */
   heldBy?: Limit;
 }
@@ -134,20 +136,6 @@ export interface History {
   toJSON(): JsonValue;
 }
 
-/** Chooses runs. The default is all of them. */
-export interface RunFilter extends RequestOptions {
-  /** Only those of the workflow with this name. */
-  workflow?: string;
-  /** Only those that stand there. */
-  status?: RunStatus;
-  /** Only those started after this. */
-  createdAfter?: Date;
-  /** Only those started before this. */
-  createdBefore?: Date;
-  /** Only those that are retrying a step, or are blocked. */
-  failing?: boolean;
-}
-
 /** Chooses among the runs that have had one id. The default is the latest. */
 export interface RunOptions extends RequestOptions {
   /** From the run's start or its description. The request then reaches that run, and never one that has replaced it. */
@@ -198,22 +186,17 @@ export class Runs {
     return { run: runInfoOf(history.run!, sealer), input: sealer.show(history.input), steps, toJSON };
   }
 
-  /** Yields runs from all partitions, the newest first. */
-  async *list({ workflow, failing, signal, ...filter }: RunFilter = {}): AsyncGenerator<RunInfo, void> {
-    const { driver } = this.#client;
-    const status = Status[(filter.status ?? "unspecified").toUpperCase() as keyof typeof Status];
-    if (status === undefined) throw invalid(`"${filter.status}" is not a run's status`);
-    const createdAfterMs = whole("createdAfter", filter.createdAfter?.getTime());
-    const createdBeforeMs = whole("createdBefore", filter.createdBefore?.getTime());
-    const all = merge<RunMessage, Uint8Array>(driver, spanOf(driver.namespace), {
-      compare: (a, b) => Number(b.createdAtMs - a.createdAtMs),
-      fetch: async (part, page, limit) => {
-        const kind = { case: "listRuns", value: { workflow, status, failing, createdAfterMs, createdBeforeMs, page, limit } } as const;
-        const { runs, nextPage } = partOf(await driver.ask({ ...part, kind }, signal), "listRuns");
-        return { items: runs, next: nextPage.length > 0 && nextPage };
-      },
-    });
-    for await (const run of all) yield runInfoOf(run, this.#client.sealer);
+  /**
+   * Yields runs from all partitions, the newest first. But with an `idPrefix` they are in the order of their ids, unless the filter has
+   * tags, or asks for runs that are failing, paused, failed, canceled or terminated.
+   */
+  async *list(filter: RunFilter = {}): AsyncGenerator<RunInfo, void> {
+    for await (const run of listRuns(this.#client.driver, filter)) yield runInfoOf(run, this.#client.sealer);
+  }
+
+  /** Counts what `list` would yield. With `unfinished`, that is what a bulk action with the filter would come to now. */
+  async count(filter: RunFilter = {}): Promise<number> {
+    return countRuns(this.#client.driver, filter);
   }
 
   /** Makes the waits and further steps of the run and its children fail as canceled, so that they can compensate. A call finishes its attempt first. */
@@ -312,6 +295,7 @@ function runInfoOf(run: RunMessage, sealer: Sealer): RunInfo {
     unfinishedChildIds: run.unfinishedChildIds,
     awaitsChildren: run.awaitsChildren,
     fairnessKey: run.fairnessKey || undefined,
+    tags: Object.fromEntries(run.tags.map(({ name, value }) => [name, value])),
     heldBy: run.heldBy && limitOf(run.heldBy),
   };
 }

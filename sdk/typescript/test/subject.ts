@@ -26,6 +26,7 @@ import {
 } from "keelson";
 import type { CallContext, Client, ConnectOptions, IdPolicy, Job, Pending, Run, RunStatus, Scope, StreamRecord, Tx } from "keelson";
 import type { Child, UpdateRequest } from "keelson";
+import type { BulkInfo, RunInfo, Tags, WaitKind } from "keelson";
 import { encryption } from "../examples/encryption.js";
 
 /** The arguments of every op. Where it is a script's step, `op` says which. */
@@ -38,6 +39,10 @@ interface Request
     Record<"stale" | "early" | "catch" | "permanent" | "hang" | "deaf" | "crash", boolean> {
   client: ConnectOptions & { secret?: string };
   values: string[];
+  tags?: Tags;
+  awaits?: string;
+  waitingFor?: WaitKind;
+  action: BulkInfo["action"];
   ifRunning?: "use_existing" | "fail" | "replace";
   ifEnded?: IdPolicy;
   detached?: boolean;
@@ -61,7 +66,7 @@ const script = workflow("script", { queue: orders, output: text });
 const counted = checked((value) => ({ count: (value as { count: number }).count }));
 
 const conditionsOf = ({ ifVersion, ifValue }: Request) => ((ifVersion ?? ifValue) === undefined ? {} : { ifVersion, ifValue });
-const startOptions = ({ ifRunning, ifEnded, once }: Request) => ({ ifRunning, ifEnded, idempotencyKey: once });
+const startOptions = ({ ifRunning, ifEnded, once, tags }: Request) => ({ ifRunning, ifEnded, tags, idempotencyKey: once });
 
 const logger = { warn() {}, error() {} };
 const boom = () => new Error("it went boom", { cause: new ApplicationError("boom", { code: "boom" }) });
@@ -195,6 +200,31 @@ async function operate(client: Client, r: Request, signal: AbortSignal): Promise
     case "schedules":
       return collect(client.runs.schedules(), ({ name, cron }) => `${name} ${cron}`);
     default:
+      return search(client, r, signal);
+  }
+}
+
+/** Does the ops that take a filter, or are about a bulk action. */
+async function search(client: Client, r: Request, signal?: AbortSignal): Promise<unknown> {
+  const conditions = { status: r.status, tags: r.tags, idPrefix: r.prefix, awaitedSignal: r.awaits, waitingFor: r.waitingFor };
+  const filter = Object.fromEntries(Object.entries(conditions).filter(([, value]) => value !== undefined));
+  const showBulk = ({ id, action, status, treated }: BulkInfo) => `${id} ${action} ${status} ${treated}`;
+  const showTagged = ({ id, tags }: RunInfo) => [id, ...Object.entries(tags).map((tag) => tag.join("="))].join(" ");
+  const { runs, bulks } = client;
+  switch (r.op) {
+    case "search":
+      return collect(runs.list(filter), showTagged);
+    case "countRuns":
+      return runs.count(filter);
+    case "bulk":
+      return showBulk(await (r.action === "signal" ? bulks.signal(r.name, filter, nudge, r.value) : bulks[r.action](r.name, filter)));
+    case "bulkResult":
+      return showBulk(await bulks.result(r.name));
+    case "bulkStop":
+      return showBulk(await bulks.stop(r.name));
+    case "bulks":
+      return collect(bulks.list(), showBulk);
+    default:
       return apply(client, r, signal);
   }
 }
@@ -318,7 +348,12 @@ class Worker {
     const { name } = step;
     switch (step.op) {
       case "add":
-        return String(await run.commit(name, (tx) => numbers.add(tx, step.key, step.by, { min: step.min, max: step.max })));
+        return String(
+          await run.commit(name, async (tx) => {
+            for (const [name, value] of Object.entries(step.tags ?? {})) await tx.tag(name, value);
+            return numbers.add(tx, step.key, step.by, { min: step.min, max: step.max });
+          }),
+        );
       case "commit":
         return run.commit(name, (tx) => commit(tx, step), { codec: text, maxAttempts: step.maxAttempts });
       case "call":

@@ -8,6 +8,7 @@ import { live } from "../kit/regions.js";
 import { value } from "../kit/value.js";
 import { action, card, confirmed, empty, facts, field, heading } from "../kit/widgets.js";
 import { undeliveredQueue } from "./queues.js";
+import { tagLinks } from "./runs.js";
 import { timeline } from "./timeline.js";
 import { gist, hasEnded, isBlocked, statusBadge, unfinishedChildren, unread, verdict } from "./verdict.js";
 
@@ -58,6 +59,7 @@ function details(run, { input, incarnation }) {
   return [
     card("Details", facts([
       ["Workflow", h("a", { href: href("runs", { workflow: run.workflow }) }, run.workflow)],
+      ["Tags", run.tags && tagLinks(run)],
       ["Created", time(run.createdAtMs)],
       ["Ended", run.endedAtMs && time(run.endedAtMs)],
       ["Recorded", plural(run.steps, "step")],
