@@ -27,9 +27,9 @@ type cluster struct {
 	mu     sync.Mutex
 	events []string
 	wires  []*transport.Conn
-	// down takes no connections, and leader leads all partitions. A mute leader answers no direct call.
+	// down takes no connections, and leader leads all partitions. A mute leader answers no direct call, and a full one refuses them.
 	down, leader uint32
-	mute         bool
+	mute, full   bool
 }
 
 func inCluster(t *testing.T, test func(*cluster)) {
@@ -73,6 +73,8 @@ func (c *cluster) gatewayOf(node uint32) func(gateway.Sender, []*api.Call) {
 				answer.Reply = api.Errorf(api.Code_CODE_UNAVAILABLE, "it does not lead").Encoded()
 			} else if c.mute {
 				continue
+			} else if c.full {
+				answer.Reply = api.Errorf(api.Code_CODE_OVERLOADED, "its route is full").Encoded()
 			}
 			from.Answer([]*api.Answer{answer})
 		}
@@ -215,6 +217,13 @@ func TestRelaysTakeTheLeadersLinkAndFallBackOnTheGateway(t *testing.T) {
 		c.relay(MaxBytes + 1)
 		c.relay(1)
 		c.expect(byGateway, done, byGateway, done)
+		time.Sleep(bulkTime)
+
+		c.full = true
+		c.relay(1)
+		c.expect("direct 4", fmt.Sprintf("done %d", api.Code_CODE_OVERLOADED))
+		c.relay(1)
+		c.expect(byGateway, done)
 		time.Sleep(bulkTime)
 
 		c.leader = 5

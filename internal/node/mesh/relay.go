@@ -22,7 +22,7 @@ const bulkTime = 3 * time.Second
 type destination struct {
 	// leader is the node that answered last, or 0.
 	leader atomic.Uint32
-	// bulkAt is when a batch was last too large for a link.
+	// bulkAt is when the shortcut last had no room for a batch.
 	bulkAt atomic.Pointer[time.Time]
 }
 
@@ -120,6 +120,9 @@ func (c *conn) takeReceipt(answer *api.Answer) {
 	case err.GetCode() == api.Code_CODE_UNAVAILABLE:
 		r.to.leader.CompareAndSwap(c.node, 0)
 		c.forward(r, 0)
+	case err.GetCode() == api.Code_CODE_OVERLOADED: // That node's own clients may have filled its route, which the gateway's link avoids.
+		r.to.bulkAt.Store(new(time.Now()))
+		r.done(err)
 	default:
 		r.done(err)
 	}
