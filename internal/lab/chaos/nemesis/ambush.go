@@ -64,7 +64,7 @@ func cardsNamed(names ...string) []card {
 func (s *strike) anyAmbush() error {
 	defer s.allowTime()()
 	cause, moments := s.split, splitMoments
-	if s.IntN(2) == 0 || len(s.layout().DataPartitions()) >= mostPartitions {
+	if s.IntN(2) == 0 || s.counted(s.layout()) >= mostPartitions {
 		if err := s.makeRoom(); err != nil {
 			return err
 		}

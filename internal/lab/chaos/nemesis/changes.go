@@ -20,6 +20,8 @@ import (
 const (
 	// mostPartitions ends the splits of a long run, since partitions are never merged.
 	mostPartitions = 24
+	// Of those that a cluster was founded with, at most foundedPartitions count toward that.
+	foundedPartitions = 3
 	// replaceAfter is so short that many outages outlast it.
 	replaceAfter = 3 * time.Second
 	// wishTimeout is how long one node gets to put a wish into the layout.
@@ -92,7 +94,7 @@ func (s *strike) preferZones() error {
 // split divides the partition of some slot, so that wide ones come first, at that slot or at its own middle.
 func (s *strike) split() error {
 	layout, slot := s.layout(), s.Uint32N(api.DirectorySlot)
-	if len(layout.DataPartitions()) >= mostPartitions {
+	if s.counted(layout) >= mostPartitions {
 		return nil
 	}
 	wish := &api.Split{Partition: layout.Owner(slot).Id, At: slot * s.Uint32N(2)}
@@ -120,7 +122,7 @@ func (n *Nemesis) SplitInCalm(ctx context.Context, random *rand.Rand) (longest t
 
 // splitByLoad lets the controller find every partition too busy, for a moment, so that several split at once.
 func (s *strike) splitByLoad() error {
-	if len(s.layout().DataPartitions()) > mostPartitions/4 {
+	if s.counted(s.layout()) > mostPartitions/4 {
 		return nil
 	}
 	if err := s.configure(&api.Configure{SplitAfterMs: new(int64(1)), SplitCommandsPerS: new(int64(1))}); err != nil {
@@ -201,4 +203,9 @@ func (s *strike) anyMove() error {
 		return s.resize()
 	}
 	return s.setDutyOf(pick(s.Rand, pick(s.Rand, layout.Partitions).Nodes), pick(s.Rand, []api.Duty{api.Duty_DUTY_DRAIN, api.Duty_DUTY_REMOVE}))
+}
+
+// counted is how many of a layout's partitions count toward mostPartitions.
+func (s *strike) counted(layout *api.Layout) int {
+	return len(layout.DataPartitions()) - max(len(s.cluster.Layout.DataPartitions())-foundedPartitions, 0)
 }
