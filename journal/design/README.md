@@ -176,3 +176,4 @@ In about the order of the work.
 | [self-dozing-leases](self-dozing-leases.md) | Leases that doze by themselves |
 | [remote-workers](remote-workers.md) | A node runs the Go worker for a worker in another language |
 | [overload](overload.md) | Working off an overload |
+| [shared-log](shared-log.md) | One log for a node |
