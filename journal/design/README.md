@@ -177,3 +177,4 @@ In about the order of the work.
 | [remote-workers](remote-workers.md) | A node runs the Go worker for a worker in another language |
 | [overload](overload.md) | Working off an overload |
 | [shared-log](shared-log.md) | One log for a node |
+| [search](search.md) | Tags, searches and bulk actions |
