@@ -36,7 +36,7 @@ type UpdateOptions struct {
 // [ErrOutcomeUnknown]. If ctx ends first, the update stays with the run, and a repeat with its id waits on.
 func (u Update[In, Out]) Ask(ctx context.Context, c *Client, runID string, input In, options ...UpdateOptions) (out Out, err error) {
 	opts, err := optionsOf(options)
-	w := Signal[In]{u.name}.send(runID, input, []SignalOptions{{UID: opts.UID, Start: opts.Start}})
+	w := NewSignal[In](u.name).send(runID, input, []SignalOptions{{UID: opts.UID, Start: opts.Start}})
 	update := w.effect.GetSignal()
 	update.UpdateId, w.err = cmp.Or(opts.ID, rand.Text()), cmp.Or(err, w.err)
 	if err := c.apply(ctx, w); err != nil {

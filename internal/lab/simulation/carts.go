@@ -137,13 +137,13 @@ func (c *cluster) sawCartEvents(incarnation []byte, events ...*api.Event) {
 	}
 }
 
-// awaitCarts returns when no cart has a live run.
-func (t *task) awaitCarts() {
-	for _, id := range t.c.carts.ids {
+// awaitEnds returns when none of the ids has a live run.
+func (t *task) awaitEnds(ids []string) {
+	for _, id := range ids {
 		for live := true; live; t.sleep(100 * time.Millisecond) {
 			describe := &api.Query_DescribeRun{DescribeRun: &api.DescribeRun{RunId: id}}
 			run := t.ask(&api.Query{Kind: describe}, api.Code_CODE_NOT_FOUND).GetRun()
-			live, t.c.awaited = run != nil && !run.Status.Ended(), fmt.Sprintf("the end of cart %s, which is %v", id, run)
+			live, t.c.awaited = run != nil && !run.Status.Ended(), fmt.Sprintf("the end of %s, which is %v", id, run)
 		}
 	}
 	t.c.awaited = ""

@@ -18,6 +18,7 @@ const (
 	requestsOnce = "requests apply once"
 	signalsOnce  = "signals are read once, or undelivered"
 	bulksOnce    = "a bulk action treats each run once"
+	updatesOnce  = "an update has one outcome, which commits with its writes"
 	timers       = "no early timers"
 	retention    = "nothing is removed early"
 	oneInstant   = "backups are of one instant"

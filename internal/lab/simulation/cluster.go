@@ -68,6 +68,7 @@ type cluster struct {
 	jobs    jobs
 	runs    runs
 	carts   carts
+	tenders tenders
 	backups backups
 	limits  limits
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -67,9 +68,11 @@ func (c *cluster) startLoad() {
 	keyGap, streamGap, jobGap, runGap := pace(40*time.Millisecond), pace(60*time.Millisecond), pace(100*time.Millisecond), pace(150*time.Millisecond)
 	backupGap := pace(2 * time.Second)
 	c.newCarts()
+	c.tenders.offers = map[string]*offer{}
 	for _, id := range idsFrom(firstUserID, userNodes) {
 		user := c.startClient(id)
 		user.repeat(runGap/2, (*task).useCart)
+		user.repeat(8*runGap, (*task).useTender)
 		for range 2 {
 			user.repeat(keyGap, (*task).useKey)
 		}
@@ -117,7 +120,7 @@ func (c *cluster) windDown() {
 	allowed := c.awaitBacklog()
 	c.asAuditor((*task).awaitRuns)
 	c.require(c.Now()-began <= allowed, progress, "the runs took %v to end, and had %v", c.Now()-began, allowed)
-	c.asAuditor((*task).awaitCarts)
+	c.asAuditor(func(t *task) { t.awaitEnds(slices.Concat(c.carts.ids, c.tenders.ids)) })
 	c.asAuditor((*task).drainJobs)
 	for _, id := range idsFrom(firstWorkerID, workerNodes) {
 		c.Node(id).Kill()

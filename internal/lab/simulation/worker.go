@@ -89,7 +89,7 @@ func (t *task) awaitRenewal(l *lease) {
 
 func (t *task) claim(l *lease) {
 	for !l.ended && !l.split {
-		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}, {Workflow: cartWorkflow}}}
+		claim := &api.Claim{Lease: l.id, Limit: 1 + t.c.Rand.Uint32N(4), Sources: []*api.Claim_Source{{Workflow: workflow, Queue: runQueue}, {Workflow: cartWorkflow}, {Workflow: tenderWorkflow}}}
 		for _, first := range []bool{true, false} {
 			claim.Prefetch = append(claim.Prefetch, &api.Prefetch{Workflow: workflow, First: first, Before: "{", After: "}/counter", Swaps: first})
 		}
@@ -112,6 +112,8 @@ func (t *task) claim(l *lease) {
 			activate := func(t *task) { t.activate(l, claimed) }
 			if claimed.Workflow == cartWorkflow {
 				activate = func(t *task) { t.activateCart(claimed) }
+			} else if claimed.Workflow == tenderWorkflow {
+				activate = func(t *task) { t.activateTender(claimed) }
 			} else if claimed.First {
 				t.c.sawBegin(t.c.runs.byID[claimed.Hold.RunId], asked)
 			}
