@@ -53,10 +53,10 @@ var routeNeeds = map[access.Need]string{
 
 // kindNeeds has the effects and the queries, by their field names.
 var kindNeeds = map[api.Right]string{
-	api.Right_RIGHT_READ: `get scan changes read describe_run describe_queue describe_stream describe_group history
+	api.Right_RIGHT_READ: `get scan changes read describe_run await_update describe_queue describe_stream describe_group history
 		list_dead list_leased list_runs count_runs list_schedules list_queues list_streams list_groups list_limits list_usage list_bulks`,
 	api.Right_RIGHT_WRITE:  `put delete add append sync_group push pop ack extend release start signal schedule`,
-	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step tag`,
+	api.Right_RIGHT_WORKER: `claim renew yield finish probation await_step answer_update tag`,
 	api.Right_RIGHT_ADMIN:  `retain redrive end_lease control release_runs fork set_limit bulk stop_bulk`,
 }
 
