@@ -22,7 +22,7 @@ So the answer is kept in memory until a lease is opened or ends (`Tx.Recall`). O
 ## The line of polls
 
 Each entry walked all parked polls once to feed them, twice to sort them by zone, and once for each favorite. Now a line knows how many supplies its polls are after, and the walk
-ends once each has nothing left. A poll that was sent twice is found by a count of bodies. A line of over 128 is sorted at most every 10 µs for each poll, so near workers' new claims may stand
+ends once each has nothing left. A poll that was sent twice is found by a count of bodies. A line of over 128 is sorted at most every 40 µs for each poll (at 10, sorting was 3% of the nodes' CPU with 400 workers), so near workers' new claims may stand
 behind far ones for that long. Polls of an idle supply at the front are still passed one by one, at the cost of a comparison each. A line for each supply would end that, but needs a new rule
 for supplies that overlap, so it was not built.
 

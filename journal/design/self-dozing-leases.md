@@ -1,7 +1,7 @@
 # Leases that doze by themselves
 
 The wish was one lease for each worker at a node, so that leases do not cost workers times partitions. We kept a lease for each partition, and took away what it costs
-while it holds no run. All figures are from four cores of a crowded virtual machine, which also held the workers and the load, and each is one run.
+while it holds no run.
 
 ## The problem
 
@@ -44,4 +44,21 @@ otherwise never reach the store. A busier lease is not counted, and the agenda m
 
 ## Measured
 
-With 256 partitions on three nodes at 100 bookings a second, the nodes took 1.7 cores and the p99 to reserve was 11 ms. That run also had the shared log and link.
+Each figure is one short run on three nodes, on a crowded virtual machine that also held the workers and the load. Every audit passed. All runs also had the node's shared log and link,
+so **we do not know what this change gains by itself**. The one run with those and without it, of 256 partitions on four cores, showed 2.0 cores, and was stopped before its audit.
+Before all three changes, that workload was not even set up within 100 s.
+
+| | cores | nodes' CPU | time to reserve: p50, p99, ms |
+|---|---|---|---|
+| 256 partitions, 100 bookings a second | 4 | 1.7 cores | 4.2, 11 |
+| the same | 32, with a busy disk | 3.5 cores | 7.1, 81 |
+| `sprint.json`, cut to 13 s, 5 partitions | 32, data in memory | 99 µs a step | 30, 82 |
+| 100 partitions | the same | 154 µs | 130, 367 |
+| 1,000 bookings a second, 5 partitions, 4 workers | the same | 3.0 cores | 6.5, 11 |
+| 1,000 worker processes, and 4 threads in every process | the same | 3.4 cores | 8.2, 69 |
+
+On 32 cores the 256 partitions miss the aim of two. Renewals no longer reach 0.5% of that profile, claims are 2%, and the gateway's intake is 2%. System calls are 25%, the scheduler 16% and apply 12%.
+
+The benchmark's workers each report a hundred times a second. A thousand of them took 23 cores, mostly for that and its wake-ups, and the p50 was 258 ms. So the last row had them report twice a second.
+One run with 400 workers, in which the nodes' disks and threads stalled, had a longest gap of 2,525 ms. That would fit a roused lease that ran out, and also an attempt that timed out.
+Runs with 80, 120 and 1,000 workers had none over 200 ms, and we have not found its cause.

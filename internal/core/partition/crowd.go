@@ -11,7 +11,7 @@ import (
 const (
 	// A line of up to shortLine polls is put in order for every entry. A longer one waits orderPause for each of its polls.
 	shortLine  = 128
-	orderPause = 10 * time.Microsecond
+	orderPause = 40 * time.Microsecond
 )
 
 // supply names the work that a poll is after. Hashes can be made to collide, and one namespace's lack of work must not be taken for another's.
