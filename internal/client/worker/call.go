@@ -131,4 +131,3 @@ func (s *step) checkWithHome() bool {
 	r.noteNews(reply.GetStep())
 	return true
 }
-
