@@ -31,8 +31,8 @@ type Partition struct {
 	// views is the machine for viewsFormat.
 	views       view.StateMachine
 	viewsFormat uint32
-	// recounting is set while some of the views' Recount runs off the loop.
-	recounting bool
+	// These are set while the views' work of that name runs off the loop.
+	recounting, scouting bool
 	// node has this replica, and is in zone.
 	node uint32
 	zone string

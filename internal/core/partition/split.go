@@ -99,20 +99,33 @@ func (p *Partition) afterSplit() {
 	}
 }
 
-// recount keeps the work going by which the other half leaves the counts, and gives what the next entry should carry for that.
-func (l *leader) recount() *viewpb.Deductions {
-	if l.recounting || !l.views.Sweeping() || slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.deducts }) {
-		return nil
+// followSplit keeps the work going by which the other half leaves the state, and gives the next entry its results.
+func (l *leader) followSplit(b *batch) {
+	if !l.views.Sweeping() {
+		return
 	}
-	views := l.views
-	work, next := views.Recount()
-	if l.recounting = work != nil; l.recounting {
-		var err error
-		l.host.Go(func() { err = work() }, func() {
-			if l.recounting = false; err != nil && l.views == views {
-				l.Fail(err)
-			}
-		})
+	var work func() error
+	if !l.scouting {
+		work, b.entry.SweepTo = l.views.Scout()
+		l.besideLoop(work, &l.scouting)
 	}
-	return next
+	if !l.recounting && !slices.ContainsFunc(l.inFlight, func(b *batch) bool { return b.deducts }) {
+		work, b.entry.Deductions = l.views.Recount()
+		l.besideLoop(work, &l.recounting)
+		b.deducts = b.entry.Deductions != nil
+	}
+}
+
+func (p *Partition) besideLoop(work func() error, running *bool) {
+	if work == nil {
+		return
+	}
+	var err error
+	views := p.views
+	*running = true
+	p.host.Go(func() { err = work() }, func() {
+		if *running = false; err != nil && p.views == views {
+			p.Fail(err)
+		}
+	})
 }

@@ -29,6 +29,8 @@ func (v frozenViews) Leap(by uint64, restoredMs, nowMs int64) {
 
 func (frozenViews) Foresee([]byte) {}
 
+func (frozenViews) Scout() (func() error, []byte) { return nil, nil }
+
 func (frozenViews) Recount() (func() error, *viewpb.Deductions) { return nil, nil }
 
 func (m *machine) openViews(format uint32) {

@@ -24,6 +24,7 @@ func (m *Machine) Foresee(data []byte) {
 	if err != nil {
 		return
 	}
+	tx.WantSwept(entry.SweepTo)
 	for _, count := range entry.Deductions.GetCounts() {
 		tx.Want(count.Key)
 	}

@@ -41,6 +41,7 @@ type StateMachine interface {
 
 	// What splits, recoveries and operators ask.
 	Sweeping() bool
+	Scout() (work func() error, sweepTo []byte)
 	Recount() (work func() error, next *viewpb.Deductions)
 	Counter() uint64
 	HeardAfter(Standpoint) bool

@@ -111,6 +111,9 @@ func TestTheRowsOfRetiredTablesAreDeletedInBothHalvesOfASplit(t *testing.T) {
 		config := p.config()
 		config.Partition = half
 		p.apply(&viewpb.Entry{Config: config})
+		for range 5 {
+			p.apply(&viewpb.Entry{SweepTo: state.SweepEnd})
+		}
 		if p.settle(); left() != 0 {
 			t.Errorf("%d rows are left in partition %d", left(), half)
 		}

@@ -41,7 +41,8 @@ const outageTickMs int64 = 250
 
 // Machine is all the views of one partition. Commands and queries must have passed their Check.
 type Machine struct {
-	// recount is a leader's, after a split. No entry's result depends on it.
+	// These are a leader's, after a split. No entry's result depends on them.
+	scout   *state.Scout
 	recount *state.Recount
 
 	// Supervisor may be nil.

@@ -18,20 +18,38 @@ func (m *Machine) Recount() (work func() error, next *viewpb.Deductions) {
 	case r.Complete():
 		return nil, m.tx.Deductions(r)
 	}
+	return reading(func() { r.Step(despiteBugs) }), nil
+}
+
+// Scout is Recount for the sweep, and gives an entry's SweepTo.
+func (m *Machine) Scout() (work func() error, sweepTo []byte) {
+	s := m.tx.Scout(m.scout)
+	switch m.scout = s; {
+	case s == nil:
+		return nil, nil
+	case s.Reached() != nil:
+		return nil, s.Reached()
+	}
+	return reading(s.Run), nil
+}
+
+func reading(read func()) (work func() error) {
 	return func() (err error) {
 		defer func() { err = store.Recovered(recover()) }()
-		r.Step(func(count func()) {
-			var bug *api.Error
-			defer recoverBug(&bug)
-			count()
-		})
+		read()
 		return nil
-	}, nil
+	}
+}
+
+func despiteBugs(do func()) {
+	var bug *api.Error
+	defer recoverBug(&bug)
+	do()
 }
 
 // followSplit is an entry's part in getting rid of the other half.
 func (m *Machine) followSplit(entry *viewpb.Entry) {
-	m.tx.Sweep(len(entry.Commands) > 0, uncount)
+	m.tx.Sweep(entry.SweepTo, len(entry.Commands) > 0, uncount)
 	if m.tx.Deduct(entry.Deductions, deduct); !m.tx.Recounting() {
 		m.recount = nil
 	}

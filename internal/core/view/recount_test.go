@@ -113,3 +113,22 @@ func TestARecountOutlastsRepeatsNewLeadersAndAnotherSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestASweepTakesDeletedRowsAStretchAtATime(t *testing.T) {
+	t.Parallel()
+	h := wholePartition(t)
+	const deleted = 10_000
+	key := func(n uint64) state.Key { return state.Key{byte(state.QueueTables)}.Name("gone").Uint(n).In(0) }
+	for n := range uint64(deleted) {
+		h.store.Delete(key(n))
+	}
+	h.flush()
+	h.keepLower()
+	entries := 0
+	for ; h.count().Overcounted; entries++ {
+		h.apply(new(viewpb.Entry))
+	}
+	if entries != 3 {
+		t.Errorf("%d entries stepped over %d deleted jobs", entries, deleted)
+	}
+}

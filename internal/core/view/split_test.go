@@ -73,7 +73,12 @@ func (h *half) recount() *viewpb.Deductions {
 }
 
 func (h *half) apply(entry *viewpb.Entry) *view.Applied {
-	if !h.leaderless {
+	if work, _ := h.machine.Scout(); work != nil {
+		if err := work(); err != nil {
+			h.t.Fatal(err)
+		}
+	}
+	if _, entry.SweepTo = h.machine.Scout(); !h.leaderless {
 		entry.Deductions = h.recount()
 	}
 	applied, err := h.machine.Apply(h.at, 1+h.term, api.Encode(entry))

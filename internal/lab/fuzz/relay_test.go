@@ -60,7 +60,7 @@ func (w *trial) settle() {
 			for _, to := range w.parts {
 				busy = w.carry(p, to, 100, false) || busy
 			}
-			w.apply(p, &viewpb.Entry{Deductions: w.recount(p)})
+			w.apply(p, &viewpb.Entry{Deductions: w.recount(p), SweepTo: w.scout(p)})
 			if p.Has(state.Key{byte(rows.Table("recheck"))}.Name("").In(state.WholePartition)) { // a recheck, which takes a batch in each millisecond
 				w.pass(1)
 			}

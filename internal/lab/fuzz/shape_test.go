@@ -46,6 +46,14 @@ func (w *trial) recount(p *partition) *viewpb.Deductions {
 	return next
 }
 
+func (w *trial) scout(p *partition) []byte {
+	work, to := p.twin.Scout()
+	if work != nil {
+		rows.Must(work())
+	}
+	return to
+}
+
 // loseEntries now and then copies a partition, recovers it from that copy, or tells it of the last recovery.
 func (w *trial) loseEntries(p *partition) {
 	switch {

@@ -16,7 +16,7 @@ import (
 
 // submit logs commands in one entry, some of them as polls, and gives the replies.
 func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply) {
-	e := &viewpb.Entry{DeadlineRows: generate.Pick[uint32](w.Dice, 1, 8, 0), Deductions: w.recount(p)}
+	e := &viewpb.Entry{DeadlineRows: generate.Pick[uint32](w.Dice, 1, 8, 0), Deductions: w.recount(p), SweepTo: w.scout(p)}
 	var logged, polls []*api.Command
 	for _, c := range cmds {
 		w.noteSent(c)

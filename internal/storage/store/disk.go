@@ -197,7 +197,7 @@ func (d *disk) write(f *Flush) error {
 	for _, p := range f.parts {
 		size += p.batchBytes
 	}
-	d.isSmall.Store(d.smallBytes > 0 && int64(d.bytes.Load()-d.historyBytes.Load())+int64(size) < int64(d.smallBytes))
+	d.isSmall.Store(size < d.smallBytes && int64(d.bytes.Load()-d.historyBytes.Load()) < int64(d.smallBytes+compactionDepth*size))
 	b := d.db.NewBatchWithSize(size)
 	defer b.Close()
 	files, drafts, err := d.fill(b, f)

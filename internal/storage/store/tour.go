@@ -69,3 +69,36 @@ func (t *Tour) Step(visit func(key, value []byte)) (more bool) {
 	t.from = files.budget.reached
 	return t.from != nil
 }
+
+// Scout finds out off the loop how far a scan can go without much reading. Any one goroutine may use it.
+type Scout struct {
+	store *Store
+	// What is left of the bytes that it may pass, and of its steps, which count deleted rows too.
+	bytes, steps int
+}
+
+// Scout begins one with these bounds.
+func (s *Store) Scout(bytes, steps int) *Scout { return &Scout{s, bytes, steps} }
+
+// Pass goes through the files from a key on. It gives the key at which it was spent, or nil at the end of that table.
+func (c *Scout) Pass(from []byte) (reached []byte) {
+	s := c.store
+	s.fetching.RLock()
+	defer s.fetching.RUnlock()
+	if s.closed.Load() {
+		return from
+	}
+	files := newFiles(s.disk, &readTimer{opened: time.Now()}, int(from[0]), noHistory)
+	defer func() { closeAll(files.takeIterators(nil)) }()
+	files.budget.rows = c.steps
+	files.scan(from, files.end, func(key, value []byte) bool {
+		if c.bytes -= len(value); c.bytes <= 0 {
+			reached = append(slices.Clone(key), 0)
+		}
+		return reached == nil
+	})
+	if c.steps = files.budget.rows; reached == nil {
+		return files.budget.reached
+	}
+	return reached
+}

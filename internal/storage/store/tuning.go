@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -80,7 +81,7 @@ func pebbleOptions(d *disk, opts Options) *pebble.Options {
 	x.TombstoneDenseCompactionThreshold = -1 // gaps do that job
 	x.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
 		if d.isSmall.Load() {
-			return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, nil, nil
+			return opts.splitAroundRandomReads(key)
 		}
 		return opts.splitAtTables(key)
 	}
@@ -128,4 +129,16 @@ func (o Options) splitAtTables(key []byte) (policy pebble.SpanPolicy, end []byte
 		}
 	}
 	return policy, end, nil
+}
+
+// splitAroundRandomReads has all tables share their files, but for those that keep their values in another way.
+func (o Options) splitAroundRandomReads(key []byte) (policy pebble.SpanPolicy, end []byte, _ error) {
+	for _, table := range slices.Sorted(slices.Values(o.ReadAtRandom)) {
+		if start := tableStart(int(table)); bytes.HasPrefix(key, start) {
+			return o.splitAtTables(key)
+		} else if bytes.Compare(key, start) < 0 {
+			return policy, start, nil
+		}
+	}
+	return policy, nil, nil
 }

@@ -80,13 +80,13 @@ func TestFlushesTakeTurnsButOneThatHangsStopsNoOther(t *testing.T) {
 	})
 }
 
-func TestASmallStoreFlushesToOneFileUntilItHasGrown(t *testing.T) {
+func TestASmallStoresTablesShareTheFilesOfSmallFlushes(t *testing.T) {
 	t.Parallel()
 	s, err := Open(vfs.NewMem(), dir, Options{SmallBytes: 64 << 10})
 	succeed(t, err)
 	defer s.Close()
 	want := rows{}
-	for round, c := range []struct{ valueBytes, files int }{{1000, 1}, {1000, 2}, {30_000, 2 + 3*2 + 1}} {
+	for round, c := range []struct{ valueBytes, files int }{{100, 1}, {1000, 3}, {30_000, 3 + 7}, {10, 10 + 4}} {
 		for table := byte(1); table <= 3; table++ {
 			key, value := []byte{table, byte(round)}, noise(round, c.valueBytes)
 			s.Put(key, value)

@@ -233,7 +233,7 @@ func TestLineAgainstModelAcrossSplits(t *testing.T) {
 			}
 		}
 		sweep := func(*rapid.T) {
-			tx.Sweep(false, func(tx *state.Tx, row state.Key) { ready.Uncount(tx, line.Base, row) })
+			tx.Sweep(state.SweepEnd, false, func(tx *state.Tx, row state.Key) { ready.Uncount(tx, line.Base, row) })
 			tx.Enter(api.DefaultNamespace)
 		}
 		take := func(t *rapid.T, limit int) {

@@ -466,7 +466,7 @@ func TestASweepTakesTheObjectsOfTheOtherHalf(t *testing.T) {
 	write(diaries[0].Get(tx, ceded), 2, "")
 	tx.Cede(&viewpb.Split{Partition: 2, Slot: api.Slots / 2, SlotEnd: api.Slots})
 	for tx.SweepIsDue() {
-		tx.Sweep(false, func(*state.Tx, state.Key) {})
+		tx.Sweep(state.SweepEnd, false, func(*state.Tx, state.Key) {})
 	}
 	if diaries[0].Get(tx, kept).Value.header != 1 || diaries[0].Get(tx, ceded).Exists() || statetest.Rows(tx, diaryTables, diaryTables) != 1 {
 		t.Error("the sweep has not left exactly the object of the partition's own slot")

@@ -42,6 +42,8 @@ const (
 	sweepBytes = 1 << 20
 	// Clients wait for an entry with commands, so its share is this many times smaller.
 	sweepRestraint = 4
+	// sweepSteps bounds the deleted rows that a share steps over.
+	sweepSteps = 4096
 	// SweepEveryMs spaces the entries that are made only for a sweep. A busy leader's come sooner.
 	SweepEveryMs = 5
 )
@@ -89,8 +91,8 @@ func sweptAfter(table Table) Key {
 	}
 }
 
-// Sweep deletes the next foreign rows. Before each goes, uncount takes it out of any row that counts it.
-func (tx *Tx) Sweep(hasCommands bool, uncount func(tx *Tx, row Key)) {
+// Sweep deletes the next foreign rows, up to where a Scout has come. Before each goes, uncount takes it out of any row that counts it.
+func (tx *Tx) Sweep(to Key, hasCommands bool, uncount func(tx *Tx, row Key)) {
 	if !tx.SweepIsDue() {
 		return
 	}
@@ -103,22 +105,86 @@ func (tx *Tx) Sweep(hasCommands bool, uncount func(tx *Tx, row Key)) {
 	if !tx.head.SweepBegun {
 		tx.beginSweep()
 	}
-	var next Key
-	for from := Key(tx.head.SweepFrom); from != nil && next == nil; from = sweptAfter(from.Table()) {
-		if partings[from.Table()] == swept { // Format 5 swept them all, and may have stopped in any.
-			next = share.search(tx, from)
-		}
-	}
+	next := eachSwept(tx.head.SweepFrom, to, func(from, to Key) Key { return share.search(tx, from, to) })
 	for _, row := range share.doomed {
 		tx.Enter("")
 		uncount(tx, row)
 		tx.Delete(row)
 	}
-	tx.head.SweepFrom, tx.head.SweepBegun = next, next != nil
-	if next != nil {
-		tx.store.WantRange(next, next[:1].End(), 2*sweepRows)
+	tx.head.SweepFrom, tx.head.SweepBegun = bytes.Clone(next), next != nil
+}
+
+// WantSwept has what Sweep will read fetched.
+func (tx *Tx) WantSwept(to Key) {
+	if tx.SweepIsDue() {
+		eachSwept(tx.head.SweepFrom, to, func(from, to Key) Key {
+			tx.store.WantRange(from, to, sweepSteps)
+			return nil
+		})
 	}
 }
+
+// SweepEnd follows every key in a sweep's order.
+var SweepEnd = Key{byte(endOfViews)}
+
+// sweptBefore is that order, in which an empty key is the first.
+func sweptBefore(a, b Key) bool {
+	switch {
+	case len(b) == 0 || b.Table() == endOfViews:
+		return len(b) > 0
+	case a.Table() == b.Table():
+		return bytes.Compare(a, b) < 0
+	}
+	return a.Table()-firstSwept < b.Table()-firstSwept
+}
+
+// eachSwept gives pass each table's part of a stretch, until that stops at a key. It returns where to go on, or nil at the sweep's end.
+func eachSwept(from, to Key, pass func(from, to Key) (stopped Key)) Key {
+	for ; from != nil && sweptBefore(from, to); from = sweptAfter(from.Table()) {
+		if partings[from.Table()] != swept { // Format 5 swept them all, and may have stopped in any.
+			continue
+		}
+		end := from[:1].End()
+		if from.Table() == to.Table() {
+			end = to
+		}
+		if stopped := pass(from, end); stopped != nil {
+			return stopped
+		} else if from.Table() == to.Table() {
+			return to
+		}
+	}
+	return from
+}
+
+// Scout is a leader's look at the next stretch of a sweep. A table may have millions of deleted rows, and replicas differ in those.
+type Scout struct {
+	files    *store.Scout
+	from, to Key
+}
+
+// Scout gives the one that the sweep needs, which may be the last that it gave, or nil.
+func (tx *Tx) Scout(last *Scout) *Scout {
+	from := Key(tx.head.SweepFrom)
+	switch {
+	case !tx.SweepIsDue():
+		return nil
+	case last != nil && !sweptBefore(from, last.from) && sweptBefore(from, last.to):
+		return last
+	}
+	// It may go further than a share, which is then free to overtake a writer.
+	return &Scout{files: tx.store.Scout(4*sweepBytes, sweepSteps), from: bytes.Clone(from)}
+}
+
+// Run is called off the loop.
+func (s *Scout) Run() {
+	if s.to = eachSwept(s.from, SweepEnd, func(from, _ Key) Key { return s.files.Pass(from) }); s.to == nil {
+		s.to = SweepEnd
+	}
+}
+
+// Reached is nil until it has run.
+func (s *Scout) Reached() Key { return s.to }
 
 // sweepShare is what an entry may still look at, and the foreign rows that it has found.
 //
@@ -129,9 +195,9 @@ type sweepShare struct {
 	doomed                 []Key
 }
 
-// search gives the key at which the share was spent, or nil at the end of the table.
-func (s *sweepShare) search(tx *Tx, from Key) (next Key) {
-	for key, value := range tx.store.Scan(from, from[:1].End()) {
+// search gives the key at which the share was spent, or nil at the end of the range.
+func (s *sweepShare) search(tx *Tx, from, to Key) (next Key) {
+	for key, value := range tx.store.ScanNoFurther(from, to) {
 		if s.rows <= 0 || s.bytes <= 0 {
 			if s.extraWork <= 0 || tx.foreign(key) {
 				return bytes.Clone(key)

@@ -34,6 +34,7 @@ var tightLimits = []struct{ file, name, value string }{
 	{"internal/core/view/state/sequence_order.go", "maxLoadRows", "1"},
 	{"internal/core/view/state/lookout.go", "lookoutRows", "2"},
 	{"internal/core/view/state/sweep.go", "sweepRows", "2"},
+	{"internal/core/view/state/sweep.go", "sweepSteps", "8"},
 	{"internal/core/view/state/recount.go", "deductionsPerEntry", "1"},
 	{"internal/core/view/state/recount.go", "maxSums", "4"},
 	{"internal/storage/store/tour.go", "tourRows", "8"},
