@@ -48,3 +48,5 @@ Each answer commits an add on another route. These are the best and the worst of
 | branches of a race: 5 and 50 | 13 to 15 ms | 33 to 43 ms |
 
 Nothing grows faster than its size. One run answers about 200 updates a second there, since each takes its two steps in turn.
+
+The booking does not pay for it. On `BenchmarkPeak` with 50,000 bookings, five runs in turn had a median of 28.3 µs on the loop before, and 28.4 after.
