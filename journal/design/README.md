@@ -178,3 +178,4 @@ In about the order of the work.
 | [overload](overload.md) | Working off an overload |
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
+| [one-link](one-link.md) | One link and one clock for a node's partitions |

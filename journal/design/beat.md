@@ -81,6 +81,8 @@ With the wake-ups that those need, we put this design's floor at 21 to 23 µs on
 
 ## Next: one log and one link for a node
 
+This was the plan. [One link and one clock](one-link.md) says what became of it.
+
 With four partitions on three nodes, the logs, the scheduler and the monitor are over a third of the CPU, since each group still syncs and sends by itself. On a crowded node even
 leaders with small entries follow the clock, so entries are already made together. The rest is not built:
 
