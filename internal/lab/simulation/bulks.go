@@ -83,7 +83,10 @@ func (t *task) signalInBulk(record *bulkRecord) {
 	b := &bulkSignal{Bulk: &api.Bulk{Id: name, Filter: filter, Action: api.Bulk_ACTION_SIGNAL, Signal: name, Rate: 100}, sent: c.Now()}
 	record.bulks = append(record.bulks, b)
 	// A partition with few slots has so little of the rate that only a stop ends its share.
-	stopAt, partitions := c.Now()+c.upTo(25*time.Second), len(c.layout.Partitions)
+	stopAt, partitions := c.Now()+25*time.Second, len(c.layout.Partitions)
+	if c.Chance(0.3) {
+		stopAt = c.Now() + c.upTo(10*time.Second)
+	}
 	t.do(command(&api.Effect{Kind: &api.Effect_Bulk{Bulk: b.Bulk}}))
 	for ; b.outcome.GetSlotsOver() < api.Slots; t.sleep(c.upTo(time.Second)) {
 		if c.Now() > stopAt {
