@@ -72,3 +72,27 @@ Two more came from reading the fix. Neither was seen on real processes.
   `TestTheFlushesOfLightWritesDoNotPutOffATurnForEver` had no turn without that.
 - **Lead 69.** The queue of a hung replica counted against its namespace's 80 MiB, so three full ones shut that namespace's large commands out of the node's other partitions. It is now left out once the loop has not turned for 2 s,
   and still counts against the 256 MiB of all queues. The test is `TestAHungReplicasQueueDoesNotShutItsNamespaceOutOfOthers`.
+
+## The rest of it
+
+Each store could still run a compaction, which fits the step in the eleventh minute. Each also had bounds of its own on several caches.
+
+| what | bound before | now |
+|---|---|---|
+| compactions | one for each store | `store.Turns`: eight for 4 GiB, the deepest store first. One that holds a turn does not rest while another waits. |
+| flushes | one for each store | As many turns. A flush waits a second at most, so one that hangs stops no other. |
+| the store's spare rows | 8 MiB for each | a sixteenth of the replica's share of the row cache |
+| fetched rows that have been read | 4 MiB | a quarter of that share |
+| a table's filter | 64 MiB | a third of it, which is more than before on a large node |
+| the sequences' room | four times each table's limit | also about one overlay for all tables together |
+| the files of a flush | one or two for each table | about five, while the flush and the store are small |
+
+The first bound on fetched rows covered those that had not been read yet, and timers then read theirs on the loop. Small stores at first had no blob files, which tests of damage need.
+
+The tests are in `store/turns_test.go`. **The flood of half an hour was not repeated**, for want of disk. A short one ran once on each build, against one node of 1 GiB with 256 partitions on three crowded cores.
+It ended before compactions begin, so it says nothing about the step.
+
+| | seconds | written, MB | peak memory, MB | open files | files |
+|---|---|---|---|---|---|
+| before | 33 | 2,524 | 914 | 5,052 | 11,254 |
+| after, beside other tests | 45 | 2,159 | 911 | 3,561 | 5,920 |

@@ -25,3 +25,9 @@ Syncing all files once, at the end, was not tried: the log's syncs would queue b
 
 `TestLargeSnapshotUnderLoadIsSentOnce` relied on the bug. It needs a transfer that outlasts 128 KiB of writes, and got one from syncs in a row. Its 165 files now came in 0.55 s, and it failed its own
 premise. It now also has a slow link, with the same seed, load and limits. `TestOnlySegmentsBeyondTheYoungOnesAreMerged` lowers the size under which a segment is tiny, and expects what it did.
+
+## Seed 53 afterwards
+
+It ran for 120 s on three cores, beside other tests. It installed 29 snapshots, and the last four, of 450 to 630 files, took 2 to 4 s each. **It failed for another reason:** two runs had not ended 90 s after the last fault.
+About 60 workers had been started, and runs that were suspected of killing them were still being tried alone. One run had begun the same step over 90 times. That was not looked into further.
+A flush also wrote a file for each table, so [small flushes now share theirs](L25-write-buffers-of-many-partitions.md#the-rest-of-it).

@@ -74,7 +74,7 @@ A backup of its 1.2 GB then took 16 s with `--rate 1000`. The next took 7 s and 
 
 ## What is left
 
-- A split still sweeps every row on the loop, history included, and an ended run costs that 7 µs while its file is in the page cache. Since history no longer causes splits,
+- (Since done, by [shedding](shedding.md).) A split still sweeps every row on the loop, history included, and an ended run costs that 7 µs while its file is in the page cache. Since history no longer causes splits,
   a partition that is split for load can be far larger than before. Dropping foreign locators in compactions would be enough, since the collector then frees the segments.
 - A snapshot is still read whole before it is sent, and the scrub's pace is fixed.
 - A stream's trim searches on the loop. With a retention of 45 s, its seeks were a fifth of apply.

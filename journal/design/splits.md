@@ -20,7 +20,7 @@ second kind of catching up, for a filtered log, and the counts that a partition 
    them to any gateway with an older layout. The log judges who owns a slot, so a stale layout can only cost time.
 4. Each replica that applies the fork clones its store exactly there, and hands the clone to its node (`Config.Deliver`, `Offspring.Settle`).
 5. The child's first entry tells its views which half they are.
-6. Both halves sweep out the other's rows, 512 looked at in each entry, and more of their own if the entry has done more.
+6. Both halves get rid of the other's rows. They first swept them all, 512 in each entry, and now [shed most](shedding.md).
 
 We first meant to have the log decide and the directory learn of it afterwards. Then a directory that failed in between would have left half of the
 slots with an owner that nobody could find.
