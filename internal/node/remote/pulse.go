@@ -2,6 +2,7 @@ package remote
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -85,15 +86,17 @@ func (w *Worker) AwaitWord() {
 	}
 }
 
-// Await is for worker.Remote.
+var errHeldBack = api.Errorf(api.Code_CODE_UNAVAILABLE, "the request was held back for the worker's process")
+
+// Await is for worker.Remote. Its errors have a refusal, as all of the driver's do.
 func (w *Worker) Await(ctx context.Context, effect *api.Effect) error {
 	for began := time.Now(); !w.maySend(effect, time.Since(began)); {
 		select {
 		case <-time.After(lookEvery):
 		case <-w.dead:
-			return driver.ErrClosed
+			return errors.Join(errHeldBack, driver.ErrClosed)
 		case <-ctx.Done():
-			return ctx.Err()
+			return errors.Join(errHeldBack, ctx.Err())
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/nodetest"
 	"keelson.dev/keelson/internal/node/remote"
@@ -41,7 +42,10 @@ func startProcess(t *testing.T, budget int64) *process {
 	client, err := keelson.Connect(t.Context(), keelson.Options{Addr: addr, Namespace: "n"})
 	check(t, err)
 	ctx, hangUp := context.WithCancel(t.Context())
-	p := &process{t: t, client: client, memory: lobby.New(ctx, budget, func(int) {}), heard: make(chan *api.ThinResponse), hungUp: ctx.Done()}
+	// This lobby closes only those who pass the budget, and not those who stall on a slow machine.
+	over, end := context.WithCancel(ctx)
+	end()
+	p := &process{t: t, client: client, memory: lobby.New(over, budget, func(int) {}), heard: make(chan *api.ThinResponse), hungUp: ctx.Done()}
 	p.worker = remote.New(ctx, remote.Link{
 		Namespace: "n", Memory: p.memory.Enter(func() { t.Error("the worker has passed the budget") }), HangUp: hangUp,
 		Dial: func(ctx context.Context) (*transport.Conn, error) {
@@ -118,7 +122,7 @@ func TestABacklogPassesThroughASmallBudgetAndLeavesItFree(t *testing.T) {
 	p.serveUntil(func() bool { return len(finished) == runs && p.memory.Usage().Held == idle }, func(tag uint64, message *api.ToWorker) {
 		if begin := message.GetBegin(); begin != nil {
 			finished[begin.RunId] = true
-			p.say(tag, &api.FromWorker{Kind: &api.FromWorker_Finish{Finish: &api.Finish{Outcome: &api.Finish_Result{Result: []byte("ok")}}}})
+			p.say(tag, finish())
 		}
 	})
 }
@@ -137,6 +141,27 @@ func TestASilentProcessLosesItsRunsAndItsLinkButNoAttempt(t *testing.T) {
 	if <-p.hungUp; p.describe("r").Steps > 0 {
 		t.Error("the silence has been recorded as a failure of the call")
 	}
+}
+
+// The run's end is held back for a word from the process, until the link ends.
+func TestAnEndThatIsHeldBackIsLostWithTheLink(t *testing.T) {
+	t.Parallel()
+	p := startProcess(t, 1<<30)
+	p.start("r")
+	p.serveUntil(func() bool { return p.silent.Load() && p.describe("r").LostLeases > 0 }, func(tag uint64, message *api.ToWorker) {
+		if message.GetBegin() != nil {
+			p.silent.Store(true)
+			p.say(tag, finish())
+		}
+	})
+	<-p.hungUp
+	if err := p.worker.Await(t.Context(), nil); driver.Refusal(err) == nil {
+		t.Errorf("the worker would look for the refusal in %v, and find none", err)
+	}
+}
+
+func finish() *api.FromWorker {
+	return &api.FromWorker{Kind: &api.FromWorker_Finish{Finish: &api.Finish{Outcome: &api.Finish_Result{Result: []byte("ok")}}}}
 }
 
 func TestAnAttemptThatIsLateDoesNotCount(t *testing.T) {
