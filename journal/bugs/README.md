@@ -298,3 +298,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-read-outlives-its-caller-in-a-fetch](a-read-outlives-its-caller-in-a-fetch.md) | A read that waited for the disk outlived its caller |
 | [many-small-files-slow-a-rebuild](many-small-files-slow-a-rebuild.md) | Many small files made a rebuild too slow |
 | [bulk-share-left](bulk-share-left.md) | A partition's share of a bulk action stayed for ever |
+| [a-held-back-request-had-no-refusal](a-held-back-request-had-no-refusal.md) | A request that was held back for a remote worker crashed its node |
