@@ -31,3 +31,7 @@ premise. It now also has a slow link, with the same seed, load and limits. `Test
 It ran for 120 s on three cores, beside other tests. It installed 29 snapshots, and the last four, of 450 to 630 files, took 2 to 4 s each. **It failed for another reason:** two runs had not ended 90 s after the last fault.
 About 60 workers had been started, and runs that were suspected of killing them were still being tried alone. One run had begun the same step over 90 times. That was not looked into further.
 A flush also wrote a file for each table, so [small flushes now share theirs](L25-write-buffers-of-many-partitions.md#the-rest-of-it).
+
+With that, the new split and other changes, a second run of seed 53 passed, with 35 snapshots and 7 splits. Nothing had been done about the first run's failure, which stays open.
+
+One idle rebuild of 461 MB of stream records in 181 files took 0.92 s, or 2 s a GB, over the loopback and from the page cache.
