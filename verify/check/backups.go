@@ -38,6 +38,7 @@ func aRestoredClusterGoesOn(h *history, f *finding) {
 	for _, check := range []func(*history, *finding){
 		effectsMatchHistories, branchesAndGenerationsRunOnce, childrenAreStoppedWithTheirParents, compensationsWaitForChildren,
 		compensationsRunOnce, recordedStepsNeverRunAgain, workflowsKeepToTheirConcurrency, transactionsAreAtomic, streamsHaveOneOrder,
+		answersGoWithTheirWrites, racesLeaveOnlyTheirWinner,
 	} {
 		check(h.restored, f)
 	}

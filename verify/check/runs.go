@@ -79,7 +79,7 @@ func callsHaveOneKeyEach(h *history, f *finding) {
 }
 
 func runsStartOnceAndEndRightly(h *history, f *finding) {
-	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale, record.Invoice, record.Trip, record.Family)
+	all := runs(h, record.Order, record.Gated, record.Rounds, record.Sale, record.Invoice, record.Trip, record.Family, record.Desk, record.Contest)
 	if len(all) == 0 {
 		return
 	}

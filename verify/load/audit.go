@@ -38,6 +38,10 @@ func (l *Load) Audit() {
 		return errors.Join(l.auditor.releaseHeldRuns(ctx), l.cartsAreOnTheirWay(ctx))
 	})
 	l.eventually("carts start for the signals that wait", l.startAddressees)
+	if l.statues {
+		l.eventually("counts become exact", l.countsAreInexact)
+	}
+	l.eventually("the sleepers are sent off", l.sendOffSleepers)
 	l.eventually("every run ends", l.runsGoOn)
 	l.eventually("what steps have sent arrives", l.sentIsMissing)
 	l.eventually("expired keys and records go", l.expiredIsKept)
@@ -49,7 +53,9 @@ func (l *Load) Audit() {
 		return errors.Join(all...)
 	})
 	l.readers.stop()
-	l.log.Expect("everything can be read", func() error { return errors.Join(l.readHistories(), l.readData(), l.repeatSignals()) })
+	l.log.Expect("everything can be read", func() error {
+		return errors.Join(l.readHistories(), l.readData(), l.repeatSignals(), l.repeatUpdates())
+	})
 }
 
 func (l *Load) eventually(what string, try func(context.Context) error) {
@@ -213,7 +219,7 @@ func (l *Load) readData() error {
 	read(record.Dead, a.deadLetters, append(l.unseen.all(), record.DoomedQueue)...)
 	read(record.Undelivered, a.undelivered, "")
 	read(record.Get, a.door.send, slices.Concat(counters, l.twins)...)
-	read(record.Read, a.door.send, slices.Concat(logs, banks, effects, sent, []string{record.Ticks, record.Receipts})...)
+	read(record.Read, a.door.send, slices.Concat(logs, banks, effects, sent, served, []string{record.Ticks, record.Receipts})...)
 	read(record.Balance, a.transact, banks...)
 	return errors.Join(all...)
 }

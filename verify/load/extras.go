@@ -37,6 +37,11 @@ var extras = map[string]func(*Load){
 	"schedules":       func(l *Load) { l.repeat(l.writers, 4, 200*time.Millisecond, planAChime) },
 	"restarts":        func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, restartARoamer) },
 	"families":        func(l *Load) { l.repeat(l.writers, 4, 200*time.Millisecond, raiseAFamily) },
+
+	"updates":  func(l *Load) { l.repeat(l.writers, 10, 50*time.Millisecond, l.visitADesk) },
+	"races":    func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, holdAContest) },
+	"searches": (*Load).startSearches,
+	"backlogs": func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, l.overfillAQueue) },
 }
 
 // Extras names them.

@@ -42,6 +42,11 @@ type reply struct {
 	More, Created, Accepted                            bool
 	Keys, Records, Jobs, Changes                       []reply
 	Unconfirmed                                        []json.RawMessage
+	Workflows                                          []struct {
+		Workflow                        string
+		Ready, Running, Waiting, Paused int64Field
+		Overcounted                     bool
+	}
 }
 
 type int64Field int64

@@ -94,6 +94,10 @@ type Load struct {
 	unseen notebook[string]
 	// twins are two more counters, if that extra is on.
 	twins []string
+	// questions are the updates that were sent to desks.
+	questions notebook[record.Op]
+	// statues says that they have been put up.
+	statues bool
 }
 
 // Connect makes a Load that does nothing yet.

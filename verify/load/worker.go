@@ -62,6 +62,11 @@ func Work(ctx context.Context, target Target, version uint32, log *record.Log) e
 	family.Handle(engine, w.family)
 	relative.Handle(engine, w.relative)
 	chime.Handle(engine, func(*keelson.Run, string) (string, error) { return "", nil })
+	desk.Handle(engine, w.desk)
+	contest.Handle(engine, w.contest)
+	sleeper.Handle(engine, sleepUntilSentOff)
+	statue.Handle(engine, sleepUntilSentOff)
+	porter.Handle(engine, carryAJob)
 	killer.Handle(engine, killTheWorker)
 	return engine.Run(ctx)
 }

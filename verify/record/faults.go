@@ -16,6 +16,11 @@ const (
 	Vouch         = "vouch"          // all machines reboot, and an operator vouches for the disks of the others while Node stays down
 	PauseWorker   = "pause-worker"   // a worker is frozen
 	Corrupt       = "corrupt"        // Node returns with some bytes of a file changed
+	DamagedLog    = "damaged-log"    // Node returns with the log that its replicas share damaged or gone
+	RottenLog     = "rotten-log"     // that log is damaged while Node runs, and Node is killed soon after
+	OldLog        = "old-log"        // Node returns with an old copy of that log, and all else current
+	OldFolder     = "old-folder"     // likewise, with an old copy of one partition's folder
+	LogTrap       = "log-trap"       // a Trap in which only that log is old or damaged
 	Resize        = "resize"         // partitions get five replicas, and then three again
 	Retire        = "retire"         // Node is removed, and joins as a new one
 	Replace       = "replace"        // Node is down until its replicas are made anew
@@ -81,7 +86,7 @@ const (
 )
 
 // Cuts are the faults that hold bytes back in the network. Each also holds back the news that a connection was closed.
-var Cuts = []string{Isolate, Halve, OneWay, Bridge, DropReplies, CutClients, SlowLinks, Trap, LeftBehind}
+var Cuts = []string{Isolate, Halve, OneWay, Bridge, DropReplies, CutClients, SlowLinks, Trap, LeftBehind, LogTrap}
 
 // RestoredDir is the folder, within a record's, that has the record of the restored cluster.
 const RestoredDir = "restored"

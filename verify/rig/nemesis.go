@@ -34,6 +34,7 @@ var (
 		"kill": kill, "kill-all": killAll, "reboot-all": rebootAll, "restart": restart, "pause": pause,
 		record.Wipe: wipe, record.Rewind: rewind, record.Replace: replace, record.Retire: retire, record.Corrupt: corrupt, record.Resize: resize,
 		record.Trap: trap, record.LeftBehind: leaveBehind, record.Vouch: vouch, Betray: betray,
+		record.DamagedLog: damagedLog, record.RottenLog: rottenLog, record.OldLog: oldLog, record.OldFolder: oldFolder, record.LogTrap: logTrap,
 		record.FailingReads: failReads, record.FullDisk: fillDisk, record.FailingSyncs: failSyncs,
 	}
 	networkFaults = map[string]fault{
