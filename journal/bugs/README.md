@@ -299,3 +299,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [many-small-files-slow-a-rebuild](many-small-files-slow-a-rebuild.md) | Many small files made a rebuild too slow |
 | [bulk-share-left](bulk-share-left.md) | A partition's share of a bulk action stayed for ever |
 | [a-held-back-request-had-no-refusal](a-held-back-request-had-no-refusal.md) | A request that was held back for a remote worker crashed its node |
+| [a-full-backlog-left-a-push-in-doubt](a-full-backlog-left-a-push-in-doubt.md) | A full backlog left a push in doubt |
