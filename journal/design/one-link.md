@@ -87,9 +87,8 @@ Some kind of step stayed above 25 ms, and we did not find out whether the host o
 ## Not done
 
 - **Chaos with 60 partitions failed twice** (`--seed 10 --partitions 60 --seconds 120`, on four shared cores). Both times moves were still under way after the 90 s that it allows: once for a drain,
-  and once for growing to five replicas, at 0.6 moves a second. A node makes two at a time however small they are, and should perhaps count bytes. Neither run came to its final reads, so neither has a verdict on the promises.
+  and once for growing to five replicas, at 0.6 moves a second. A node made two at a time however small they were, which has [since changed](../bugs/small-moves-wait-in-line.md). Neither run came to its final reads, so neither has a verdict on the promises.
   Seed 10 with its own three partitions passed, and so did `--seed 6 --partitions 36 --seconds 60`.
 - Links that carry only relays do not rest on the beat, and receipts have writes of their own. We put both at 7% on fifteen nodes, and less on six.
 - Each turn asks the kernel for its thread's usage, which is 2 to 4% with many partitions.
 - After a failover each of the gateway's routes still dials by itself.
-- The lab's dropped replies no longer reach the receipts of relays that take a node's link.

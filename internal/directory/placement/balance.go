@@ -45,11 +45,13 @@ func (r *round) balanceReplicas() {
 			}
 		}
 	}
+	// A node takes few of these at once, however small. Or it would be full before any replica could follow its group there.
+	mayBreakUp := func(from, to *node) bool { return !promised[from] && !promised[to] && to.moves < MovesPerNode }
 	for _, each := range others {
 		if each.obstacle() != "" || !r.hasRoom(each.group) {
 			continue
 		}
-		if to, why := r.betterPlace(each.group, each.from); to != nil && (why == forZones || !promised[each.from] && !promised[to]) {
+		if to, why := r.betterPlace(each.group, each.from); to != nil && (why == forZones || mayBreakUp(each.from, to)) {
 			r.tryMove(each.group, each.from, to, why)
 		}
 	}

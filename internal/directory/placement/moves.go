@@ -11,6 +11,10 @@ import (
 const (
 	MovesPerNode    = 2
 	MovesPerCluster = 32
+	// The move of a small and quiet replica is mostly waiting, so a node counts smallMoves of them as one.
+	smallMoves        = 4
+	smallBytes        = 32 << 20
+	quietCommandsPerS = commandsPerWeight / smallMoves
 )
 
 // markLost gives up on nodes that stay silent, or whose disks stay failed. If that is half of the cluster, the fault is more likely
@@ -165,7 +169,7 @@ func (r *round) shrink(g *group, want int) {
 	r.move(g, "it has too many replicas", dropped, nil)
 }
 
-func (n *node) hasRoom() bool { return n.moves < MovesPerNode }
+func (n *node) hasRoom() bool { return n.moveCosts < MovesPerNode*smallMoves }
 func (n *node) ready() bool   { return n.hasRoom() && !n.ailing }
 
 // hasRoom tells whether the cluster and g's leader have room for a move of g, in place of any that it is making.

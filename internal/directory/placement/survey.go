@@ -36,8 +36,8 @@ type node struct {
 	// load is the weight of the replicas that it should have, and led that of its leads.
 	load, led       float64
 	replicas, leads int
-	// moves counts those in which it sends or receives a replica.
-	moves int
+	// moves counts those in which it sends or receives a replica, and moveCosts adds up what they cost.
+	moves, moveCosts int
 	// ailing is set if a replica that it has had for some time is not well, or any has an ailment.
 	// Neither balance nor a preferred zone gives such a node anything.
 	ailing bool
@@ -116,12 +116,18 @@ func (s *survey) countMove(g *group, n int) {
 		return
 	}
 	s.moves += n
-	g.leader.moves += n
+	count := func(on *node) { on.moves, on.moveCosts = on.moves+n, on.moveCosts+n*g.moveCost() }
+	count(g.leader)
 	for _, id := range g.Arriving {
 		if id != g.leader.Id {
-			s.nodes[id].moves += n
+			count(s.nodes[id])
 		}
 	}
+}
+
+// moveCost is as how many small moves one of g counts. g must have a leader.
+func (g *group) moveCost() int {
+	return choose(g.report.Bytes < smallBytes && g.report.CommandsPerS < quietCommandsPerS, 1, smallMoves)
 }
 
 func (s *survey) group(id uint32) *group {
