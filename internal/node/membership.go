@@ -71,6 +71,7 @@ func (n *Node) become(identity *nodepb.Identity, founded bool) error {
 			Memory: n.cfg.Memory,
 		},
 		Addr: n.Addr(), Zone: n.cfg.Zone, Seeds: n.cfg.Join, Founded: founded, Peers: n.peers, Refusals: &n.refusals, Describe: n.describe,
+		Receipts: n.cfg.Receipts,
 		Learned: func(layout *api.Layout) {
 			n.revokeKeys(layout)
 			if err := n.checkPlace(identity.Node, layout); err != nil {

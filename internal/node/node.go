@@ -80,6 +80,8 @@ type Config struct {
 	Now  func() time.Time
 	Dial transport.Network
 	Wrap func(http.Handler) http.Handler
+	// Receipts stands before the answers to the relay batches that a peer's link has brought, which Wrap cannot tell from Raft's messages.
+	Receipts func(gateway.Sender) gateway.Sender
 	// Tune changes each replica's configuration, to make snapshots frequent, say.
 	Tune func(*replica.Config)
 }

@@ -123,6 +123,12 @@ func (m *Member) learn(addr string, other *api.Layout) {
 		m.cfg.Logger.Error("the cluster has two histories: this node keeps all that it has, and takes nothing from the other; "+runbook,
 			"other", addr, "version", own.Version, "other_version", other.Version)
 	}
+	// A link is judged only when it is dialed, and outlives replicas. The two histories may give the node different ids.
+	for _, layout := range []*api.Layout{own, other} {
+		if node := layout.NodeAt(addr); node != nil {
+			m.mesh.Disconnect(node.Id)
+		}
+	}
 	if m.mustHalt(own, other) {
 		m.halt(fmt.Sprintf("the cluster has two histories, and this node has stopped its replicas, since %s may have the true one; %s", addr, runbook))
 	}

@@ -1,12 +1,17 @@
 package member
 
 import (
+	"log/slog"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/directory"
+	"keelson.dev/keelson/internal/node/beat"
+	"keelson.dev/keelson/internal/node/mesh"
+	"keelson.dev/keelson/internal/wire/transport"
 )
 
 // child is a layout on a new timeline, that many versions on.
@@ -113,4 +118,34 @@ func TestANodeThatAGroupOfOneGrowsOntoDoesNotHalt(t *testing.T) {
 			t.Errorf("%s halts: %v", name, halts)
 		}
 	}
+}
+
+func TestTheLinkToANodeEndsOnceItIsKnownToHaveAnotherHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		first, err := directory.Plan(&api.Init{Partitions: 2, Addrs: []string{"n:1", "n:2", "n:3"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := &Member{ID: 1, diverged: divergedNodes{nodes: map[string]divergedNode{}}}
+		m.cfg.Logger = slog.New(slog.DiscardHandler)
+		m.layout.Store(child(first, 1, nil))
+		m.mesh = mesh.New(mesh.Config{Node: 1, Rounds: new(beat.Rounds)}, m.Layout())
+		defer m.mesh.Close()
+		ended := make(chan uint32, 2)
+		for _, node := range []uint32{2, 3} {
+			near, far := transport.Pipe()
+			defer far.Close()
+			m.mesh.Serve(node, near)
+			go func() {
+				_, _ = far.Receive()
+				ended <- node
+			}()
+		}
+		m.learn("n:2", first)
+		m.learn("n:3", child(first, 1, nil))
+		if synctest.Wait(); len(ended) != 1 || <-ended != 3 {
+			t.Error("the link to node 3, and no other, should have ended")
+		}
+	})
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Describe func() *api.NodeStatus
 	// Learned hears of each newer layout, once that is in effect. It must not block.
 	Learned func(*api.Layout)
+	// Receipts is that of mesh.Config.
+	Receipts func(gateway.Sender) gateway.Sender
 }
 
 // Member ties a gateway, replicas, gossip and a keyring to one copy of the layout.
@@ -134,7 +136,9 @@ func New(life context.Context, cfg Config, identity *nodepb.Identity) (_ *Member
 	m.detours = detour.New(life, detour.Config{Ping: m.ping, Helpers: m.helpers, Logger: cfg.Logger})
 	m.Gateway = gateway.New(m.ID, identity.Layout, m.dialLink)
 	m.Gateway.Now = cfg.Now
-	m.mesh = mesh.New(mesh.Config{Node: m.ID, Dial: m.dialNode, Forward: m.Gateway.Forward, Rounds: &m.Gateway.Clock.Rounds}, identity.Layout)
+	m.mesh = mesh.New(mesh.Config{
+		Node: m.ID, Dial: m.dialNode, Forward: m.Gateway.Forward, Rounds: &m.Gateway.Clock.Rounds, Receipts: cfg.Receipts,
+	}, identity.Layout)
 	m.Replicas = replicas.New(replicas.Config{
 		Machine: cfg.Machine, Node: m.ID, Layouts: m, Gateway: m.Gateway, Mesh: m.mesh, DialPeer: m.dialPeer, Started: m.controlFrom,
 		HoldLoneVoter: m.holdLoneVoter, HoldTail: m.holdTail, HoldsNothing: m.holdsNothing, MayRebuild: m.mayRebuild, AskHosts: m.askHosts, Network: measured{m},

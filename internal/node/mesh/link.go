@@ -11,6 +11,7 @@ import (
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
 	"keelson.dev/keelson/internal/node/beat"
+	"keelson.dev/keelson/internal/node/gateway"
 	"keelson.dev/keelson/internal/wire/transport"
 )
 
@@ -49,6 +50,8 @@ type conn struct {
 	*link
 	wire   *transport.Conn
 	relays awaitedRelays
+	// receipts takes the answers to the batches that it brings.
+	receipts gateway.Sender
 	// used is set by each frame that arrives.
 	used atomic.Bool
 }
@@ -104,6 +107,9 @@ func (l *link) dial() {
 // Serve takes a connection to a node, and reads it in the background.
 func (m *Mesh) Serve(node uint32, wire *transport.Conn) {
 	c := &conn{link: m.link(node), wire: wire}
+	if c.receipts = c; m.cfg.Receipts != nil {
+		c.receipts = m.cfg.Receipts(c)
+	}
 	c.changing.Lock()
 	_ = wire.SendNow(slices.Concat(slices.Collect(maps.Values(c.held))...)...) // as in Send
 	clear(c.held)
@@ -113,6 +119,16 @@ func (m *Mesh) Serve(node uint32, wire *transport.Conn) {
 	c.changing.Unlock()
 	if !m.start(c.read) {
 		c.end()
+	}
+}
+
+// Disconnect ends the connections with a node, so that nothing more passes unless a new dial is accepted.
+func (m *Mesh) Disconnect(node uint32) {
+	l := m.link(node)
+	l.changing.Lock()
+	defer l.changing.Unlock()
+	for _, c := range l.conns {
+		go c.wire.Close()
 	}
 }
 
@@ -177,7 +193,7 @@ func (c *conn) deliver(frames [][]byte) error {
 		}
 	}
 	if len(calls) > 0 {
-		c.cfg.Forward(c, calls)
+		c.cfg.Forward(c.receipts, calls)
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type Config struct {
 	// Forward is the gateway's.
 	Forward func(gateway.Sender, []*api.Call)
 	Rounds  *beat.Rounds
+	// Receipts lets tests put faults before the answers that go out on a connection. It may be nil.
+	Receipts func(gateway.Sender) gateway.Sender
 }
 
 // Group is a replica while it is open. Its methods must not block.

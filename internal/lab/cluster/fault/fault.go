@@ -17,7 +17,7 @@ type Conditions struct {
 	DropTo, DropFrom []string
 	// SlowTo are more such addresses. Each write to them takes slowWriteTime.
 	SlowTo []string
-	// DropReplies loses all that the node sends to clients. Their requests still arrive and apply.
+	// DropReplies loses all that the node sends to clients, and its receipts for relay batches. The requests still arrive and apply.
 	DropReplies bool
 	// DropClients loses all traffic, both ways, with the processes that delay.Clients lists.
 	DropClients bool

@@ -76,7 +76,7 @@ func makeFaulty(cfg *node.Config, host delay.Host, control, conditions string) e
 	}
 	go func() { log.Fatal(http.Serve(orders, fault.Handler(in, disk))) }()
 	cfg.FS, cfg.Now, cfg.Dial = host.FS(disk), in.Now, in.Dial
-	cfg.Listener, cfg.Wrap = in.Listen(cfg.Listener), fault.MarkCalls
+	cfg.Listener, cfg.Wrap, cfg.Receipts = in.Listen(cfg.Listener), fault.MarkCalls, in.Receipts
 	cfg.Logger = slog.New(slog.NewTextHandler(tappedLog{in}, nil))
 	return nil
 }
