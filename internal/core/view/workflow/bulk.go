@@ -100,6 +100,11 @@ func takeBulkOrder(tx *state.Tx, order *pb.BulkOrder) {
 		b.Bulk = pb.Bulk{
 			Order: &pb.BulkOrder{Bulk: order.Bulk, CreatedAtMs: order.CreatedAtMs}, CameAtMs: tx.Now, ScheduledMs: b.ScheduledMs, Slot: b.Slot,
 		}
+		b.Order.Stopped = mayHaveExpired(tx, order)
+	case known.CreatedAtMs == order.CreatedAtMs && b.overEverywhere() && b.Slot != 0 && order.OverBelow == b.Slot:
+		order.OverBelow, order.Again = api.Slots, false // The first partition has lost that news.
+		sendBulkOrder(tx, 0, order)
+		return
 	case known.CreatedAtMs > order.CreatedAtMs, b.overEverywhere(),
 		!order.Again && order.OverBelow <= known.OverBelow && (known.Stopped || !order.Stopped):
 		return
@@ -109,6 +114,11 @@ func takeBulkOrder(tx *state.Tx, order *pb.BulkOrder) {
 	b.Order.Stopped = b.Order.Stopped || order.Stopped || b.overEverywhere() && !b.completed()
 	b.save()
 	b.passOn(order.Again)
+}
+
+// mayHaveExpired tells whether an order that finds no share may be of a later round than one that was done here, and has outlived it.
+func mayHaveExpired(tx *state.Tx, order *pb.BulkOrder) bool {
+	return (order.Again || order.OverBelow > 0) && tx.Now-order.CreatedAtMs > tx.Settings().RunRetentionMs
 }
 
 // passOn sends the order to the next partition. The last sends the first only the news that all is over.
@@ -182,6 +192,9 @@ func (b *bulk) takeTurn() (rows int) {
 			b.treat(id)
 		}
 	}
+	if slot, one := b.onlySlot(); one && !tx.Owns(slot) { // After a split, a search would step over all of its runs at once.
+		b.Searched = true
+	}
 	if len(b.Found) > 0 || b.Searched {
 		return rows
 	}
@@ -220,11 +233,17 @@ func (b *bulk) treat(id string) {
 	b.NextUs += b.microsPerRun()
 }
 
+// onlySlot gives the slot of all runs that can match, if they must share one.
+func (b *bulk) onlySlot() (slot uint32, one bool) {
+	namespace, prefix := b.tx.Namespace, b.Order.Bulk.Filter.IdPrefix
+	return api.NameSlot(namespace, prefix), api.SingleRoute(namespace) || api.Route(prefix) != prefix
+}
+
 // microsPerRun gives the partition its slots' share of the rate, or all of it if the runs can lie in only one slot.
 func (b *bulk) microsPerRun() int64 {
 	what, config := b.Order.Bulk, b.tx.Config()
 	slots := int64(config.SlotEnd - config.Slot)
-	if prefix := what.Filter.IdPrefix; api.SingleRoute(b.tx.Namespace) || api.Route(prefix) != prefix {
+	if _, one := b.onlySlot(); one {
 		slots = api.Slots
 	}
 	share := int64(cmp.Or(what.Rate, api.DefaultBulkRate)) * slots

@@ -157,3 +157,31 @@ func TestABulkActionWhoseOrderIsLostReachesAllPartitions(t *testing.T) {
 	want(t, "the action", c.bulk("b"), "completed 1+0")
 	want(t, "canceled", c.describe(in(third, "far")).CancelRequested, true)
 }
+
+// The others' shares may expire before the first partition is recovered, or after.
+func TestABulkActionWhoseEndTheFirstPartitionHasLostDoesNotBeginAgain(t *testing.T) {
+	t.Parallel()
+	for _, downMs := range []int64{0, 2 * retention} {
+		for turnsKept := range 2 {
+			c := newCluster(t)
+			early, late := in(third, "early"), in(third, "late")
+			c.do(&api.Start{RunId: early, Workflow: flow})
+			c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Workflow: flow}, Action: api.Bulk_ACTION_SIGNAL, Signal: "news"})
+			c.settle()
+			c.pass(10 * int64(turnsKept))
+			recoverFirst := c.survivor(home)
+			c.turns(3)
+			want(t, "the action", c.bulk("b"), "completed 1+0")
+			c.do(&api.Start{RunId: late, Workflow: flow})
+			c.pass(downMs)
+			recoverFirst()
+			for _, ms := range []int64{0, minute, 2 * retention} {
+				c.pass(ms)
+				c.turns(3)
+			}
+			want(t, "signals of the early run", len(c.describe(early).UnreadSignals), 1)
+			want(t, "signals of the late run", len(c.describe(late).UnreadSignals), 0)
+			want(t, "after its retention", c.bulk("b"), "absent 0+0")
+		}
+	}
+}
