@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -131,9 +132,13 @@ func TestACloneWaitsForNoCompactionAndHasItsStoresFilters(t *testing.T) {
 		var syncs durable.Batch
 		clone := s.Clone()
 		succeed(t, errors.Join(clone.Checkpoint("scratch/clone", &syncs), syncs.Sync()))
+		start := time.Now()
 		copied, err := clone.Open(fs, "scratch/clone", opts)
 		succeed(t, err)
 		defer copied.Close()
+		if waited := time.Since(start); waited >= maxFlushWait {
+			t.Errorf("it waited for %v", waited)
+		}
 		if copied.Get(runKey(999)); copied.tables[runsTable].vainReads > 0 {
 			t.Error("it looked in its files for a row that there never was")
 		}

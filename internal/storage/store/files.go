@@ -19,6 +19,7 @@ type files struct {
 	scanned segmentReader
 	at      locator
 	budget  scanBudget
+	kept    Slots // Rows outside these are hidden, wherever they lie.
 	// skipsArchived has scans pass over single rows that lie in segments.
 	skipsArchived bool
 	// If the last scan was stopped at a row, ranges is still there, and it is the first from emptySince on.
@@ -107,7 +108,7 @@ func (f *files) scan(from, to []byte, visit visitor) bool {
 	return true
 }
 
-// visitRows visits the row that ranges is at, or those that it locates. It reads no segment for rows outside [from, to).
+// visitRows visits the row that ranges is at, or those that it locates. It reads no segment for rows outside [from, to), or that were shed.
 func (f *files) visitRows(from, to []byte, visit visitor) bool {
 	key := f.ranges.Key()
 	if !f.shape.hasSeries() && bytes.Compare(key, to) >= 0 {
@@ -124,6 +125,9 @@ func (f *files) visitRows(from, to []byte, visit visitor) bool {
 	must(f.at.parse(key, value))
 	if bytes.Compare(f.at.first, to) >= 0 {
 		return false
+	}
+	if f.kept.Excludes(key) {
+		return true
 	}
 	whole, err := f.scanned.scan(&f.at, from, visit)
 	must(err)

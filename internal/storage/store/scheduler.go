@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -35,6 +36,9 @@ func newScheduler(g *guard, node *Turns) *scheduler {
 
 // awaitCompaction waits for the running compaction to end. It returns false if there is none.
 func (s *scheduler) awaitCompaction() bool {
+	if s.node != nil {
+		defer time.AfterFunc(maxCompactionWait, func() { s.node.overdraw(s) }).Stop()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	running := s.compacting

@@ -122,3 +122,19 @@ func TestATourSeesEachRowOnceWhileFlushesMoveThem(t *testing.T) {
 		t.Errorf("it saw %d rows, or wrong values, and there are %d", len(got), len(want))
 	}
 }
+
+func TestAScanReadsNoSegmentForRowsThatWereShed(t *testing.T) {
+	t.Parallel()
+	s := memory(t)
+	writeSlots(s, Slots{1, testSlots}, 0)
+	mustFlush(t, s)
+	shed(s, Slots{0, 1})
+	if left := contents(s); len(left) != 1 || s.disk.segments.size() == 0 {
+		t.Fatalf("it has %d rows, and segments of %d bytes", len(left), s.disk.segments.size())
+	}
+	for _, table := range []byte{runsTable, recordsTable} {
+		if s.tables[table].files.scanned.rows != nil {
+			t.Errorf("it has opened a segment of table %d", table)
+		}
+	}
+}

@@ -22,7 +22,6 @@ type table struct {
 	active, frozen *layer
 	files          files
 	gaps           gaps
-	kept           Slots // Rows outside these are hidden, wherever they lie.
 
 	overlays []Overlay // they may have newer rows
 
@@ -63,10 +62,10 @@ func (t *table) freeze() {
 }
 
 func (t *table) scan(from, to, horizon []byte, visit visitor) bool {
-	if t.kept.End == 0 {
+	if t.files.kept.End == 0 {
 		return t.scanAll(from, to, horizon, visit)
 	}
-	return t.scanAll(from, to, horizon, func(key, value []byte) bool { return t.kept.Excludes(key) || visit(key, value) })
+	return t.scanAll(from, to, horizon, func(key, value []byte) bool { return t.files.kept.Excludes(key) || visit(key, value) })
 }
 
 // scanAll includes the rows that were shed.

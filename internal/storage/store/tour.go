@@ -33,7 +33,7 @@ func (s *Store) Tour(table byte, wanted func(key []byte) bool) *Tour {
 		r.given = true // so that its memory is not reused
 	}
 	layered := slices.Concat(active.rows, slices.Concat(active.series...), frozen.rows, slices.Concat(frozen.series...))
-	kept := t.kept
+	kept := t.files.kept
 	visible := func(key []byte) bool { return !kept.Excludes(key) && wanted(key) }
 	return &Tour{store: s, table: table, shape: t.files.shape, wanted: visible, layered: layered, seen: map[string]bool{}, from: from}
 }

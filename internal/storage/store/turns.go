@@ -11,6 +11,8 @@ import (
 const (
 	// maxFlushWait is how long a flush waits for its turn. So flushes that hang slow the others, and do not stop them.
 	maxFlushWait = time.Second
+	// maxCompactionWait is the same for a compaction that a flush is waiting for.
+	maxCompactionWait = 10 * time.Second
 	// A store that waits for a compaction counts as one level deeper for each turnsPerLevel that go to others.
 	turnsPerLevel = 4
 )
@@ -72,12 +74,27 @@ func (t *Turns) giveBack() {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.waiting) == 0 {
+	if len(t.waiting) == 0 || t.free < 0 {
 		t.free++
 		return
 	}
 	urgency := func(w waiter) int { return int(w.depth.Load())*turnsPerLevel - w.since }
 	next := slices.MaxFunc(t.waiting, func(a, b waiter) int { return cmp.Compare(urgency(a), urgency(b)) })
+	t.grant(next)
+}
+
+// overdraw gives a store that is still waiting one turn too many, which the next giveBack makes up for.
+func (t *Turns) overdraw(s *scheduler) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.IndexFunc(t.waiting, func(w waiter) bool { return w.scheduler == s }); i >= 0 {
+		t.free--
+		t.grant(t.waiting[i])
+	}
+}
+
+// grant needs mu.
+func (t *Turns) grant(next waiter) {
 	t.waiting = slices.DeleteFunc(t.waiting, func(w waiter) bool { return w == next })
 	t.granted++
 	t.crowded.Store(len(t.waiting) > 0)

@@ -97,3 +97,30 @@ func TestASmallStoresTablesShareTheFilesOfSmallFlushes(t *testing.T) {
 		}
 	}
 }
+
+func TestACompactionThatHangsStopsNoOtherStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		turns, start := NewTurns(1, 1), time.Now()
+		for n, flushes := range []int{enoughToCompact, maxDepth + 4} {
+			s, err := Open(gatedFS{vfs.NewMem(), func(compaction bool) {
+				if compaction && n == 0 {
+					time.Sleep(time.Hour)
+				}
+			}}, dir, Options{Turns: turns, SmallBytes: 1 << 20})
+			succeed(t, err)
+			defer s.Close()
+			for range flushes {
+				s.Put([]byte("key"), nil)
+				mustFlush(t, s)
+			}
+		}
+		if took := time.Since(start); took < maxCompactionWait || took >= 2*maxCompactionWait {
+			t.Errorf("the flushes took %v", took)
+		}
+		time.Sleep(2 * time.Hour)
+		if synctest.Wait(); turns.free != 1 {
+			t.Errorf("%d turns are free in the end", turns.free)
+		}
+	})
+}
