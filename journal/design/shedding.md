@@ -62,5 +62,6 @@ In a profile of the second run, compactions and flushes were 27% of a node, fetc
 - `day.json` was not run with `--split-bytes` at 1 GiB. By arithmetic, its 7.7 million bookings leave each of five partitions about 215 MB that count. A real week still splits for those 140 bytes a booking.
 - The sweep of a deep queue still grows with its jobs, and takes longer than before.
 - If nearly all of a range went to the other half, one scan on the loop may step over all of it before the purge has. That can be a recheck after a recovery, a bulk action, or a new default retention.
+  Such a scan reads no segment, and a bulk action on one route searches only where that lies.
 - A raise of the format in the middle of a sweep leaves the few foreign changes that a trim had already passed.
 - Each segment is about half dead after a split, which is just where the collector begins to rewrite. So about half of them are written again, in the background.

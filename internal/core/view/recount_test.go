@@ -9,6 +9,7 @@ import (
 	"keelson.dev/keelson/internal/core/view"
 	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
+	"keelson.dev/keelson/internal/core/view5"
 )
 
 const week = 7 * 24 * 3_600_000
@@ -130,5 +131,37 @@ func TestASweepTakesDeletedRowsAStretchAtATime(t *testing.T) {
 	}
 	if entries != 3 {
 		t.Errorf("%d entries stepped over %d deleted jobs", entries, deleted)
+	}
+}
+
+func TestARaiseAtAnyPointOfASweepLeavesExactCounts(t *testing.T) {
+	t.Parallel()
+	const runs = 600
+	applyOlder := func(h *half, entry *viewpb.Entry) (sweeping bool) {
+		older, at := view5.New(h.store), h.at
+		at.Format = 5
+		if _, err := older.Apply(at, 1, api.Encode(entry)); err != nil {
+			t.Fatal(err)
+		}
+		return older.Sweeping()
+	}
+	old, starts := newHalf(t, state.Slots{End: api.Slots}, nil), new(viewpb.Entry)
+	applyOlder(old, &viewpb.Entry{Config: &viewpb.Config{LayoutVersion: 1, Partition: 1, SlotEnd: api.Slots, Settings: api.DefaultSettings()}})
+	for i := range runs {
+		starts.Commands = append(starts.Commands, api.Encode(old.command(effect(&api.Start{RunId: nameOf(i), Workflow: "w", DelayMs: week}))))
+	}
+	applyOlder(old, starts)
+	midway := false
+	for entry := (&viewpb.Entry{Split: &viewpb.Split{Partition: 2, Slot: middle, SlotEnd: api.Slots}}); applyOlder(old, entry); entry.Reset() {
+		h := newHalf(t, state.Slots{End: middle}, old)
+		before := h.rowsOf("runs")
+		h.finishSweep()
+		own := h.expectSleepers(runs)
+		if midway = midway || own < before && before < runs; h.rowsOf("runs") != own {
+			t.Errorf("%d runs have %d rows", own, h.rowsOf("runs"))
+		}
+	}
+	if !midway {
+		t.Error("no raise came while the runs were being swept")
 	}
 }
