@@ -300,3 +300,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [bulk-share-left](bulk-share-left.md) | A partition's share of a bulk action stayed for ever |
 | [a-held-back-request-had-no-refusal](a-held-back-request-had-no-refusal.md) | A request that was held back for a remote worker crashed its node |
 | [a-full-backlog-left-a-push-in-doubt](a-full-backlog-left-a-push-in-doubt.md) | A full backlog left a push in doubt |
+| [bulk-begins-again](bulk-begins-again.md) | A finished bulk action began again after its retention |
+| [compaction-turns-held](compaction-turns-held.md) | Hung compactions stopped every store of a node |

@@ -179,3 +179,4 @@ In about the order of the work.
 | [shared-log](shared-log.md) | One log for a node |
 | [search](search.md) | Tags, searches and bulk actions |
 | [one-link](one-link.md) | One link and one clock for a node's partitions |
+| [review-of-shedding-and-search](review-of-shedding-and-search.md) | A second reading of shedding, turns, search and bulk actions |
