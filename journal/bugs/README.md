@@ -302,3 +302,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-full-backlog-left-a-push-in-doubt](a-full-backlog-left-a-push-in-doubt.md) | A full backlog left a push in doubt |
 | [bulk-begins-again](bulk-begins-again.md) | A finished bulk action began again after its retention |
 | [compaction-turns-held](compaction-turns-held.md) | Hung compactions stopped every store of a node |
+| [a-failing-node-log-stops-replicas-again](a-failing-node-log-stops-replicas-again.md) | A node's log that kept failing stopped its replicas again and again |
+| [a-link-outlives-a-common-history](a-link-outlives-a-common-history.md) | A node's link outlived the history that it was dialed in |
+| [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
+| [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |

@@ -43,7 +43,7 @@ and never waits for a group. A scrub mends damage in the same way: it carries ev
 | The sequel names a later note than the log's last. | damage: the node's log is old |
 | The node's log is old, but not older than the sequel. | This is an old disk like any other, for the witness and the roll call. |
 
-A failed write of the node's log stops the groups that had a part in it. The others file what they have from memory, and go on.
+A failed write of the node's log stops the groups that had a part in it. The others file what they have from memory, and go on. It is used again only after a trial write.
 
 One goroutine writes the node's log. It is kicked at the end of a round, and posts the results, so that no group's turn can hold it up.
 

@@ -10,3 +10,4 @@
 | [sprint-at-format-6](sprint-at-format-6.md) | What the fixes of format 6 cost the booking |
 | [verification-of-format-7](verification-of-format-7.md) | The check from outside learns format 7 |
 | [bookings-at-format-7](bookings-at-format-7.md) | Bookings on the new engine |
+| [one-link-review](one-link-review.md) | A second reading of the link between nodes |

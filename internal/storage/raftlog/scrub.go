@@ -104,13 +104,19 @@ func (s *Shared) Scrub(fs vfs.FS) (damage, err error) {
 	return nil, nil
 }
 
-// mend carries every account to another segment, and saves a manifest that needs no older one.
+// mend rewrites a disk, unless that has been given up.
 func (s *Shared) mend(d *disk) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.disk != d {
 		return nil
 	}
+	return s.rewrite()
+}
+
+// rewrite needs writing. It carries every account to another segment, and saves a manifest that needs no older one.
+func (s *Shared) rewrite() error {
+	d := s.disk
 	renew := func() error {
 		if err := d.awaitTidy(); err != nil {
 			return err

@@ -22,8 +22,8 @@ const (
 	DefaultSharedBytes = 64 << 20
 	// sharedSegments is how many files it has by then.
 	sharedSegments = 8
-	// reviveEvery is how many Writes go to their own logs between two attempts to make or reopen it.
-	reviveEvery = 64
+	// So many Writes go to their own logs between two attempts to make or reopen it. The pause doubles, since each may read all of it.
+	minRevivePause, maxRevivePause = 64, 64 << 10
 	// damagedPrefix is put before the name of a shared log's folder when it is replaced.
 	damagedPrefix = "damaged-"
 )
@@ -60,7 +60,10 @@ type Shared struct {
 	admitted map[Name]bool // the Logs whose sequels may be later than found
 	unnoted  []Name        // accounts that have begun anew since the last write
 	queue    []*Write
-	revivals int
+	// suspect says that a write has failed, and no trial has succeeded since.
+	suspect bool
+	// pause is the last between two attempts to revive it, and wait what is left of that.
+	pause, wait int
 
 	// epoch ends whenever the disk is given up. A Log must then write to its own files before it shares again.
 	epoch atomic.Uint64
@@ -195,23 +198,43 @@ func (s *Shared) revive() error {
 	return err
 }
 
+// reviveAndTry has a suspect log make a file and a write in which no Log has a part, so that a lasting fault stops none again.
+func (s *Shared) reviveAndTry() error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.revive(); err != nil || !s.suspect {
+		return err
+	}
+	err := s.rewrite()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.suspect = err != nil
+	return err
+}
+
+// works needs mu.
+func (s *Shared) works() bool { return s.end.Shared && !s.suspect }
+
 // admit gives the sequel with which a Log may share during an epoch. It is zero while the shared log does not work, which only costs syncs.
 func (s *Shared) admit(name Name) (_ sequel, epoch uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.end.Shared {
-		if s.revivals++; s.revivals%reviveEvery == 1 {
+	if !s.works() {
+		if s.wait--; s.wait < 0 {
+			s.pause = min(max(2*s.pause, minRevivePause), maxRevivePause)
+			s.wait = s.pause
 			s.mu.Unlock()
-			s.writing.Lock()
-			err := s.revive()
-			s.writing.Unlock()
+			err := s.reviveAndTry()
 			s.mu.Lock()
 			if err != nil {
 				s.opts.Logger.Warn("without the node's log, each replica syncs by itself", "error", err)
 			} else {
-				s.revivals = 0
+				s.pause, s.wait = 0, 0
 			}
 		}
+	}
+	if !s.works() {
+		return sequel{}, s.epoch.Load()
 	}
 	s.admitted[name] = true
 	return s.end, s.epoch.Load()
@@ -314,8 +337,7 @@ func (s *Shared) write(whole []Name, base uint64) error {
 	}
 	before := d.written
 	if err := d.append(change{state{Base: base}, first, s.notes.entries(first)}, sequel{}); err != nil {
-		_ = s.giveUp() // err says more
-		return fmt.Errorf("write the node's log %s: %w", s.dir, err)
+		return s.fail(err)
 	}
 	s.written.Add(d.written - before)
 	s.syncs.Add(1)
@@ -326,6 +348,18 @@ func (s *Shared) write(whole []Name, base uint64) error {
 	}
 	s.end = d.end()
 	return nil
+}
+
+// fail needs writing, and gives the disk up after a write. That is never damage to a Log, which has all of its notes in memory.
+func (s *Shared) fail(err error) error {
+	s.mu.Lock()
+	s.suspect = true
+	s.mu.Unlock()
+	_ = s.giveUp() // err says more
+	if s.isDamage(err) {
+		err = errors.New(err.Error())
+	}
+	return fmt.Errorf("write the node's log %s: %w", s.dir, err)
 }
 
 // release says that a Log's own files have all that it has written, up to a Write that is synced.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -500,4 +501,77 @@ func FuzzNote(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Their own files work, as on a disk that has no room for a large new file, or a bad spot.
+func TestSharedLogThatKeepsFailingStopsEachGroupOnce(t *testing.T) {
+	mem, failing := vfs.NewCrashableMem(), false
+	n := newNode(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && op.Kind == errorfs.OpCreate && strings.HasPrefix(op.Path, sharedDir) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 2)
+	beats(t, 3, n.groups...)
+	failing = true
+	if stops := len(n.persist(t, 100, n.groups...)); stops == 0 || stops > len(n.groups) {
+		t.Fatalf("the groups were stopped %d times", stops)
+	}
+	failing = false
+	beats(t, 200, n.groups...)
+	before := n.shared.Syncs()
+	if beats(t, 5, n.groups...); n.shared.Syncs() == before {
+		t.Fatal("nothing is shared once there is room")
+	}
+	n.restart(t, crash(mem))
+}
+
+// A false alarm makes a sound log go through this, and a cut must then cost nothing.
+func TestMendSurvivesAPowerCutOrAnErrorAtEveryStep(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	for failAt, failed := 1, true; failed; failAt++ {
+		n, mem := busyNode(t)
+		step, mending := 0, false
+		n = n.restart(t, beforeEachChange(mem, func() error {
+			if !mending {
+				return nil
+			}
+			if step++; step != failAt {
+				return nil
+			}
+			n.restart(t, history{rng: rng}.powerCut(mem))
+			return syscall.EIO
+		}))
+		mending = true
+		failed = n.shared.mend(n.shared.disk) != nil
+		mending = false
+		n.restart(t, crash(mem))
+		beats(t, 5, n.groups[1:]...)
+		n.restart(t, crash(mem))
+	}
+}
+
+// To a replica, a missing file is damage, for which it would set its whole folder aside.
+func TestSharedLogThatIsDeletedInUseDamagesNoGroup(t *testing.T) {
+	n, mem := busyNode(t)
+	n.shared.opts.IsDamage = func(err error) bool { return errors.Is(err, os.ErrNotExist) }
+	must(t, mem.RemoveAll(sharedDir))
+	stops := n.persist(t, 50, n.groups[:2]...)
+	if err := errors.Join(stops...); err == nil || n.shared.isDamage(err) {
+		t.Fatalf("the groups were stopped by %v", err)
+	}
+	n.restart(t, crash(mem))
+}
+
+// persist has some groups append in turn. It reopens any that is stopped, and returns why.
+func (n *node) persist(t failer, times int, groups ...*group) (stops []error) {
+	for range times {
+		for _, g := range groups {
+			if err := g.run(g.take(appendOne)); err != nil {
+				stops = append(stops, err)
+				must(t, errors.Join(g.log.Close(), n.open(g)))
+			}
+		}
+	}
+	return stops
 }
