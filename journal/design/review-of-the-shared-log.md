@@ -10,3 +10,6 @@ It found [two faults](../bugs/a-failing-node-log-stops-replicas-again.md). `Deta
 
 One weakness is left. After a crash, damage in any note refuses every replica that was sharing, even if that note counts no more.
 On a single node that means a restore, where format 5 would have lost only the partition with the damage. A sequel says after which note its log goes on, so a start could skip older damage.
+
+Of the simulator's seeds 774100 to 774129, run with invariants before this fix, five failed, and those are open. The process of 774124 was killed.
+774100, 774102, 774113 and 774115 ran out of time waiting for clients. We replayed only the last: pushes to the queue of runs were still being let in, about two a second, probably by its bound on the backlog.
