@@ -11,3 +11,4 @@
 | [verification-of-format-7](verification-of-format-7.md) | The check from outside learns format 7 |
 | [bookings-at-format-7](bookings-at-format-7.md) | Bookings on the new engine |
 | [one-link-review](one-link-review.md) | A second reading of the link between nodes |
+| [overload-review](overload-review.md) | The tests that bounded backlogs and the new ration changed |

@@ -18,6 +18,20 @@ type limits struct {
 	// ceilings are in force before any work comes. Their concurrency is lowered now and then, and raised again.
 	ceilings []*api.Limit
 	stints   []*stint
+	// turnedAway has the tasks that are repeating what a full backlog has refused, and letIn counts those that have since succeeded.
+	turnedAway map[*task]bool
+	letIn      int
+}
+
+func (l *limits) noteAdmission(t *task, reply *api.Reply) {
+	if reply.Error.GetBacklogFull() {
+		if l.turnedAway == nil {
+			l.turnedAway = map[*task]bool{}
+		}
+		l.turnedAway[t] = true
+	} else if reply.Error == nil && l.turnedAway[t] {
+		l.letIn++
+	}
 }
 
 // stint is one lease of a job, or the life of a run, in true time.
@@ -65,6 +79,20 @@ func (c *cluster) crowded() bool {
 }
 
 func (r *run) yetToBegin() bool { return r.started && r.epoch == 0 && !r.terminated }
+
+// awaitClients gives them one wait to finish. Those that a full backlog turns away are the rest of that backlog,
+// so they must get in at the pace that awaitBacklog demands.
+func (c *cluster) awaitClients() {
+	for done := false; !done; done = c.busy == 0 {
+		goal := c.limits.letIn + mostHeld
+		c.runWhile(func() string {
+			if c.busy == len(c.limits.turnedAway) && c.limits.letIn >= goal {
+				return ""
+			}
+			return c.unfinished()
+		})
+	}
+}
 
 // awaitBacklog is for a burst of runs that their limits cannot let through in the time of one wait. It demands
 // the same pace as for a small backlog, which is mostHeld runs in each wait, and returns when so many are left.
