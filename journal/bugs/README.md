@@ -306,3 +306,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-link-outlives-a-common-history](a-link-outlives-a-common-history.md) | A node's link outlived the history that it was dialed in |
 | [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
 | [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |
+| [a-link-outlives-a-common-history](a-link-outlives-a-common-history.md) | A node's link outlived the history that it was dialed in |
+| [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
+| [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |
+| [waiting-calls-stacks](waiting-calls-stacks.md) | The calls that waited for a slot were not charged for their stacks |

@@ -9,9 +9,11 @@ import (
 // A call that finds no slot waits for one in the worker's memory, which costs the log nothing. Only if the line is full, or
 // hardly moves, is it put off, and so may get to a worker that has room. journal/design/overload.md has the numbers.
 const (
-	// waitersPerSlot bounds the line of a name by the slots that it has, and maxWaitingBytes the histories of all who wait.
+	// waitersPerSlot bounds the line of a name by the slots that it has, and maxWaitingBytes the memory of all who wait.
+	// Beside its input and history, each takes about waiterBytes, most of it for its goroutine's stack.
 	waitersPerSlot  = 8
-	maxWaitingBytes = 128 << 20
+	maxWaitingBytes = 256 << 20
+	waiterBytes     = 16 << 10
 	// A call that has waited first asks its home for news. While new calls keep coming, less than arrivalGap apart, only resumingAtOnce
 	// do so at a time. So a line catches up at a pace that falls as the worker or the cluster slows, and new calls get free slots first.
 	arrivalGap     = 100 * time.Millisecond
@@ -101,6 +103,7 @@ func (c *callSlots) giveLocked(name string) {
 
 // join gives nil if there is no room to wait.
 func (c *callSlots) join(name string, bytes int) *slotWaiter {
+	bytes += waiterBytes
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	line := c.lines[name]

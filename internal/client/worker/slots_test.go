@@ -55,3 +55,13 @@ func TestALineCatchesUpAtAPaceOnlyWhileNewCallsCome(t *testing.T) {
 		}
 	})
 }
+
+func TestWaitersWithNoHistoryAreBoundedByTheirStacks(t *testing.T) {
+	c, _, line := fullLine(8192)
+	if stacks := len(line) * waiterBytes; stacks > maxWaitingBytes || stacks < maxWaitingBytes/2 {
+		t.Fatalf("%d wait, with %d bytes of stacks", len(line), stacks)
+	}
+	if c.quit(line[0]); c.join("a", 1) == nil {
+		t.Fatal("one that has left has made no room")
+	}
+}
