@@ -18,9 +18,8 @@ type limits struct {
 	// ceilings are in force before any work comes. Their concurrency is lowered now and then, and raised again.
 	ceilings []*api.Limit
 	stints   []*stint
-	// turnedAway has the tasks that are repeating what a full backlog has refused, and letIn counts those that have since succeeded.
+	// turnedAway has the tasks that are repeating what a full backlog has refused.
 	turnedAway map[*task]bool
-	letIn      int
 }
 
 func (l *limits) noteAdmission(t *task, reply *api.Reply) {
@@ -29,8 +28,6 @@ func (l *limits) noteAdmission(t *task, reply *api.Reply) {
 			l.turnedAway = map[*task]bool{}
 		}
 		l.turnedAway[t] = true
-	} else if reply.Error == nil && l.turnedAway[t] {
-		l.letIn++
 	}
 }
 
@@ -80,13 +77,24 @@ func (c *cluster) crowded() bool {
 
 func (r *run) yetToBegin() bool { return r.started && r.epoch == 0 && !r.terminated }
 
+// backlog counts the runs that have yet to begin, with those whose pushes are being turned away.
+func (c *cluster) backlog() int {
+	held := len(c.limits.turnedAway)
+	for _, r := range c.runs.all {
+		if r.yetToBegin() && !r.canceled {
+			held++
+		}
+	}
+	return held
+}
+
 // awaitClients gives them one wait to finish. Those that a full backlog turns away are the rest of that backlog,
-// so they must get in at the pace that awaitBacklog demands.
+// which must fall at the pace that awaitBacklog demands.
 func (c *cluster) awaitClients() {
 	for done := false; !done; done = c.busy == 0 {
-		goal := c.limits.letIn + mostHeld
+		goal := c.backlog() - mostHeld
 		c.runWhile(func() string {
-			if c.busy == len(c.limits.turnedAway) && c.limits.letIn >= goal {
+			if c.busy == len(c.limits.turnedAway) && c.backlog() <= goal {
 				return ""
 			}
 			return c.unfinished()
@@ -98,20 +106,12 @@ func (c *cluster) awaitClients() {
 // the same pace as for a small backlog, which is mostHeld runs in each wait, and returns when so many are left.
 // allowed is the time that all of them have at that pace.
 func (c *cluster) awaitBacklog() (allowed time.Duration) {
-	backlog := func() (held int) {
-		for _, r := range c.runs.all {
-			if r.yetToBegin() && !r.canceled {
-				held++
-			}
-		}
-		return held
-	}
-	allowed = patience * time.Duration(max(backlog(), mostHeld)) / mostHeld
-	for len(c.limits.ceilings) > 0 && backlog() > mostHeld {
+	allowed = patience * time.Duration(max(c.backlog(), mostHeld)) / mostHeld
+	for len(c.limits.ceilings) > 0 && c.backlog() > mostHeld {
 		c.counts["waits for a backlog"]++
-		goal := max(backlog()-mostHeld, mostHeld)
+		goal := max(c.backlog()-mostHeld, mostHeld)
 		c.runWhile(func() string {
-			if held := backlog(); held > goal {
+			if held := c.backlog(); held > goal {
 				return fmt.Sprintf("a backlog of %d runs to fall to %d", held, goal)
 			}
 			return ""
