@@ -6,6 +6,9 @@ import (
 	"keelson.dev/keelson/api"
 )
 
+// maxRemoteAheadBytes bounds the outcome that a node keeps while it waits for remote code, since its budget does not count that.
+const maxRemoteAheadBytes = 8 << 10
+
 // pendingCall is a call of the main line whose outcome the code has been given ahead of its record.
 //
 // The partition records a call's outcome as it is sent, and code between steps may do nothing that
@@ -25,7 +28,8 @@ func (s *step) runAhead(cmd *api.Command) *api.Event {
 	if !endsMainLineCall || s.run.lease.timeLeft() <= 0 || s.run.worker.Harness.drops(s, afterRecord) {
 		return nil
 	}
-	if w := s.run.worker; w.Remote != nil && w.Observe != nil { // If the node died after the run's end, nobody would tell the observer of the call.
+	// If a remote worker's node died after the run's end, nobody would tell the observer of the call.
+	if w := s.run.worker; w.Remote != nil && (w.Observe != nil || cmd.Step.SizeVT() > maxRemoteAheadBytes) {
 		return nil
 	}
 	cmd.Step.Result = bytes.Clone(cmd.Step.Result) // It may be a Codec's own memory, which the code can reach.

@@ -81,6 +81,8 @@ type Attempt struct {
 	Conflict *api.Error
 	// Late says that remote code has not begun while its clearance held. It then gets another.
 	Late bool
+	// NoRoom says that the node of remote code had no memory for a read. The step is then put off.
+	NoRoom bool
 
 	// heldUp says that the failure is Keelson's, and not the step's.
 	heldUp bool
@@ -180,6 +182,9 @@ func (s *step) execute(policy Policy, code func(context.Context) Attempt) (attem
 func (s *step) commandFor(policy Policy, attempt Attempt) *api.Command {
 	if attempt.heldUp {
 		return s.postponed(s.name, "the attempt ran out of time while Keelson kept it waiting")
+	}
+	if attempt.NoRoom {
+		return s.postponed(s.name, "the worker's node had no memory for the step's reads")
 	}
 	cmd := s.command()
 	switch {

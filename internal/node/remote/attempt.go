@@ -62,6 +62,8 @@ type attempt struct {
 	reader    *txread.Reader
 	readBytes int
 	aborted   bool
+	// noRoom is set once a read has been refused for want of memory.
+	noRoom bool
 	// The attempt's clock stands still while its code waits for the cluster, or for a thread that other code blocks.
 	forCluster, forThread wait
 }
@@ -74,9 +76,10 @@ func (a *attempt) run(key string) worker.Attempt {
 	by := w.clear(a.LeaseLeft)
 	a.send(&api.ToWorker{Kind: &api.ToWorker_Attempt{Attempt: &api.RemoteAttempt{BeginByUs: by, IdempotencyKey: key}}})
 	for ended, hurried, jam := a.ctx.Done(), w.hurried.Done(), *w.jam.Load(); ; {
+		a.freeFrame()
 		select {
 		case frame := <-a.inbox:
-			a.keep(frame)
+			a.free = frame.Free
 			if made, over := a.hear(frame); over {
 				return made
 			}
@@ -112,8 +115,14 @@ func (a *attempt) hear(frame Frame) (made worker.Attempt, over bool) {
 		a.forCluster.set(a.ctx, held.HeldUp)
 	case frame.GetRead() != nil && a.reader != nil:
 		a.send(&api.ToWorker{Kind: &api.ToWorker_Read{Read: a.read(frame.GetRead())}})
-	case result == nil || result.Late && a.readBytes > 0:
+	case result == nil:
 		panic(outOfPlace(frame))
+	case a.noRoom:
+		return worker.Attempt{NoRoom: true}, true
+	case result.Late && a.readBytes > 0: // The process is ending, and has cut the code short.
+		a.reader.Turn().Pass()
+		a.BeginStandingDown()
+		return worker.Attempt{Late: true}, true
 	case result.Late:
 		if a.worker.jammedFor(a.main) >= jamTime {
 			a.BeginStandingDown()
@@ -145,10 +154,11 @@ var errNoRoomToRead = api.Errorf(api.Code_CODE_OVERLOADED, "the worker's node ha
 
 func (a *attempt) read(read *api.RemoteRead) *api.Reply {
 	reply, err := a.fetch(read)
-	if size := reply.SizeVT() + read.SizeVT() + itemBytes; err == nil && a.worker.link.Memory.TryReserve(size) {
+	if size := reply.SizeVT() + read.SizeVT() + itemBytes; err == nil && a.worker.reserve(size) {
 		a.readBytes += size
 		return reply
 	}
+	a.noRoom = a.noRoom || err == nil
 	a.abort() // If that is the reason, the code must hear of it first.
 	return &api.Reply{Error: cmp.Or(driver.Refusal(err), errNoRoomToRead)}
 }
@@ -167,6 +177,6 @@ func (a *attempt) fetch(read *api.RemoteRead) (*api.Reply, error) {
 
 func (a *attempt) freeReads() {
 	if a.readBytes > 0 {
-		a.worker.link.Memory.Hold(-a.readBytes)
+		a.worker.release(a.readBytes)
 	}
 }

@@ -22,7 +22,7 @@ type branch struct {
 	// gone is closed once the process has no more to do with the branch.
 	gone     chan struct{}
 	markGone sync.Once
-	// free is that of the last frame, which is in use until the next is taken.
+	// free is that of the last frame, which is in use until the branch waits for the next.
 	free func()
 }
 
@@ -95,9 +95,10 @@ func (b *branch) drain() {
 	}
 }
 
-func (b *branch) keep(frame Frame) {
+// freeFrame must come before each wait for a frame, which may lie in the socket behind one that needs this memory.
+func (b *branch) freeFrame() {
 	b.free()
-	b.free = frame.Free
+	b.free = func() {}
 }
 
 func (b *branch) evict() {
@@ -113,15 +114,16 @@ func (b *branch) forget() {
 	b.worker.mu.Unlock()
 	close(b.gone)
 	b.drain()
-	b.free()
+	b.freeFrame()
 }
 
 // awaitCode gives the next word of the code between steps. It does not return if the run is left or blocked first.
 func (b *branch) awaitCode() Frame {
+	b.freeFrame()
 	for w := b.worker; ; {
 		select {
 		case frame := <-b.inbox:
-			b.keep(frame)
+			b.free = frame.Free
 			if why := frame.GetBlock(); why.GetKind() == api.Failure_KIND_MISMATCH {
 				b.RemoteMismatch(why.Message)
 			} else if why != nil {

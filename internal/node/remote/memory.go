@@ -11,7 +11,7 @@ const (
 	branchBytes = 32 << 10
 	// itemBytes is about what a decoded event, or a read, costs besides its size.
 	itemBytes = 384
-	// Runs leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
+	// Runs and their reads leave as much free as they take, up to maxSpareBytes. They could not end if their results found no room.
 	maxSpareBytes = 5 * api.MaxCommandBytes
 )
 
@@ -34,17 +34,27 @@ func (w *Worker) Admit(activation *api.Activation) (free func()) {
 	return w.take(size)
 }
 
-// take gives nil if there is no room. The worker then claims nothing until there is.
+// take is reserve, and gives what undoes that, or nil.
 func (w *Worker) take(size int) (free func()) {
-	if !w.fits(size) || !w.link.Memory.TryReserve(size) {
-		w.lacked.Store(int64(size))
+	if !w.reserve(size) {
 		return nil
 	}
-	w.taken.Add(int64(size))
-	return func() {
-		w.taken.Add(int64(-size))
-		w.link.Memory.Hold(-size)
+	return func() { w.release(size) }
+}
+
+// reserve reports false if there is no room. The worker then claims nothing until there is.
+func (w *Worker) reserve(size int) bool {
+	if !w.fits(size) || !w.link.Memory.TryReserve(size) {
+		w.lacked.Store(int64(size))
+		return false
 	}
+	w.taken.Add(int64(size))
+	return true
+}
+
+func (w *Worker) release(size int) {
+	w.taken.Add(int64(-size))
+	w.link.Memory.Hold(-size)
 }
 
 func (w *Worker) fits(size int) bool {

@@ -118,7 +118,7 @@ func (l *link) read(life context.Context, in io.Reader) error {
 	if size > maxRequestBytes {
 		return errMalformed
 	}
-	ctx, end, err := l.Memory.Begin(life, int(size))
+	ctx, end, err := l.admit(life, int(size))
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (l *link) read(life context.Context, in io.Reader) error {
 		return err // The guest leaves, with all that it holds.
 	}
 	if l.worker != nil || request.GetWorker() != nil {
-		l.toWorker(life, request, refusal, int(size), end)
+		l.toWorker(life, request, refusal, end)
 		return nil
 	}
 	tag := request.Tag

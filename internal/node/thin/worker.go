@@ -10,17 +10,22 @@ import (
 	"keelson.dev/keelson/internal/node/remote"
 )
 
+// admit waits for a frame's memory. A worker's branches have that for its short frames, and its pings must not wait.
+func (l *link) admit(life context.Context, size int) (_ context.Context, end func(), _ error) {
+	if l.worker == nil || size > shortBytes {
+		return l.Memory.Begin(life, size)
+	}
+	l.Memory.Hold(0) // That counts as progress.
+	return life, func() {}, nil
+}
+
 // toWorker takes a frame of a link that is a worker's, or that becomes one now.
-func (l *link) toWorker(life context.Context, request *api.ThinRequest, refusal *api.Error, size int, free func()) {
+func (l *link) toWorker(life context.Context, request *api.ThinRequest, refusal *api.Error, free func()) {
 	frame := remote.Frame{FromWorker: request.GetWorker(), Tag: request.Tag, Refusal: refusal, Free: free}
 	if refusal != nil {
 		frame.FromWorker = nil
 	}
 	if l.worker != nil {
-		if size <= shortBytes { // Its branch has the memory for those.
-			free()
-			frame.Free = func() {}
-		}
 		l.worker.Deliver(frame)
 		return
 	}

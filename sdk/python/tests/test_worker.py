@@ -211,3 +211,27 @@ async def test_a_run_that_has_left_keeps_no_memory_though_its_code_swallows_that
     async with working(client, code):
         await await_status(client, "waiting")
         await eventually(branches, 0)
+
+
+@pytest.mark.parametrize("kind", ["call", "commit"])
+async def test_a_program_that_cancels_all_its_tasks_costs_no_attempt(client, kind):
+    begun, before = asyncio.Event(), asyncio.all_tasks()
+
+    async def hang_once(scope) -> str:
+        if kind == "commit":
+            await counts.get(scope, "n")
+        if not begun.is_set():
+            begun.set()
+            await asyncio.Event().wait()
+        return "ok"
+
+    def code(run):
+        return getattr(run, kind)("c", hang_once, max_attempts=1, timeout=3600)
+
+    await flow.start(client, "r", None)
+    async with working(client, code) as worker:
+        await begun.wait()
+        for task in asyncio.all_tasks() - before:  # as asyncio.run does at its end
+            task.cancel()
+        await asyncio.wait([worker])
+    assert await execute(client, code) == "ok"

@@ -145,6 +145,10 @@ class Attempt:
         except NotBegun:
             raise
         except asyncio.CancelledError as error:
+            if not self._aborted and self._task.cancelling():  # A program that ends may cancel all its tasks, as asyncio.run does.
+                await asyncio.sleep(0)  # The worker's own task has its turn.
+                if self._link.service.is_stopping:
+                    raise NotBegun from None
             return self._failed(TimeoutError("the attempt has used up its time") if self._timed_out else error)
         except Exception as error:
             for each in (self._tx and self._tx._failed, error):
