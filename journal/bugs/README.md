@@ -310,3 +310,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [dropped-replies-missed-receipts](dropped-replies-missed-receipts.md) | The lab's dropped replies missed the receipts on a node's link |
 | [small-moves-wait-in-line](small-moves-wait-in-line.md) | Small moves waited in line like large ones |
 | [waiting-calls-stacks](waiting-calls-stacks.md) | The calls that waited for a slot were not charged for their stacks |
+| [a-python-program-that-ended-failed-its-steps](a-python-program-that-ended-failed-its-steps.md) | A Python program that canceled all its tasks failed the steps in progress |
+| [a-remote-worker-waited-for-its-own-memory](a-remote-worker-waited-for-its-own-memory.md) | A remote worker's link waited for memory that only its own next frames would free |
