@@ -41,7 +41,8 @@ func (n tenant) furnish() {
 	}
 	jobs := n.do(&api.Effect{Kind: &api.Effect_Pop{Pop: &api.Pop{Queue: "x", Limit: 2, LeaseMs: hour}}}).GetPop().Jobs
 	n.do(&api.Effect{Kind: &api.Effect_Release{Release: &api.Release{Lease: jobs[0].Lease}}})
-	n.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "x", Workflow: "x", Input: data}}})
+	n.do(&api.Effect{Kind: &api.Effect_Start{Start: &api.Start{RunId: "x", Workflow: "x", Input: data, Tags: []*api.Tag{{Name: "x", Value: "x"}}}}})
+	n.do(&api.Effect{Kind: &api.Effect_Signal{Signal: &api.Signal{RunId: "x", Name: "x", UpdateId: "x", Payload: data}}})
 	lease := n.do(&api.Effect{Kind: &api.Effect_Renew{Renew: &api.Renew{LeaseMs: hour, Worker: "x", Workflows: []string{"x"}}}}).GetRenew().Lease
 	run := n.do(&api.Effect{Kind: &api.Effect_Claim{Claim: &api.Claim{Lease: lease, Sources: []*api.Claim_Source{{Workflow: "x"}}}}}).GetClaim().Runs[0]
 	n.do(&api.Effect{Kind: &api.Effect_SetLimit{SetLimit: &api.Limit{Scope: &api.LimitScope{Queue: "other"}, Concurrency: 1}}})
@@ -54,7 +55,7 @@ func (n tenant) aim(m protoreflect.Message) {
 		switch f, name := fields.Get(i), string(fields.Get(i).Name()); {
 		case f.IsList() && f.Message() != nil:
 			n.aim(m.Mutable(f).List().AppendMutable().Message())
-		case f.IsList() || strings.Contains("after page cron prefix", name):
+		case f.IsList() || strings.Contains("after page cron prefix", name) || name == "awaited_signal":
 		case f.Message() != nil:
 			n.aim(m.Mutable(f).Message())
 		case n.secrets[f.Name()] != nil:

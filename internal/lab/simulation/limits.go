@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/format"
 )
 
 // Work is drawn one of these fairness keys. Children have none, since a child that waited for a
@@ -48,6 +49,9 @@ func (t *task) setLimits() {
 		{Scope: &api.LimitScope{Queue: runQueue}, Concurrency: 8, Backlog: 12},
 		{Scope: &api.LimitScope{Workflow: workflow, EachKey: true}, Concurrency: 3, Rate: 4, Burst: 1},
 	} {
+		if c.layout.Format == format.Oldest { // which has no such bounds
+			l.Backlog = 0
+		}
 		if c.Chance(0.3) {
 			c.limits.ceilings = append(c.limits.ceilings, l)
 			t.setLimit(l)
