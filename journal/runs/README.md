@@ -12,3 +12,4 @@
 | [bookings-at-format-7](bookings-at-format-7.md) | Bookings on the new engine |
 | [one-link-review](one-link-review.md) | A second reading of the link between nodes |
 | [overload-review](overload-review.md) | The tests that bounded backlogs and the new ration changed |
+| [verification-of-format-8](verification-of-format-8.md) | The check from outside learns format 8 |

@@ -59,7 +59,7 @@ func (a *actor) drain(ctx context.Context, op *record.Op) error {
 			return err
 		}
 		op.Items = append(op.Items, record.Item{Name: job.ID, Value: job.Payload})
-		_ = job.Lease.Ack(ctx, a.sdk) // if it fails, the job comes again
+		_ = job.Ack(ctx, a.sdk) // if it fails, the job comes again
 	}
 }
 

@@ -46,3 +46,19 @@ test("a full backlog refuses a push at once, until its bound is removed", async 
   await mails.push(client, 2, { route: "r" });
   assert.deepEqual((await client.limits.list().next()).value, { queue: "mails", rate: 5 });
 });
+
+test("a full backlog does not end a push that is in doubt", async (t) => {
+  const [client, mails] = [await open(t), queue<number>("mails")];
+  await client.limits.set({ queue: "mails", backlog: 1 });
+  await mails.push(client, 1, { route: "r" });
+  const { connection } = client.driver;
+  const attempt = connection.attempt.bind(connection);
+  connection.attempt = async (request, ...rest) => {
+    connection.attempt = attempt;
+    const refusal = await attempt(Object.assign(request, { doubt: true }), ...rest);
+    await client.limits.remove({ queue: "mails" });
+    return refusal;
+  };
+  await mails.push(client, 2, { route: "r" });
+  assert.equal((await mails.describe(client)).ready, 2);
+});
