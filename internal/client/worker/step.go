@@ -68,7 +68,7 @@ func (b *Branch) Record(kind api.StepKind, name string, result []byte, sent ...*
 func (b *Branch) Wait(name string, wait *api.Wait) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_WAIT, name)
 	s.wait = wait
-	return b.doStep(s, func() *api.Event {
+	event := b.doStep(s, func() *api.Event {
 		if s.carried != nil {
 			s.begin()
 			return s.complete(s.machine.Carried(s.carried), nil)
@@ -77,6 +77,10 @@ func (b *Branch) Wait(name string, wait *api.Wait) Outcome {
 		cmd.Step.Wait = wait
 		return s.record(cmd)
 	})
+	if event.Source != nil && len(wait.Sources) == 0 {
+		b.Mismatch(fmt.Sprintf("step %s: the select %q was ended by %s, for which the code has no case", event.Place(), name, event.Source.Describe()))
+	}
+	return event
 }
 
 // goLive returns once a step that has no record may begin.

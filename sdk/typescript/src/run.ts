@@ -6,6 +6,7 @@ import { MAX_TIME_MS, MAX_VALUE_BYTES } from "./driver/limits.js";
 import { failedWith, type Attempt, type Policy, type Product } from "./engine/attempt.js";
 import type { Branch } from "./engine/branch.js";
 import { placeName } from "./engine/history.js";
+import type { Step } from "./engine/step.js";
 import { invalid, KeelsonError, messageOf, refuse } from "./errors.js";
 import { Failure, isCancellation, isConflict, isMisuse, newFailure, recordOf } from "./failure.js";
 import { EffectSchema } from "./gen/api/command_pb.js";
@@ -223,7 +224,7 @@ export class Run<In = never> {
   /** A step that ends after so many milliseconds, or at a time, by the cluster's clock. It fails only if the run is canceled. */
   async sleep(name: string, until: number | Date): Promise<void> {
     const wait = this.#orBlock(() => timerOf(typeof until === "number" ? { timeoutMs: until } : { until }));
-    const { failure } = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+    const { failure } = await this.#wait(name, wait);
     if (failure && failure.kind !== Failure_Kind.TIMEOUT) throw new Failure(failure);
   }
 
@@ -263,8 +264,7 @@ export class Run<In = never> {
     const { event, value } = await this.#receive(name, { sources }, deadline, (event) => {
       const source = event.source ? describeSource(event.source) : "a wait that was no select";
       const key = keys.get(source);
-      if (key === undefined)
-        return run.mismatch(`step ${placeName(event.place!)}: the select "${name}" was ended by ${source}, for which the code has no case`);
+      if (key === undefined) return this.#lackCase(event, source);
       const what = cases[key]!;
       if (!("uid" in what)) return { case: key, value: received(what, event) };
       return event.failure ? { case: key, failure: new Failure(event.failure) } : { case: key, value: this.#decoded(event, what.output) };
@@ -275,6 +275,16 @@ export class Run<In = never> {
     return deadline
       ? undefined
       : run.mismatch(`step ${placeName(event.place!)}: the select "${name}" timed out, and the code has no deadline`);
+  }
+
+  /** Takes a wait step. One without sources must not mistake what has ended a select for its own outcome. */
+  async #wait(name: string, wait: Parameters<Step["wait"]>[0]): Promise<Event> {
+    const event = await this.#branch.take(StepKind.WAIT, name, (step) => step.wait(wait));
+    return event.source && !wait?.sources?.length ? this.#lackCase(event, describeSource(event.source)) : event;
+  }
+
+  #lackCase({ place, name }: Event, source: string): Promise<never> {
+    return this.#branch.run.mismatch(`step ${placeName(place!)}: the select "${name}" was ended by ${source}, for which the code has no case`);
   }
 
   /**
@@ -290,7 +300,7 @@ export class Run<In = never> {
     const branch = this.#branch;
     for (let timer = deadline && this.#orBlock(() => timerOf(deadline)); ;) {
       const wait = { signal, sources, forMs: timer?.forMs, untilMs: timer?.untilMs };
-      const event = this.#opened(await branch.take(StepKind.WAIT, name, (step) => step.wait(wait)));
+      const event = this.#opened(await this.#wait(name, wait));
       if (!event) return never();
       const { failure, source, place, deadlineMs } = event;
       if (failure && !source) return { event };
@@ -415,7 +425,7 @@ export class Run<In = never> {
   /** A step that ends with a child's result or failure. */
   async waitForChild<Out>(child: Child<Out>): Promise<Out> {
     const wait = { childRunId: child.id, childUid: child.uid };
-    return this.#outcome(await this.#branch.take(StepKind.WAIT, child.step, (step) => step.wait(wait)), child.output);
+    return this.#outcome(await this.#wait(child.step, wait), child.output);
   }
 
   /** A step that records the cluster's time. */
