@@ -13,3 +13,4 @@
 | [one-link-review](one-link-review.md) | A second reading of the link between nodes |
 | [overload-review](overload-review.md) | The tests that bounded backlogs and the new ration changed |
 | [verification-of-format-8](verification-of-format-8.md) | The check from outside learns format 8 |
+| [bookings-at-format-8](bookings-at-format-8.md) | Bookings with one log and one link for a node |

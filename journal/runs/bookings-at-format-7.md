@@ -39,3 +39,16 @@ These ran three times in turn on 32 EPYC cores, which lost under 0.1% to their h
 | `sprint.json`, healthy each time | 79,800 | 12, 12, 12 | 26, 25, 26 | 110, 104, 104 | 94, 93, 93 |
 | with `--rate 26000`, never healthy | 129,800 | 46, 34, 44 | 139, 90, 131 | 89, 84, 85 | 77, 78, 79 |
 | DBOS | 5,960 | 44, 44, 44 | 74, 78, 77 | 2,077, 2,059, 2,053 | 1,075, 1,046, 1,049 |
+
+## Hot keys, scarce trucks and payloads
+
+Each file ran three times at full size, in turn with 3eb67e4f, and every audit passed. A star marks a run that lost 13 to 16% of the machine to its host, and was not repeated. The others lost under 2%.
+
+| | p99 to reserve, ms: old | new | nodes' µs a step: old | new | workers': old | new |
+|---|---|---|---|---|---|---|
+| `hot.json` | 256\*, 22, 16 | 22, 20, 22 | 239\*, 249, 239 | 165, 174, 169 | 161\*, 164, 156 | 121, 128, 125 |
+| `scarce.json` | 64\*, 16, 16 | 19, 20, 18 | 303\*, 307, 283 | 198, 210, 203 | 171\*, 172, 158 | 124, 133, 128 |
+| `payloads.json` | 30, 31, 30 | 30, 34, 34 | 799, 793, 783 | 744, 772, 764 | 269, 274, 269 | 248, 261, 257 |
+
+So the first two take 30% less CPU, and pay about a millisecond at the median, and two or three at the p99. Neither side was healthy with `payloads.json`.
+`day.json` was cut off by our time limit after 390 s, and has no figures.

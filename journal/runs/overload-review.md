@@ -13,3 +13,15 @@ A first repair demanded that 80 pushes get in. Seed 774100 let in only 49, since
 
 `TestAWaveGetsAboutHalfOfThePartitionWhateverItsUsualSpeed` no longer demands that a wave begins at exactly the least ration, only at no more than the new floor by the second.
 Its bounds on the share and on the longest entry are unchanged, and `TestAWaveGoesByTheSecondWhenEntriesAreRare` holds the floor from below. Together they are as strict.
+
+## A third reading, of these and other changed tests
+
+| change | verdict |
+|---|---|
+| `awaitClients` | As strict. Any client but those that a bound turns away still has one wait, and those must fall at the pace that accepted runs always had. |
+| The fuzzer's refusals by a backlog | As strict for all that was there before. |
+| A simulated cluster of format 5 sets no bound on a backlog. | That is its workload as it was before there were bounds. |
+| The fuzzer skips a wait that clocks leave undecided. | Only a select can be undecided. |
+| The check of elapsed time in `TestACloneWaitsForNoCompactionAndHasItsStoresFilters` | It keeps the test as strict, now that a wait for a turn ends. |
+| Pairs of SDKs in the conformance suite | All pairs of Go and TypeScript stay. Python is never paired with itself in the tests of kills and deploys. |
+| Six tries in three minutes for a link that stalls, and a lease of 40 s for TypeScript's renewing thread | **Refused.** The first drops the limits of 20 and 30 s, and with the second no block outlasts a lease. These three tests failed once at a load of over 110, and stay as they were. |

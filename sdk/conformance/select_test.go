@@ -16,7 +16,7 @@ func TestSelectsAndRacesBlockTheirRunsUntilTheRaise(t *testing.T) {
 		user := client{startSubject(t, sdk), t, newPlace(c)}
 		users = append(users, user)
 		defer user.begin("work").stop()
-		user.begin(`start {"run": "select", "steps": [{"op": "call", "name": "ask"}, {"op": "select", "name": "s", "key": "n"}]}`).value()
+		user.begin(`start {"run": "select", "steps": [{"op": "call", "name": "ask"}, {"op": "select", "name": "s", "key": "n", "value": "got "}]}`).value()
 		user.begin(`start {"run": "race", "steps": [{"op": "race", "name": "r", "branches": [[{"op": "wait"}], [{"op": "call", "name": "ask"}]]}]}`).value()
 		user.begin(`update {"run": "select", "value": "5"}`).want(`error {"code": "invalid", "unknown": false}`)
 	}
@@ -26,7 +26,7 @@ func TestSelectsAndRacesBlockTheirRunsUntilTheRaise(t *testing.T) {
 	}
 	raise(t, c)
 	for _, user := range users {
-		user.begin(`update {"run": "select", "value": "5"}`).want(`"5"`)
+		user.begin(`update {"run": "select", "value": "5"}`).want(`"got 5"`)
 		user.begin(`result {"run": "select"}`).want(`"ok booked"`)
 		user.begin(`result {"run": "race"}`).want(`"ok"`)
 	}
