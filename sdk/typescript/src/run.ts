@@ -284,7 +284,9 @@ export class Run<In = never> {
   }
 
   #lackCase({ place, name }: Event, source: string): Promise<never> {
-    return this.#branch.run.mismatch(`step ${placeName(place!)}: the select "${name}" was ended by ${source}, for which the code has no case`);
+    return this.#branch.run.mismatch(
+      `step ${placeName(place!)}: the select "${name}" was ended by ${source}, for which the code has no case`,
+    );
   }
 
   /**
