@@ -36,7 +36,7 @@ var (
 	ErrRunEnded = codeError(api.Code_CODE_RUN_ENDED, "the run has ended without reading the signal")
 	// ErrTooOld means that the request went unanswered for longer than its retries are recognised.
 	ErrTooOld = codeError(api.Code_CODE_TOO_OLD, "the request was first sent too long ago")
-	// ErrOverloaded means that the cluster had no room for it until its context ended, or see [ErrBacklogFull].
+	// ErrOverloaded means that the cluster had no room for it until its context ended.
 	ErrOverloaded = codeError(api.Code_CODE_OVERLOADED, "the cluster is overloaded")
 	// ErrUnavailable means that no answer came until its context ended.
 	ErrUnavailable = codeError(api.Code_CODE_UNAVAILABLE, "the cluster did not answer in time")
@@ -56,10 +56,6 @@ var (
 	// harmless twice, or has an idempotency key.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 )
-
-// ErrBacklogFull is matched, beside [ErrOverloaded], by a push or a start that has met the Backlog of a [Limit]. It comes at once,
-// so that the caller can choose whether to try again later or to turn its own caller away.
-var ErrBacklogFull = errors.New("the backlog is full")
 
 // Error is why a request failed. If its context ended, it matches the context's error as well. Of the context's
 // cause, which may be another request's error, it has only the text.
@@ -111,9 +107,6 @@ func (e *Error) Error() string {
 
 // Is matches an Error with the same code, and ErrNotApplied or ErrOutcomeUnknown.
 func (e *Error) Is(target error) bool {
-	if target == ErrBacklogFull {
-		return driver.Refusal(e.cause).GetBacklogFull()
-	}
 	other, ok := target.(*Error)
 	return ok && other.Code == e.Code || !e.recorded && target == e.outcome() || e.misuse && target == errMisuse
 }

@@ -23,13 +23,10 @@ type Limit struct {
 	Rate float64
 	// Burst is how many may go at once in spite of Rate. The default is one, plus what Rate allows in 100 ms.
 	Burst int
-	// Backlog is how many jobs or runs may wait. Beyond that, pushes and starts fail with [ErrBacklogFull], unless a workflow makes
-	// them. Each partition gets a share of it. It goes with neither Key nor EachKey.
-	Backlog int
 }
 
 // SetLimit sets the bounds that are not zero in the queue's limit with the same Key and EachKey, and leaves its
-// others as they are. It needs a Concurrency, a Rate or a Backlog: [Queue.RemoveLimit] removes them. It returns once the
+// others as they are. It needs a Concurrency or a Rate: [Queue.RemoveLimit] removes them. It returns once the
 // change holds everywhere, also for the jobs that were already waiting.
 func (q Queue[T]) SetLimit(ctx context.Context, c *Client, limit Limit) error {
 	return c.setLimit(ctx, LimitInfo{Queue: q.name, Limit: limit})
@@ -41,16 +38,15 @@ func (wf Workflow[In, Out]) SetLimit(ctx context.Context, c *Client, limit Limit
 }
 
 func (c *Client) setLimit(ctx context.Context, l LimitInfo) error {
-	if err := cmp.Or(checkOutsideTx(ctx), checkCount("Concurrency", l.Concurrency), checkCount("Burst", l.Burst), checkCount("Backlog", l.Backlog)); err != nil {
+	if err := cmp.Or(checkOutsideTx(ctx), checkCount("Concurrency", l.Concurrency), checkCount("Burst", l.Burst)); err != nil {
 		return err
 	}
-	if l.Concurrency == 0 && l.Rate == 0 && l.Backlog == 0 {
-		return invalidf("a limit needs a Concurrency, a Rate or a Backlog above 0: to remove one, use RemoveLimit")
+	if l.Concurrency == 0 && l.Rate == 0 {
+		return invalidf("a limit needs a Concurrency or a Rate above 0: to remove one, use RemoveLimit")
 	}
 	return publicError(c.driver.SetLimit(ctx, c.namespace, &api.LimitChange{
 		Scope:       &api.LimitScope{Queue: l.Queue, Workflow: l.Workflow, Key: l.Key, EachKey: l.EachKey},
 		Concurrency: unlessZero(uint32(l.Concurrency)), Rate: unlessZero(l.Rate), Burst: unlessZero(uint32(l.Burst)),
-		Backlog: unlessZero(uint32(l.Backlog)),
 	}))
 }
 
@@ -66,8 +62,8 @@ type RemoveLimitOptions struct {
 	// Key and EachKey are those of the [Limit].
 	Key     string
 	EachKey bool
-	// Concurrency, Rate or Backlog removes that bound, and leaves the others. A Burst goes with its Rate.
-	Concurrency, Rate, Backlog bool
+	// Concurrency or Rate removes that bound, and leaves the other. A Burst goes with its Rate.
+	Concurrency, Rate bool
 }
 
 // RemoveLimit removes a limit of the queue, or one of its bounds, if that is there. It returns once the change holds everywhere.
@@ -86,8 +82,7 @@ func (c *Client) removeLimit(ctx context.Context, scope *api.LimitScope, options
 		return err
 	}
 	scope.Key, scope.EachKey = opts.Key, opts.EachKey
-	removal := &api.LimitRemoval{Scope: scope, Concurrency: opts.Concurrency, Rate: opts.Rate, Backlog: opts.Backlog}
-	return publicError(c.cluster().RemoveLimit(ctx, c.namespace, removal))
+	return publicError(c.cluster().RemoveLimit(ctx, c.namespace, &api.LimitRemoval{Scope: scope, Concurrency: opts.Concurrency, Rate: opts.Rate}))
 }
 
 // LimitInfo is a limit, and the queue or else the workflow that it is for.
@@ -100,7 +95,7 @@ func limitInfoOf(l *api.Limit) LimitInfo {
 	scope := l.GetScope()
 	return LimitInfo{Queue: scope.GetQueue(), Workflow: scope.GetWorkflow(), Limit: Limit{
 		Key: scope.GetKey(), EachKey: scope.GetEachKey(),
-		Concurrency: int(l.GetConcurrency()), Rate: l.GetRate(), Burst: int(l.GetBurst()), Backlog: int(l.GetBacklog()),
+		Concurrency: int(l.GetConcurrency()), Rate: l.GetRate(), Burst: int(l.GetBurst()),
 	}}
 }
 

@@ -11,32 +11,25 @@ func (c *LimitChange) Limit(canKeep bool) (*Limit, *Error) {
 		return nil, Errorf(Code_CODE_INVALID, zero, "concurrency")
 	case c.Rate != nil && *c.Rate == 0:
 		return nil, Errorf(Code_CODE_INVALID, zero, "rate")
-	case c.Backlog != nil && *c.Backlog == 0:
-		return nil, Errorf(Code_CODE_INVALID, zero, "backlog")
 	case c.Burst != nil && c.Rate == nil:
 		return nil, Errorf(Code_CODE_INVALID, "a burst needs a rate")
 	}
-	l := &Limit{Scope: c.Scope, Concurrency: c.GetConcurrency(), Rate: c.GetRate(), Burst: c.GetBurst(), Backlog: c.GetBacklog()}
+	l := &Limit{Scope: c.Scope, Concurrency: c.GetConcurrency(), Rate: c.GetRate(), Burst: c.GetBurst()}
 	if canKeep && !l.Lifted() {
-		l.KeepConcurrency, l.KeepRate, l.KeepBurst, l.KeepBacklog = c.Concurrency == nil, c.Rate == nil, c.Burst == nil, c.Backlog == nil
+		l.KeepConcurrency, l.KeepRate, l.KeepBurst = c.Concurrency == nil, c.Rate == nil, c.Burst == nil
 	}
 	return l, nil
 }
 
 // Limit is the removal's effect.
 func (r *LimitRemoval) Limit() *Limit {
-	if !r.Concurrency && !r.Rate && !r.Backlog {
-		return &Limit{Scope: r.Scope}
-	}
-	return &Limit{Scope: r.Scope, KeepConcurrency: !r.Concurrency, KeepRate: !r.Rate, KeepBurst: !r.Rate, KeepBacklog: !r.Backlog}
+	keepRate := r.Concurrency && !r.Rate
+	return &Limit{Scope: r.Scope, KeepConcurrency: r.Rate && !r.Concurrency, KeepRate: keepRate, KeepBurst: keepRate}
 }
 
 // Over is the limit that the effect leaves in the place of an old one, which may be nil.
 func (l *Limit) Over(old *Limit) (*Limit, *Error) {
-	next := &Limit{Scope: l.Scope, Concurrency: l.Concurrency, Rate: l.Rate, Burst: l.Burst, Backlog: l.Backlog}
-	if l.KeepBacklog {
-		next.Backlog = old.GetBacklog()
-	}
+	next := &Limit{Scope: l.Scope, Concurrency: l.Concurrency, Rate: l.Rate, Burst: l.Burst}
 	if l.KeepConcurrency {
 		next.Concurrency = old.GetConcurrency()
 	}

@@ -162,8 +162,6 @@ type Error struct {
 	NeedsFormat uint32 `protobuf:"varint,60,opt,name=needs_format,json=needsFormat,proto3" json:"needs_format,omitempty"`
 	// TOO_LARGE: the step's conditions were judged before it was refused, and held. So its reads need no confirming.
 	ConditionsHeld bool `protobuf:"varint,70,opt,name=conditions_held,json=conditionsHeld,proto3" json:"conditions_held,omitempty"`
-	// OVERLOADED: a push or a start has met the bound on its backlog. It may be sent again once that has been worked off.
-	BacklogFull bool `protobuf:"varint,80,opt,name=backlog_full,json=backlogFull,proto3" json:"backlog_full,omitempty"`
 	// OVERLOADED: it comes from a leader that has just committed an entry. No other link would do better.
 	LeaderCommits bool `protobuf:"varint,81,opt,name=leader_commits,json=leaderCommits,proto3" json:"leader_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -277,13 +275,6 @@ func (x *Error) GetConditionsHeld() bool {
 	return false
 }
 
-func (x *Error) GetBacklogFull() bool {
-	if x != nil {
-		return x.BacklogFull
-	}
-	return false
-}
-
 func (x *Error) GetLeaderCommits() bool {
 	if x != nil {
 		return x.LeaderCommits
@@ -296,7 +287,7 @@ var File_api_errors_proto protoreflect.FileDescriptor
 const file_api_errors_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/errors.proto\x12\n" +
-	"keelson.v1\x1a\x0eapi/keys.proto\"\xcb\x03\n" +
+	"keelson.v1\x1a\x0eapi/keys.proto\"\xa8\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.keelson.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12'\n" +
@@ -308,8 +299,7 @@ const file_api_errors_proto_rawDesc = "" +
 	"\rvalue_omitted\x18) \x01(\bR\fvalueOmitted\x12'\n" +
 	"\x0fclocks_disagree\x182 \x01(\bR\x0eclocksDisagree\x12!\n" +
 	"\fneeds_format\x18< \x01(\rR\vneedsFormat\x12'\n" +
-	"\x0fconditions_held\x18F \x01(\bR\x0econditionsHeld\x12!\n" +
-	"\fbacklog_full\x18P \x01(\bR\vbacklogFull\x12%\n" +
+	"\x0fconditions_held\x18F \x01(\bR\x0econditionsHeld\x12%\n" +
 	"\x0eleader_commits\x18Q \x01(\bR\rleaderCommits*\xae\x03\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +

@@ -61,18 +61,6 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.BacklogFull {
-		i--
-		if m.BacklogFull {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.ConditionsHeld {
 		i--
 		if m.ConditionsHeld {
@@ -207,9 +195,6 @@ func (m *Error) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NeedsFormat))
 	}
 	if m.ConditionsHeld {
-		n += 3
-	}
-	if m.BacklogFull {
 		n += 3
 	}
 	if m.LeaderCommits {
@@ -491,26 +476,6 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConditionsHeld = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogFull", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BacklogFull = bool(v != 0)
 		case 81:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCommits", wireType)
@@ -829,26 +794,6 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConditionsHeld = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BacklogFull", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.BacklogFull = bool(v != 0)
 		case 81:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCommits", wireType)

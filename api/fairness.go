@@ -29,10 +29,7 @@ func (s *LimitScope) AppendPrefix(key []byte) []byte {
 }
 
 // Lifted tells whether the limit bounds nothing.
-func (l *Limit) Lifted() bool { return !l.NeedsPermits() && l.GetBacklog() == 0 }
-
-// NeedsPermits tells whether the limit bounds the work that is handed out.
-func (l *Limit) NeedsPermits() bool { return l.GetConcurrency() != 0 || l.GetRate() != 0 }
+func (l *Limit) Lifted() bool { return l.GetConcurrency() == 0 && l.GetRate() == 0 }
 
 // Pace is the time that the rate allows for each job or run, and the burst. Both are 0 without a rate.
 func (l *Limit) Pace() (interval time.Duration, burst int64) {
@@ -47,7 +44,6 @@ func (k *checker) limit(l *Limit) {
 	k.scope(s)
 	k.require((s.GetQueue() == "") != (s.GetWorkflow() == ""), "a limit is for either a queue or a workflow: name exactly one")
 	k.require(s.GetKey() == "" || !s.EachKey, "a limit is for either one key or each key")
-	k.require(l.GetBacklog() == 0 || s.GetKey() == "" && !s.GetEachKey(), "a backlog can be bounded only for all work together: leave out the key")
 	switch rate := l.GetRate(); {
 	case rate == 0:
 		k.require(l.GetBurst() == 0, "a burst needs a rate")

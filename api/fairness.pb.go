@@ -159,12 +159,8 @@ type Limit struct {
 	KeepConcurrency bool `protobuf:"varint,5,opt,name=keep_concurrency,json=keepConcurrency,proto3" json:"keep_concurrency,omitempty"`
 	KeepRate        bool `protobuf:"varint,6,opt,name=keep_rate,json=keepRate,proto3" json:"keep_rate,omitempty"`
 	KeepBurst       bool `protobuf:"varint,7,opt,name=keep_burst,json=keepBurst,proto3" json:"keep_burst,omitempty"`
-	// Only for all work together: how many jobs or runs may wait before clients' pushes or starts are refused. 0 is any number.
-	Backlog uint32 `protobuf:"varint,8,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	// Only in an effect: the backlog's bound stays as it is.
-	KeepBacklog   bool `protobuf:"varint,9,opt,name=keep_backlog,json=keepBacklog,proto3" json:"keep_backlog,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Limit) Reset() {
@@ -246,20 +242,6 @@ func (x *Limit) GetKeepBurst() bool {
 	return false
 }
 
-func (x *Limit) GetBacklog() uint32 {
-	if x != nil {
-		return x.Backlog
-	}
-	return 0
-}
-
-func (x *Limit) GetKeepBacklog() bool {
-	if x != nil {
-		return x.KeepBacklog
-	}
-	return false
-}
-
 // LimitChange sets the bounds that it has, and leaves the others as they are. With none at all, it removes the limit.
 type LimitChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -269,9 +251,7 @@ type LimitChange struct {
 	// How many may be leased, or may begin, in a second. It must be above 0.
 	Rate *float64 `protobuf:"fixed64,3,opt,name=rate,proto3,oneof" json:"rate,omitempty"`
 	// Only with a rate: how many may go at once in spite of it. 0 means one, plus what the rate allows in 100 ms.
-	Burst *uint32 `protobuf:"varint,4,opt,name=burst,proto3,oneof" json:"burst,omitempty"`
-	// Only for all work together: how many jobs or runs may wait before clients' pushes or starts are refused. It must be above 0.
-	Backlog       *uint32 `protobuf:"varint,5,opt,name=backlog,proto3,oneof" json:"backlog,omitempty"`
+	Burst         *uint32 `protobuf:"varint,4,opt,name=burst,proto3,oneof" json:"burst,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,13 +314,6 @@ func (x *LimitChange) GetBurst() uint32 {
 	return 0
 }
 
-func (x *LimitChange) GetBacklog() uint32 {
-	if x != nil && x.Backlog != nil {
-		return *x.Backlog
-	}
-	return 0
-}
-
 // LimitRemoval removes the bounds that it names, or with none the whole limit.
 type LimitRemoval struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +321,6 @@ type LimitRemoval struct {
 	Concurrency bool                   `protobuf:"varint,2,opt,name=concurrency,proto3" json:"concurrency,omitempty"`
 	// The burst goes with it.
 	Rate          bool `protobuf:"varint,3,opt,name=rate,proto3" json:"rate,omitempty"`
-	Backlog       bool `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,13 +372,6 @@ func (x *LimitRemoval) GetConcurrency() bool {
 func (x *LimitRemoval) GetRate() bool {
 	if x != nil {
 		return x.Rate
-	}
-	return false
-}
-
-func (x *LimitRemoval) GetBacklog() bool {
-	if x != nil {
-		return x.Backlog
 	}
 	return false
 }
@@ -806,7 +771,7 @@ const file_api_fairness_proto_rawDesc = "" +
 	"\x05queue\x18\x01 \x01(\tR\x05queue\x12\x1a\n" +
 	"\bworkflow\x18\x02 \x01(\tR\bworkflow\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x19\n" +
-	"\beach_key\x18\x04 \x01(\bR\aeachKey\"\xa5\x02\n" +
+	"\beach_key\x18\x04 \x01(\bR\aeachKey\"\xe8\x01\n" +
 	"\x05Limit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x12\n" +
@@ -815,25 +780,19 @@ const file_api_fairness_proto_rawDesc = "" +
 	"\x10keep_concurrency\x18\x05 \x01(\bR\x0fkeepConcurrency\x12\x1b\n" +
 	"\tkeep_rate\x18\x06 \x01(\bR\bkeepRate\x12\x1d\n" +
 	"\n" +
-	"keep_burst\x18\a \x01(\bR\tkeepBurst\x12\x18\n" +
-	"\abacklog\x18\b \x01(\rR\abacklog\x12!\n" +
-	"\fkeep_backlog\x18\t \x01(\bR\vkeepBacklog\"\xe4\x01\n" +
+	"keep_burst\x18\a \x01(\bR\tkeepBurst\"\xb9\x01\n" +
 	"\vLimitChange\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12%\n" +
 	"\vconcurrency\x18\x02 \x01(\rH\x00R\vconcurrency\x88\x01\x01\x12\x17\n" +
 	"\x04rate\x18\x03 \x01(\x01H\x01R\x04rate\x88\x01\x01\x12\x19\n" +
-	"\x05burst\x18\x04 \x01(\rH\x02R\x05burst\x88\x01\x01\x12\x1d\n" +
-	"\abacklog\x18\x05 \x01(\rH\x03R\abacklog\x88\x01\x01B\x0e\n" +
+	"\x05burst\x18\x04 \x01(\rH\x02R\x05burst\x88\x01\x01B\x0e\n" +
 	"\f_concurrencyB\a\n" +
 	"\x05_rateB\b\n" +
-	"\x06_burstB\n" +
-	"\n" +
-	"\b_backlog\"\x8c\x01\n" +
+	"\x06_burst\"r\n" +
 	"\fLimitRemoval\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\bR\vconcurrency\x12\x12\n" +
-	"\x04rate\x18\x03 \x01(\bR\x04rate\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\bR\abacklog\"*\n" +
+	"\x04rate\x18\x03 \x01(\bR\x04rate\"*\n" +
 	"\x0eSetLimitResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"q\n" +
 	"\n" +

@@ -115,21 +115,6 @@ func (m *Limit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeepBacklog {
-		i--
-		if m.KeepBacklog {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.Backlog != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Backlog))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.KeepBurst {
 		i--
 		if m.KeepBurst {
@@ -219,11 +204,6 @@ func (m *LimitChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Backlog != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Backlog))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Burst != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Burst))
 		i--
@@ -282,16 +262,6 @@ func (m *LimitRemoval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Backlog {
-		i--
-		if m.Backlog {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.Rate {
 		i--
@@ -725,12 +695,6 @@ func (m *Limit) SizeVT() (n int) {
 	if m.KeepBurst {
 		n += 2
 	}
-	if m.Backlog != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Backlog))
-	}
-	if m.KeepBacklog {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -754,9 +718,6 @@ func (m *LimitChange) SizeVT() (n int) {
 	if m.Burst != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Burst))
 	}
-	if m.Backlog != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Backlog))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -775,9 +736,6 @@ func (m *LimitRemoval) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Rate {
-		n += 2
-	}
-	if m.Backlog {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1254,45 +1212,6 @@ func (m *Limit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepBurst = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
-			}
-			m.Backlog = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Backlog |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepBacklog", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1432,26 +1351,6 @@ func (m *LimitChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Burst = &v
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Backlog = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1579,26 +1478,6 @@ func (m *LimitRemoval) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rate = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Backlog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2768,45 +2647,6 @@ func (m *Limit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepBurst = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
-			}
-			m.Backlog = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Backlog |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepBacklog", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepBacklog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2946,26 +2786,6 @@ func (m *LimitChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Burst = &v
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Backlog = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3093,26 +2913,6 @@ func (m *LimitRemoval) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rate = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Backlog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,7 @@ import (
 )
 
 func (g *globals) limitCommand() *cobra.Command {
-	return noun("limit", "Bound how many jobs or runs go at once, how fast, and how many may wait, and see who is held back",
+	return noun("limit", "Bound how many jobs or runs go at once and how fast, and see who is held back",
 		g.limitSet(), g.limitRemove(), g.limitList(), g.limitUsage())
 }
 
@@ -22,15 +22,14 @@ func (g *globals) limitSet() *cobra.Command {
 	cmd = g.verb("set", cobra.NoArgs, "Set bounds for a queue or workflow, or for its fairness keys; those that are left out stay",
 		`  keelson limit set --workflow booking --concurrency 5000
   keelson limit set --queue bookings --each-key --concurrency 20 --rate 50
-  keelson limit set --queue bookings --key acme --concurrency 200
-  keelson limit set --queue bookings --backlog 100000`,
+  keelson limit set --queue bookings --key acme --concurrency 200`,
 		func(s *session, _ []string) error {
 			change := &api.LimitChange{
 				Scope: limit.Scope, Concurrency: ifGiven(cmd, "concurrency", limit.Concurrency),
-				Rate: ifGiven(cmd, "rate", limit.Rate), Burst: ifGiven(cmd, "burst", limit.Burst), Backlog: ifGiven(cmd, "backlog", limit.Backlog),
+				Rate: ifGiven(cmd, "rate", limit.Rate), Burst: ifGiven(cmd, "burst", limit.Burst),
 			}
-			if change.Concurrency == nil && change.Rate == nil && change.Backlog == nil {
-				return errors.New("say --concurrency, --rate or --backlog: to remove a limit, use `keelson limit rm`")
+			if change.Concurrency == nil && change.Rate == nil {
+				return errors.New("say --concurrency, --rate or both: to remove a limit, use `keelson limit rm`")
 			}
 			return changeLimit(s, s.SetLimit, change)
 		})
@@ -38,7 +37,6 @@ func (g *globals) limitSet() *cobra.Command {
 	cmd.Flags().Uint32Var(&limit.Concurrency, "concurrency", 0, "jobs that may be leased, or runs that may have begun and not ended, at once")
 	cmd.Flags().Float64Var(&limit.Rate, "rate", 0, "jobs that may be leased, or runs that may begin, in a second")
 	cmd.Flags().Uint32Var(&limit.Burst, "burst", 0, "how many may go at once in spite of the rate (default: 1, plus what the rate allows in 100ms)")
-	cmd.Flags().Uint32Var(&limit.Backlog, "backlog", 0, "jobs or runs that may wait before clients' pushes or starts are refused")
 	return cmd
 }
 
@@ -50,7 +48,6 @@ func (g *globals) limitRemove() *cobra.Command {
 	scopeFlags(cmd, removal.Scope)
 	cmd.Flags().BoolVar(&removal.Concurrency, "concurrency", false, "remove only the concurrency")
 	cmd.Flags().BoolVar(&removal.Rate, "rate", false, "remove only the rate, and its burst")
-	cmd.Flags().BoolVar(&removal.Backlog, "backlog", false, "remove only the bound on the backlog")
 	return cmd
 }
 
@@ -119,9 +116,6 @@ func boundsText(l *api.Limit) string {
 	}
 	if _, burst := l.Pace(); burst != 0 {
 		bounds = append(bounds, fmt.Sprintf("%v/s with a burst of %d", l.Rate, burst))
-	}
-	if l.Backlog != 0 {
-		bounds = append(bounds, fmt.Sprint("a backlog of ", l.Backlog))
 	}
 	return choose(l.Lifted(), "none", strings.Join(bounds, ", "))
 }

@@ -181,3 +181,4 @@ In about the order of the work.
 | [one-link](one-link.md) | One link and one clock for a node's partitions |
 | [review-of-shedding-and-search](review-of-shedding-and-search.md) | A second reading of shedding, turns, search and bulk actions |
 | [review-of-the-shared-log](review-of-the-shared-log.md) | A review of the node's log |
+| [bounded-backlogs-withdrawn](bounded-backlogs-withdrawn.md) | Bounded backlogs were built, and withdrawn |

@@ -64,7 +64,7 @@ func (s *story) history() *history {
 
 func forgeries() []forgery {
 	return slices.Concat(writeForgeries, keyForgeries, streamForgeries, queueForgeries, runForgeries, clusterForgeries,
-		signalForgeries, idForgeries, deployForgeries, popForgeries, extraForgeries, familyForgeries, updateForgeries, searchForgeries, backlogForgeries)
+		signalForgeries, idForgeries, deployForgeries, popForgeries, extraForgeries, familyForgeries, updateForgeries, searchForgeries)
 }
 
 func TestEachLieBreaksItsCheckAndTheTruthDoesNot(t *testing.T) {

@@ -167,6 +167,4 @@ var promises = []promise{
 	promised("17a", "A list or a count has each run once that matches throughout, and none that never does.", searchesFindWhatMatches),
 	promised("17b", "A bulk action treats each match once and no other run, and its count is exact, also after a stop.", bulkActionsTreatEachMatchOnce),
 	promised("17c", "Through splits, a count of runs or jobs is exact, or says that it may be too high.", countsAreExactOrSaySo).through(record.Split),
-	promised("18a", "A full backlog refuses a client's push, but not a step's, nor a repeat once there is room.", backlogsKeepToTheirBound),
-	promised("18b", "It holds each job that it has accepted, and none that it has refused.", backlogsHoldJustWhatTheyAccepted),
 }

@@ -41,7 +41,6 @@ var extras = map[string]func(*Load){
 	"updates":  func(l *Load) { l.repeat(l.writers, 10, 50*time.Millisecond, l.visitADesk) },
 	"races":    func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, holdAContest) },
 	"searches": (*Load).startSearches,
-	"backlogs": func(l *Load) { l.repeat(l.writers, 2, 300*time.Millisecond, l.overfillAQueue) },
 }
 
 // Extras names them.

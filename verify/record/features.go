@@ -2,7 +2,7 @@ package record
 
 import "time"
 
-// What clients and workers do with updates, searches, bulk actions and bounded backlogs.
+// What clients and workers do with updates, searches and bulk actions.
 const (
 	Ask    Kind = "ask"    // the desk Name gets an update whose id and input are Value → Result, its answer or rejection
 	Memo   Kind = "memo"   // the desk Name gets the signal Value → Number 1 if it was accepted
@@ -14,8 +14,6 @@ const (
 	Bulk   Kind = "bulk"   // the action Value begins for those sleepers
 	Ending Kind = "ending" // it is stopped or awaited → status Result, Number of runs treated
 	Census Kind = "census" // the statues, or as many jobs, are counted in the way Name → Number, Result Overcounted if it says so
-	Bid    Kind = "bid"    // a push of Value to that queue, made as Key says → Number 1 if the backlog was full
-	Drain  Kind = "drain"  // every job of that queue is popped and acknowledged → Items, with their ids and payloads
 	Chore  Kind = "chore"  // a request that only prepares or tidies up, as Name says
 )
 
@@ -43,5 +41,4 @@ const (
 const (
 	DeskPatience = 400 * time.Millisecond
 	Statues      = 400
-	Backlog      = 6
 )

@@ -91,8 +91,8 @@ func (s *script) pop(queue string) *api.Job {
 
 func (s *script) queues() {
 	s.do(`release_runs {workflow: "other"}`)
-	s.do(`set_limit {scope {queue: "limited"} concurrency: 1 rate: 1000 burst: 5 backlog: 1000}`)
-	s.do(`set_limit {scope {queue: "limited"} keep_concurrency: true keep_rate: true keep_burst: true keep_backlog: true}`)
+	s.do(`set_limit {scope {queue: "limited"} concurrency: 1 rate: 1000 burst: 5}`)
+	s.do(`set_limit {scope {queue: "limited"} keep_concurrency: true keep_rate: true keep_burst: true}`)
 	s.do(`set_limit {scope {workflow: "other" each_key: true} concurrency: 2}`)
 	for range 2 {
 		s.do(`push {queue: "limited" route: "a" fairness_key: "shipper"}`)

@@ -13,8 +13,6 @@ var Since = map[protoreflect.FullName]uint32{
 	"keelson.v1.Limit.keep_concurrency": 8,
 	"keelson.v1.Limit.keep_rate":        8,
 	"keelson.v1.Limit.keep_burst":       8,
-	"keelson.v1.Limit.backlog":          8,
-	"keelson.v1.Limit.keep_backlog":     8,
 	"keelson.v1.Retain.keep_max_age":    8,
 	"keelson.v1.Retain.keep_max_bytes":  8,
 

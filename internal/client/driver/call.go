@@ -222,10 +222,9 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	}
 	c.excusesLink = false
 	d.notePath(lane, c, a, reply)
-	// A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way,
-	// so a full backlog then settles nothing, and is waited out like any overload.
-	if reply.Error != nil && (a.index == 0 || reply.Error.BacklogFull) && c.maybeApplied {
-		reply.Error.OutcomeUnknown, reply.Error.BacklogFull = true, false
+	// A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way.
+	if reply.Error != nil && a.index == 0 && c.maybeApplied {
+		reply.Error.OutcomeUnknown = true
 	}
 	if answerer := d.routes.Load().lanes[a.partition]; answerer != nil {
 		raiseTo(&answerer.index, a.index)

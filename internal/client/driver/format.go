@@ -8,5 +8,5 @@ func (d *Driver) HasFormat(format uint32) bool { return d.Layout().GetFormat() >
 
 // isRetryable tells whether the very same request will soon get past a refusal. A leader can hear of a raise later than its client.
 func (d *Driver) isRetryable(refusal *api.Error) bool {
-	return refusal.Code.Retryable() && !refusal.BacklogFull || refusal.NeedsFormat != 0 && d.HasFormat(refusal.NeedsFormat)
+	return refusal.Code.Retryable() || refusal.NeedsFormat != 0 && d.HasFormat(refusal.NeedsFormat)
 }

@@ -104,27 +104,6 @@ func TestTooOldAfterAnUnansweredCopyIsUnknownAndNotSentAnew(t *testing.T) {
 	}
 }
 
-func TestAFullBacklogDoesNotEndARequestInDoubt(t *testing.T) {
-	t.Parallel()
-	cluster := nodetest.Start(t, nodetest.Options{})
-	p, calls := &tap{}, 0
-	c := connect(t, p, cluster.Addrs...)
-	p.locked(func() {
-		p.onCall = func(*request) *api.Error {
-			switch calls++; calls {
-			case 1:
-				return &api.Error{Code: api.Code_CODE_UNAVAILABLE, OutcomeUnknown: true}
-			case 2:
-				return &api.Error{Code: api.Code_CODE_OVERLOADED, BacklogFull: true}
-			}
-			return nil
-		}
-	})
-	if _, err := c.Do(c.ctx, increment("a")); err != nil {
-		t.Errorf("it gave up before its deadline: %v", err)
-	}
-}
-
 // The context ends while the driver backs off or while a copy is under way, and the error must
 // match. Only the first of these is not applied, so it is tried until it has been seen.
 func TestRefusedCopiesAloneAreNotApplied(t *testing.T) {

@@ -22,7 +22,7 @@ func (m *Machine) perform(tx *state.Tx, cmd *api.Command) (*api.Reply, *api.Erro
 		reply.Results = []*api.Result{{Kind: &api.Result_Pop{Pop: new(api.PopResult)}}}
 		return reply, nil
 	}
-	results, err := executeWithinBacklogs(tx, cmd)
+	results, err := execute(tx, cmd.Conditions, cmd.Effects)
 	reply.Results = results
 	return reply, err
 }

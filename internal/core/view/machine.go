@@ -276,7 +276,7 @@ func (m *Machine) command(all [][]byte, i int, poll bool) (reply []byte, unfinis
 			reply, err = m.perform(tx, cmd)
 			return err
 		})
-		if err.GetClocksDisagree() || err.GetBacklogFull() {
+		if err.GetClocksDisagree() {
 			passing = err
 			return nil
 		}

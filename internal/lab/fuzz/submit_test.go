@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/core/view/state"
 	"keelson.dev/keelson/internal/core/view/viewpb"
 	"keelson.dev/keelson/internal/lab/fuzz/generate"
 	"keelson.dev/keelson/internal/lab/fuzz/rows"
@@ -25,7 +26,7 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 			logged, e.Commands = append(logged, c), append(e.Commands, api.Encode(c))
 		}
 	}
-	hadRule := p.limitOf(&api.LimitScope{Workflow: "x"}).NeedsPermits()
+	hadRule := p.Has(rows.Key("limits").Bytes((&api.LimitScope{Workflow: "x"}).AppendKey(nil)...).In(state.WholePartition))
 	applied := w.apply(p, e)
 	if done := len(applied.Commands); done < len(logged) {
 		w.tally["left out"]++
@@ -50,12 +51,8 @@ func (w *trial) submit(p *partition, cmds ...*api.Command) (replies []*api.Reply
 			}
 			continue
 		}
-		p.recent = append(p.recent[max(len(p.recent)-10, 0):], c)
-		if r.Error.GetBacklogFull() { // That is not stored, so a repeat is judged afresh.
-			w.checkBacklogRefusal(p, c, cmds)
-			continue
-		}
 		w.answered[c.Id.Number] = answers[i]
+		p.recent = append(p.recent[max(len(p.recent)-10, 0):], c)
 		w.commands.Learn(r)
 		w.checkReply(c, r, hadRule && len(cmds) == 1)
 	}

@@ -80,7 +80,6 @@ func (cl *client) Stop() {
 
 // exchange sends a call until it gets a reply other than "try again", or gives nil after that many copies.
 func (t *task) exchange(call func() *api.Call, waitMs uint32, copies int) *api.Reply {
-	defer delete(t.c.limits.turnedAway, t)
 	for n := range copies {
 		var answer *api.Answer
 		t.link.attempt(call(), time.Duration(waitMs)*time.Millisecond, func(a *api.Answer) {
@@ -89,8 +88,7 @@ func (t *task) exchange(call func() *api.Call, waitMs uint32, copies int) *api.R
 		})
 		t.block()
 		if answer != nil && !answer.Behind {
-			reply := replyOf(answer)
-			if t.c.limits.noteAdmission(t, reply); !reply.Error.GetCode().Retryable() {
+			if reply := replyOf(answer); !reply.Error.GetCode().Retryable() {
 				t.seen[answer.Partition] = max(t.seen[answer.Partition], answer.Index)
 				return reply
 			}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/base/format"
 )
 
 // Work is drawn one of these fairness keys. Children have none, since a child that waited for a
@@ -19,17 +18,6 @@ type limits struct {
 	// ceilings are in force before any work comes. Their concurrency is lowered now and then, and raised again.
 	ceilings []*api.Limit
 	stints   []*stint
-	// turnedAway has the tasks that are repeating what a full backlog has refused.
-	turnedAway map[*task]bool
-}
-
-func (l *limits) noteAdmission(t *task, reply *api.Reply) {
-	if reply.Error.GetBacklogFull() {
-		if l.turnedAway == nil {
-			l.turnedAway = map[*task]bool{}
-		}
-		l.turnedAway[t] = true
-	}
 }
 
 // stint is one lease of a job, or the life of a run, in true time.
@@ -46,12 +34,9 @@ func (t *task) setLimits() {
 	for _, l := range []*api.Limit{
 		{Scope: &api.LimitScope{Queue: jobQueue}, Concurrency: pick(c, []uint32{0, 6}), Rate: 12, Burst: 3},
 		{Scope: &api.LimitScope{Queue: jobQueue, EachKey: true}, Concurrency: pick(c, []uint32{1, 2})},
-		{Scope: &api.LimitScope{Queue: runQueue}, Concurrency: 8, Backlog: 12},
+		{Scope: &api.LimitScope{Queue: runQueue}, Concurrency: 8},
 		{Scope: &api.LimitScope{Workflow: workflow, EachKey: true}, Concurrency: 3, Rate: 4, Burst: 1},
 	} {
-		if c.layout.Format == format.Oldest { // which has no such bounds
-			l.Backlog = 0
-		}
 		if c.Chance(0.3) {
 			c.limits.ceilings = append(c.limits.ceilings, l)
 			t.setLimit(l)
@@ -81,41 +66,24 @@ func (c *cluster) crowded() bool {
 
 func (r *run) yetToBegin() bool { return r.started && r.epoch == 0 && !r.terminated }
 
-// backlog counts the runs that have yet to begin, with those whose pushes are being turned away.
-func (c *cluster) backlog() int {
-	held := len(c.limits.turnedAway)
-	for _, r := range c.runs.all {
-		if r.yetToBegin() && !r.canceled {
-			held++
-		}
-	}
-	return held
-}
-
-// awaitClients gives them one wait to finish. Those that a full backlog turns away are the rest of that backlog,
-// which must fall at the pace that awaitBacklog demands.
-func (c *cluster) awaitClients() {
-	for done := false; !done; done = c.busy == 0 {
-		goal := c.backlog() - mostHeld
-		c.runWhile(func() string {
-			if c.busy == len(c.limits.turnedAway) && c.backlog() <= goal {
-				return ""
-			}
-			return c.unfinished()
-		})
-	}
-}
-
 // awaitBacklog is for a burst of runs that their limits cannot let through in the time of one wait. It demands
 // the same pace as for a small backlog, which is mostHeld runs in each wait, and returns when so many are left.
 // allowed is the time that all of them have at that pace.
 func (c *cluster) awaitBacklog() (allowed time.Duration) {
-	allowed = patience * time.Duration(max(c.backlog(), mostHeld)) / mostHeld
-	for len(c.limits.ceilings) > 0 && c.backlog() > mostHeld {
+	backlog := func() (held int) {
+		for _, r := range c.runs.all {
+			if r.yetToBegin() && !r.canceled {
+				held++
+			}
+		}
+		return held
+	}
+	allowed = patience * time.Duration(max(backlog(), mostHeld)) / mostHeld
+	for len(c.limits.ceilings) > 0 && backlog() > mostHeld {
 		c.counts["waits for a backlog"]++
-		goal := max(c.backlog()-mostHeld, mostHeld)
+		goal := max(backlog()-mostHeld, mostHeld)
 		c.runWhile(func() string {
-			if held := c.backlog(); held > goal {
+			if held := backlog(); held > goal {
 				return fmt.Sprintf("a backlog of %d runs to fall to %d", held, goal)
 			}
 			return ""

@@ -114,7 +114,7 @@ func (c *cluster) unfinished() string {
 // windDown demands that a healthy cluster gets all of its work done, and falls silent.
 func (c *cluster) windDown() {
 	c.winding = true
-	c.awaitClients()
+	c.runWhile(c.unfinished)
 	c.Run(virtual.StraggleTime) // for requests that were given up
 	began := c.Now()
 	allowed := c.awaitBacklog()

@@ -159,14 +159,3 @@ async def test_a_consumer_with_a_mistake_fails_at_once(client):
             await jobs.consume(client, print, **options)
     with refused("invalid"):
         await keelson.Queue("a\n", int).consume(client, print)
-
-
-async def test_a_full_backlog_refuses_a_push_at_once(client):
-    await client.limits.set(queue=jobs.name, backlog=1)
-    assert [limit.backlog async for limit in client.limits.list()] == [1]
-    await jobs.push(client, 1, route="r")
-    with pytest.raises(keelson.KeelsonError) as refusal:
-        await jobs.push(client, 2, route="r")
-    assert (refusal.value.code, refusal.value.backlog_full) == ("overloaded", True)
-    await client.limits.remove(queue=jobs.name, backlog=True)
-    await jobs.push(client, 2, route="r")

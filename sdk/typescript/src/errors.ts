@@ -24,8 +24,6 @@ export class KeelsonError extends Error {
   readonly offset: number;
   /** Goes with `offset` after `"truncated"`. */
   readonly epoch: number;
-  /** With `"overloaded"`: a push or a start has met the `backlog` of a limit, and was not tried again. */
-  readonly backlogFull: boolean;
   readonly #refusal: Refusal;
 
   /** @internal */
@@ -36,7 +34,6 @@ export class KeelsonError extends Error {
     this.outcomeUnknown = refusal.outcomeUnknown;
     this.offset = Number(refusal.offset);
     this.epoch = Number(refusal.epoch);
-    this.backlogFull = refusal.backlogFull;
     this.#refusal = refusal;
   }
 

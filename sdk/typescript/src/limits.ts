@@ -37,21 +37,14 @@ export interface Limit {
   rate?: number;
   /** How many may go at once in spite of the rate. The default is one, plus what the rate allows in 100 ms. */
   burst?: number;
-  /**
-   * How many jobs or runs may wait. Beyond that, pushes and starts fail with `backlogFull`, unless a workflow makes them. Each partition
-   * gets a share of it. It goes with neither `key` nor `eachKey`.
-   */
-  backlog?: number;
 }
 
-/** Chooses a limit, and which of its bounds go. With none, all of it does. */
+/** Chooses a limit, and which of its bounds go. With neither, all of it does. */
 export interface LimitRemoval extends Pick<Limit, "queue" | "workflow" | "key" | "eachKey"> {
   /** Removes the concurrency. */
   concurrency?: boolean;
   /** Removes the rate, and its burst. */
   rate?: boolean;
-  /** Removes the bound on the backlog. */
-  backlog?: boolean;
 }
 
 /** Counts the work under one limit, or for a limit on each key that of one key. */
@@ -85,24 +78,23 @@ export class Limits {
    * Sets the bounds that are given, which must be above 0, and leaves the others of that limit as they are. With none at all, it removes
    * the limit. It resolves once the change holds everywhere.
    */
-  async set({ queue, workflow, key, eachKey, concurrency, rate, burst, backlog }: Limit, options?: RequestOptions): Promise<void> {
-    for (const [name, value] of Object.entries({ concurrency, rate, burst, backlog })) numeric(name, value ?? 0);
-    for (const [name, bound] of Object.entries({ concurrency, rate, backlog })) {
+  async set({ queue, workflow, key, eachKey, concurrency, rate, burst }: Limit, options?: RequestOptions): Promise<void> {
+    for (const [name, value] of Object.entries({ concurrency, rate, burst })) numeric(name, value ?? 0);
+    for (const [name, bound] of Object.entries({ concurrency, rate })) {
       if (bound !== undefined && !(bound > 0))
         throw invalid(`the ${name} is ${bound}, and must be above 0: a limit cannot halt work, and limits.remove removes a bound`);
     }
     if (burst !== undefined && rate === undefined) throw invalid("a burst needs a rate");
     const keeps = (bound?: number): boolean =>
-      bound === undefined && (concurrency ?? rate ?? backlog) !== undefined && this.#client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
-    const kept = { keepConcurrency: keeps(concurrency), keepRate: keeps(rate), keepBurst: keeps(burst), keepBacklog: keeps(backlog) };
-    await this.#change({ scope: { queue, workflow, key, eachKey }, concurrency, rate, burst, backlog, ...kept }, options);
+      bound === undefined && (concurrency ?? rate) !== undefined && this.#client.driver.hasFormat(KEEPS_BOUNDS_SINCE);
+    const kept = { keepConcurrency: keeps(concurrency), keepRate: keeps(rate), keepBurst: keeps(burst) };
+    await this.#change({ scope: { queue, workflow, key, eachKey }, concurrency, rate, burst, ...kept }, options);
   }
 
   /** Removes a limit, or one of its bounds, if that is there. It resolves once the change holds everywhere. */
-  async remove({ queue, workflow, key, eachKey, concurrency, rate, backlog }: LimitRemoval, options?: RequestOptions): Promise<void> {
-    const keeps = (goes?: boolean): boolean => !goes && Boolean(concurrency || rate || backlog);
-    const kept = { keepConcurrency: keeps(concurrency), keepRate: keeps(rate), keepBurst: keeps(rate), keepBacklog: keeps(backlog) };
-    await this.#change({ scope: { queue, workflow, key, eachKey }, ...kept }, options);
+  async remove({ queue, workflow, key, eachKey, concurrency, rate }: LimitRemoval, options?: RequestOptions): Promise<void> {
+    const [keepConcurrency, keepRate] = [Boolean(rate && !concurrency), Boolean(concurrency && !rate)];
+    await this.#change({ scope: { queue, workflow, key, eachKey }, keepConcurrency, keepRate, keepBurst: keepRate }, options);
   }
 
   async #change(limit: MessageInitShape<typeof LimitSchema>, { signal }: RequestOptions = {}): Promise<void> {
@@ -151,11 +143,9 @@ export class Limits {
 }
 
 /** @internal It leaves out what is not set. */
-export function limitOf({ scope, concurrency, rate, burst, backlog }: LimitMessage): Limit {
+export function limitOf({ scope, concurrency, rate, burst }: LimitMessage): Limit {
   const { queue, workflow, key, eachKey } = scope!;
-  return Object.fromEntries(
-    Object.entries({ queue, workflow, key, eachKey, concurrency, rate, burst, backlog }).filter(([, value]) => value),
-  );
+  return Object.fromEntries(Object.entries({ queue, workflow, key, eachKey, concurrency, rate, burst }).filter(([, value]) => value));
 }
 
 function compareLimits(a: LimitMessage, b: LimitMessage): number {

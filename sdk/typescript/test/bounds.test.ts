@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { queue, streams } from "keelson";
+import { streams } from "keelson";
 import { open } from "./fixture.js";
 
 test("each bound of a limit is set and removed by itself, and none can be 0", async (t) => {
@@ -34,31 +34,4 @@ test("each bound of a retention is set and removed by itself", async (t) => {
     const { maxAgeMs, maxBytes } = await prices.describe(client, "lamps");
     assert.deepEqual([maxAgeMs, maxBytes], want);
   }
-});
-
-test("a full backlog refuses a push at once, until its bound is removed", async (t) => {
-  const [client, mails] = [await open(t), queue<number>("mails")];
-  await client.limits.set({ queue: "mails", backlog: 1 });
-  await client.limits.set({ queue: "mails", rate: 5 });
-  await mails.push(client, 1, { route: "r" });
-  await assert.rejects(mails.push(client, 2, { route: "r" }), { code: "overloaded", backlogFull: true });
-  await client.limits.remove({ queue: "mails", backlog: true });
-  await mails.push(client, 2, { route: "r" });
-  assert.deepEqual((await client.limits.list().next()).value, { queue: "mails", rate: 5 });
-});
-
-test("a full backlog does not end a push that is in doubt", async (t) => {
-  const [client, mails] = [await open(t), queue<number>("mails")];
-  await client.limits.set({ queue: "mails", backlog: 1 });
-  await mails.push(client, 1, { route: "r" });
-  const { connection } = client.driver;
-  const attempt = connection.attempt.bind(connection);
-  connection.attempt = async (request, ...rest) => {
-    connection.attempt = attempt;
-    const refusal = await attempt(Object.assign(request, { doubt: true }), ...rest);
-    await client.limits.remove({ queue: "mails" });
-    return refusal;
-  };
-  await mails.push(client, 2, { route: "r" });
-  assert.equal((await mails.describe(client)).ready, 2);
 });

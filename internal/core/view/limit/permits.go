@@ -49,7 +49,7 @@ func Ask(tx *state.Tx, permits []*viewpb.Permit, w Work) []*viewpb.Permit {
 		}
 		sendAsk(tx, ask)
 		tx.Create(askKey(tx, ask.Asker), ask)
-		return append(permits, &viewpb.Permit{Scope: scope, Ask: ask.Asker.Ask, Counted: w.RunID != ""})
+		return append(permits, &viewpb.Permit{Scope: scope, Ask: ask.Asker.Ask})
 	}
 	return permits
 }
@@ -69,11 +69,6 @@ func BoundsRuns(tx *state.Tx, workflow, key string) bool {
 // Asking tells whether the work waits for a grant.
 func Asking(permits []*viewpb.Permit) bool {
 	return len(permits) > 0 && permits[len(permits)-1].Ask != 0
-}
-
-// CountsAsHeld is Asking for the census.
-func CountsAsHeld(permits []*viewpb.Permit) bool {
-	return Asking(permits) && permits[len(permits)-1].Counted
 }
 
 // HeldBy is the limit that the work waits for, or nil.

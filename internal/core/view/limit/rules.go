@@ -45,8 +45,6 @@ func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 	case rule.Limit.Lifted() || proto.Equal(rule.Limit, old.Limit):
 		// A program may set its limits each time it starts, at no cost to the permits. Gates must look
 		// all the same: to a partition that lost it in a recovery the rule is new, and its asks wait for it.
-	case had && boundsPermitsAlike(rule.Limit, old.Limit):
-		tx.Save(ruleKey(tx, scope), &viewpb.Rule{Limit: rule.Limit, Version: old.Version})
 	default:
 		tx.NoteLimit()
 		tx.Save(ruleKey(tx, scope), rule)
@@ -56,10 +54,6 @@ func applyChange(tx *state.Tx, rule *viewpb.Rule) {
 	} else if tx.Owns(gateSlot(tx, scope)) {
 		loadGate(tx, scope).save()
 	}
-}
-
-func boundsPermitsAlike(a, b *api.Limit) bool {
-	return a.Concurrency == b.Concurrency && a.Rate == b.Rate && a.Burst == b.Burst
 }
 
 // A review has each key's gate look at its rule again, a batch at a time. Its place on the agenda
@@ -92,14 +86,11 @@ func review(tx *state.Tx, row state.Key) (rows int) {
 	return rows
 }
 
-// ruleFor gives the rule of a gate's scope. Its limit is nil if there is none that needs permits.
+// ruleFor gives the rule of a gate's scope. Its limit is nil if there is none.
 func ruleFor(tx *state.Tx, scope *api.LimitScope) *viewpb.Rule {
 	rule := state.Borrow[viewpb.Rule](tx)
 	if !tx.Load(ruleKey(tx, scope), rule) && scope.Key != "" {
 		tx.Load(ruleKey(tx, &api.LimitScope{Queue: scope.Queue, Workflow: scope.Workflow, EachKey: true}), rule)
-	}
-	if !rule.Limit.NeedsPermits() {
-		rule.Limit, rule.Version = nil, 0
 	}
 	return rule
 }

@@ -227,9 +227,7 @@ type Permit struct {
 	// For how long the gate had been recalling permits when it granted this one.
 	RecallingForMs int64 `protobuf:"varint,7,opt,name=recalling_for_ms,json=recallingForMs,proto3" json:"recalling_for_ms,omitempty"`
 	// The gate has a consumer that does not take whichever job is ready, such as one that pops by route.
-	Selective bool `protobuf:"varint,8,opt,name=selective,proto3" json:"selective,omitempty"`
-	// While it is asked for, its run counts as held in the census. Asks of format 5 do not.
-	Counted       bool `protobuf:"varint,9,opt,name=counted,proto3" json:"counted,omitempty"`
+	Selective     bool `protobuf:"varint,8,opt,name=selective,proto3" json:"selective,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,13 +314,6 @@ func (x *Permit) GetRecallingForMs() int64 {
 func (x *Permit) GetSelective() bool {
 	if x != nil {
 		return x.Selective
-	}
-	return false
-}
-
-func (x *Permit) GetCounted() bool {
-	if x != nil {
-		return x.Counted
 	}
 	return false
 }
@@ -832,7 +823,7 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\x04idle\x18\t \x01(\x03R\x04idle\x12,\n" +
 	"\x12recalling_since_ms\x18\n" +
 	" \x01(\x03R\x10recallingSinceMs\x12\x1c\n" +
-	"\tselective\x18\v \x01(\bR\tselective\"\xa3\x02\n" +
+	"\tselective\x18\v \x01(\bR\tselective\"\x89\x02\n" +
 	"\x06Permit\x12,\n" +
 	"\x05scope\x18\x01 \x01(\v2\x16.keelson.v1.LimitScopeR\x05scope\x12\x10\n" +
 	"\x03ask\x18\x02 \x01(\x04R\x03ask\x12\x16\n" +
@@ -841,8 +832,7 @@ const file_internal_core_view_viewpb_limits_proto_rawDesc = "" +
 	"\trecovered\x18\x05 \x01(\x04R\trecovered\x12'\n" +
 	"\x04idle\x18\x06 \x01(\v2\x13.keelson.view.AskerR\x04idle\x12(\n" +
 	"\x10recalling_for_ms\x18\a \x01(\x03R\x0erecallingForMs\x12\x1c\n" +
-	"\tselective\x18\b \x01(\bR\tselective\x12\x18\n" +
-	"\acounted\x18\t \x01(\bR\acounted\"V\n" +
+	"\tselective\x18\b \x01(\bR\tselective\"V\n" +
 	"\x05Asker\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x15\n" +

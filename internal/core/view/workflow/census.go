@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keelson.dev/keelson/api"
-	"keelson.dev/keelson/internal/core/view/limit"
 	"keelson.dev/keelson/internal/core/view/state"
 	pb "keelson.dev/keelson/internal/core/view/workflow/workflowpb"
 )
@@ -12,7 +11,6 @@ import (
 // Until it ends, a run is in the census column that has the number of its status, and may be in these too.
 const (
 	failingColumn = 0
-	heldColumn    = 5
 	fillingColumn = 6
 	stuckColumn   = 7
 )
@@ -29,9 +27,6 @@ func (r *run) columns() state.Columns {
 		return 0
 	}
 	columns := state.Columns(1) << r.status()
-	if !r.Paused && limit.CountsAsHeld(r.Permits) {
-		columns |= 1 << heldColumn
-	}
 	if r.Filling {
 		columns |= 1 << fillingColumn
 	}

@@ -50,7 +50,6 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 	case p.From == 0:
 		limit := &api.Limit{Scope: Pick(g.Dice, Scopes...), Concurrency: uint32(Pick(g.Dice, 0, 1, 3, 6)), Rate: Pick(g.Dice, 0, 0, 20.0), KeepRate: g.OneIn(4)}
 		if limit.Scope.Key == "" && !limit.Scope.EachKey {
-			limit.Backlog = Pick[uint32](g.Dice, 0, 0, 4, 20)
 		}
 		return Lone(limit)
 	}

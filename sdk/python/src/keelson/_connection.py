@@ -90,14 +90,14 @@ class Connection:
                 if code == "too_old" and not refusal.outcome_unknown:
                     request.id.number += 1
                     request.id.first_sent_ms, request.in_doubt = link.time_ms, False
-                elif code in ("unavailable", "overloaded") and not refusal.backlog_full:
+                elif code in ("unavailable", "overloaded"):
                     request.in_doubt |= write and refusal.outcome_unknown
                     if code == "unavailable" and not refusal.clocks_disagree and len(self.layout.nodes) > 1:
                         self._leave_if_cut_off(link, request.timeout_ms, link.successes > successes)
                     request.timeout_ms = min(2 * request.timeout_ms, _MAX_TIMEOUT_MS)
                 else:
                     error = KeelsonError(code, refusal.message, refusal.outcome_unknown, refusal.offset, refusal.epoch)
-                    error.key, error.backlog_full = refusal.current.key, refusal.backlog_full
+                    error.key = refusal.current.key
                     raise error
                 await pause.wait()
         except asyncio.CancelledError:

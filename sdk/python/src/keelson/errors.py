@@ -25,8 +25,6 @@ class KeelsonError(Exception):
         self.message, self.outcome_unknown, self.offset, self.epoch = message, outcome_unknown, offset, epoch
         self.key = ""
         """The key that a conflict or a bound was about."""
-        self.backlog_full = False
-        """With "overloaded": a push or a start has met the `backlog` of a limit, and was not tried again."""
 
     def __str__(self) -> str:
         return f"{self.message} ({self.code}, {'outcome unknown' if self.outcome_unknown else 'not applied'})"

@@ -31,7 +31,6 @@ class Limit:
     concurrency: int
     rate: float
     burst: int
-    backlog: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,7 +45,7 @@ class Usage:
 
 def limit_of(limit: Message) -> Limit:
     scope = limit.scope
-    return Limit(scope.queue, scope.workflow, scope.key, scope.each_key, limit.concurrency, limit.rate, limit.burst, limit.backlog)
+    return Limit(scope.queue, scope.workflow, scope.key, scope.each_key, limit.concurrency, limit.rate, limit.burst)
 
 
 class Limits:
@@ -56,23 +55,17 @@ class Limits:
         self._client = client
 
     async def set(
-        self,
-        *,
-        concurrency: int | None = None,
-        rate: float | None = None,
-        burst: int | None = None,
-        backlog: int | None = None,
-        **scope: Unpack[LimitScope],
+        self, *, concurrency: int | None = None, rate: float | None = None, burst: int | None = None, **scope: Unpack[LimitScope]
     ) -> None:
         """Changes the bounds that it is given, and returns once they are in force everywhere."""
-        if concurrency is None and rate is None and burst is None and backlog is None:
-            raise invalid("a limit needs a concurrency, a rate or a backlog: to lift one, use remove")
-        change = {"scope": scope, "concurrency": concurrency, "rate": rate, "burst": burst, "backlog": backlog}
+        if concurrency is None and rate is None and burst is None:
+            raise invalid("a limit needs a concurrency or a rate: to lift one, use remove")
+        change = {"scope": scope, "concurrency": concurrency, "rate": rate, "burst": burst}
         await self._client._for_write().call(build(Request, set_limit=change), write=True)
 
-    async def remove(self, *, concurrency: bool = False, rate: bool = False, backlog: bool = False, **scope: Unpack[LimitScope]) -> None:
+    async def remove(self, *, concurrency: bool = False, rate: bool = False, **scope: Unpack[LimitScope]) -> None:
         """Removes the bound that it names, or else the whole limit."""
-        removal = {"scope": scope, "concurrency": concurrency, "rate": rate, "backlog": backlog}
+        removal = {"scope": scope, "concurrency": concurrency, "rate": rate}
         await self._client._for_write().call(build(Request, remove_limit=removal), write=True)
 
     def list(self) -> AsyncIterator[Limit]:

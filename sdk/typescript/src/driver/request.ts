@@ -119,12 +119,11 @@ export class Request implements Sendable {
     this.driver.learn(answer, reply);
     if (!refusal) return reply;
     // A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way.
-    refusal.outcomeUnknown ||= this.doubt && (answer.index === 0n || refusal.backlogFull);
-    refusal.backlogFull &&= !this.doubt; // It then settles nothing, and is waited out like any overload.
+    refusal.outcomeUnknown ||= this.doubt && answer.index === 0n;
     // A leader can hear of a raise later than its client.
     const mayPass = isRetryable(refusal.code) || (refusal.needsFormat > 0 && this.driver.hasFormat(refusal.needsFormat));
     // A query has to be made anew for another partition.
-    if (!mayPass || refusal.backlogFull || (refusal.code === Code.MOVED && !writes)) throw new KeelsonError(refusal);
+    if (!mayPass || (refusal.code === Code.MOVED && !writes)) throw new KeelsonError(refusal);
     this.doubt ||= writes && refusal.outcomeUnknown;
     this.#mustPause = !(this.direct && this.mainOnly); // The main link has not been tried yet.
     return undefined;

@@ -85,8 +85,7 @@ function ending(run, status) {
 
 const retry = (ms) => (ms ? ["will be tried again at ", when(ms), "."] : "is being tried again now.");
 
-export const bounds = ({ concurrency, rate, backlog }) =>
-  [concurrency && `${count(concurrency)} at once`, rate && `${rate} a second`, backlog && `a backlog of ${count(backlog)}`].filter(Boolean).join(" and ");
+export const bounds = ({ concurrency, rate }) => [concurrency && `${count(concurrency)} at once`, rate && `${rate} a second`].filter(Boolean).join(" and ");
 
 function heldBy(limit) {
   const { scope } = limit;

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file api/fairness.proto.
  */
 export const file_api_fairness: GenFile = /*@__PURE__*/
-  fileDesc("ChJhcGkvZmFpcm5lc3MucHJvdG8SCmtlZWxzb24udjEiTAoKTGltaXRTY29wZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRILCgNrZXkYAyABKAkSEAoIZWFjaF9rZXkYBCABKAgiyAEKBUxpbWl0EiUKBXNjb3BlGAEgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlEhMKC2NvbmN1cnJlbmN5GAIgASgNEgwKBHJhdGUYAyABKAESDQoFYnVyc3QYBCABKA0SGAoQa2VlcF9jb25jdXJyZW5jeRgFIAEoCBIRCglrZWVwX3JhdGUYBiABKAgSEgoKa2VlcF9idXJzdBgHIAEoCBIPCgdiYWNrbG9nGAggASgNEhQKDGtlZXBfYmFja2xvZxgJIAEoCCK6AQoLTGltaXRDaGFuZ2USJQoFc2NvcGUYASABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUSGAoLY29uY3VycmVuY3kYAiABKA1IAIgBARIRCgRyYXRlGAMgASgBSAGIAQESEgoFYnVyc3QYBCABKA1IAogBARIUCgdiYWNrbG9nGAUgASgNSAOIAQFCDgoMX2NvbmN1cnJlbmN5QgcKBV9yYXRlQggKBl9idXJzdEIKCghfYmFja2xvZyJpCgxMaW1pdFJlbW92YWwSJQoFc2NvcGUYASABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUSEwoLY29uY3VycmVuY3kYAiABKAgSDAoEcmF0ZRgDIAEoCBIPCgdiYWNrbG9nGAQgASgIIiEKDlNldExpbWl0UmVzdWx0Eg8KB3ZlcnNpb24YASABKAQiVwoKTGlzdExpbWl0cxIlCgVhZnRlchgBIAEoCzIWLmtlZWxzb24udjEuTGltaXRTY29wZRINCgVsaW1pdBgCIAEoDRITCgttaW5fdmVyc2lvbhgDIAEoBCJUChBMaXN0TGltaXRzUmVzdWx0EiEKBmxpbWl0cxgBIAMoCzIRLmtlZWxzb24udjEuTGltaXQSDAoEbW9yZRgCIAEoCBIPCgd2ZXJzaW9uGAMgASgEInAKCUxpc3RVc2FnZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIMCgRoZWxkGAMgASgIEiUKBWFmdGVyGAQgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlEg0KBWxpbWl0GAUgASgNImkKD0xpc3RVc2FnZVJlc3VsdBIhCgZ1c2FnZXMYASADKAsyES5rZWVsc29uLnYxLlVzYWdlEgwKBG1vcmUYAiABKAgSJQoFYWZ0ZXIYAyABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUitgEKBVVzYWdlEiAKBWxpbWl0GAEgASgLMhEua2VlbHNvbi52MS5MaW1pdBIOCgZhY3RpdmUYAiABKAQSDAoEaGVsZBgDIAEoBBImCgVjYXVzZRgEIAEoDjIXLmtlZWxzb24udjEuVXNhZ2UuQ2F1c2UiRQoFQ2F1c2USFQoRQ0FVU0VfVU5TUEVDSUZJRUQQABIVChFDQVVTRV9DT05DVVJSRU5DWRABEg4KCkNBVVNFX1JBVEUQAkIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
+  fileDesc("ChJhcGkvZmFpcm5lc3MucHJvdG8SCmtlZWxzb24udjEiTAoKTGltaXRTY29wZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRILCgNrZXkYAyABKAkSEAoIZWFjaF9rZXkYBCABKAgioQEKBUxpbWl0EiUKBXNjb3BlGAEgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlEhMKC2NvbmN1cnJlbmN5GAIgASgNEgwKBHJhdGUYAyABKAESDQoFYnVyc3QYBCABKA0SGAoQa2VlcF9jb25jdXJyZW5jeRgFIAEoCBIRCglrZWVwX3JhdGUYBiABKAgSEgoKa2VlcF9idXJzdBgHIAEoCCKYAQoLTGltaXRDaGFuZ2USJQoFc2NvcGUYASABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUSGAoLY29uY3VycmVuY3kYAiABKA1IAIgBARIRCgRyYXRlGAMgASgBSAGIAQESEgoFYnVyc3QYBCABKA1IAogBAUIOCgxfY29uY3VycmVuY3lCBwoFX3JhdGVCCAoGX2J1cnN0IlgKDExpbWl0UmVtb3ZhbBIlCgVzY29wZRgBIAEoCzIWLmtlZWxzb24udjEuTGltaXRTY29wZRITCgtjb25jdXJyZW5jeRgCIAEoCBIMCgRyYXRlGAMgASgIIiEKDlNldExpbWl0UmVzdWx0Eg8KB3ZlcnNpb24YASABKAQiVwoKTGlzdExpbWl0cxIlCgVhZnRlchgBIAEoCzIWLmtlZWxzb24udjEuTGltaXRTY29wZRINCgVsaW1pdBgCIAEoDRITCgttaW5fdmVyc2lvbhgDIAEoBCJUChBMaXN0TGltaXRzUmVzdWx0EiEKBmxpbWl0cxgBIAMoCzIRLmtlZWxzb24udjEuTGltaXQSDAoEbW9yZRgCIAEoCBIPCgd2ZXJzaW9uGAMgASgEInAKCUxpc3RVc2FnZRINCgVxdWV1ZRgBIAEoCRIQCgh3b3JrZmxvdxgCIAEoCRIMCgRoZWxkGAMgASgIEiUKBWFmdGVyGAQgASgLMhYua2VlbHNvbi52MS5MaW1pdFNjb3BlEg0KBWxpbWl0GAUgASgNImkKD0xpc3RVc2FnZVJlc3VsdBIhCgZ1c2FnZXMYASADKAsyES5rZWVsc29uLnYxLlVzYWdlEgwKBG1vcmUYAiABKAgSJQoFYWZ0ZXIYAyABKAsyFi5rZWVsc29uLnYxLkxpbWl0U2NvcGUitgEKBVVzYWdlEiAKBWxpbWl0GAEgASgLMhEua2VlbHNvbi52MS5MaW1pdBIOCgZhY3RpdmUYAiABKAQSDAoEaGVsZBgDIAEoBBImCgVjYXVzZRgEIAEoDjIXLmtlZWxzb24udjEuVXNhZ2UuQ2F1c2UiRQoFQ2F1c2USFQoRQ0FVU0VfVU5TUEVDSUZJRUQQABIVChFDQVVTRV9DT05DVVJSRU5DWRABEg4KCkNBVVNFX1JBVEUQAkIZWhdrZWVsc29uLmRldi9rZWVsc29uL2FwaWIGcHJvdG8z");
 
 /**
  * LimitScope is the work that a limit is about: that of one queue or one workflow, in all partitions.
@@ -102,20 +102,6 @@ export type Limit = Message<"keelson.v1.Limit"> & {
    * @generated from field: bool keep_burst = 7;
    */
   keepBurst: boolean;
-
-  /**
-   * Only for all work together: how many jobs or runs may wait before clients' pushes or starts are refused. 0 is any number.
-   *
-   * @generated from field: uint32 backlog = 8;
-   */
-  backlog: number;
-
-  /**
-   * Only in an effect: the backlog's bound stays as it is.
-   *
-   * @generated from field: bool keep_backlog = 9;
-   */
-  keepBacklog: boolean;
 };
 
 /**
@@ -156,13 +142,6 @@ export type LimitChange = Message<"keelson.v1.LimitChange"> & {
    * @generated from field: optional uint32 burst = 4;
    */
   burst?: number | undefined;
-
-  /**
-   * Only for all work together: how many jobs or runs may wait before clients' pushes or starts are refused. It must be above 0.
-   *
-   * @generated from field: optional uint32 backlog = 5;
-   */
-  backlog?: number | undefined;
 };
 
 /**
@@ -194,11 +173,6 @@ export type LimitRemoval = Message<"keelson.v1.LimitRemoval"> & {
    * @generated from field: bool rate = 3;
    */
   rate: boolean;
-
-  /**
-   * @generated from field: bool backlog = 4;
-   */
-  backlog: boolean;
 };
 
 /**
