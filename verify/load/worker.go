@@ -66,7 +66,6 @@ func Work(ctx context.Context, target Target, version uint32, log *record.Log) e
 	contest.Handle(engine, w.contest)
 	sleeper.Handle(engine, sleepUntilSentOff)
 	statue.Handle(engine, sleepUntilSentOff)
-	porter.Handle(engine, carryAJob)
 	killer.Handle(engine, killTheWorker)
 	return engine.Run(ctx)
 }
