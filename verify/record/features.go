@@ -23,7 +23,6 @@ const (
 	Contest = "contest" // races three branches, which each add their bit to a counter, and take it off as a compensation
 	Sleeper = "sleeper" // reads signals until it is sent off
 	Statue  = "statue"  // is a sleeper that stands from before the first fault until the audit
-	Porter  = "porter"  // pushes a job in a step
 )
 
 // Their names and values.

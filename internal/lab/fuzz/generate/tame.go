@@ -49,8 +49,6 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 		return Lone(&api.Redrive{Queue: "y", Limit: uint32(g.IntN(3))})
 	case p.From == 0:
 		limit := &api.Limit{Scope: Pick(g.Dice, Scopes...), Concurrency: uint32(Pick(g.Dice, 0, 1, 3, 6)), Rate: Pick(g.Dice, 0, 0, 20.0), KeepRate: g.OneIn(4)}
-		if limit.Scope.Key == "" && !limit.Scope.EachKey {
-		}
 		return Lone(limit)
 	}
 	return new(api.Command)
