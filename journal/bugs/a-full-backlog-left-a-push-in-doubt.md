@@ -19,4 +19,6 @@ Python, HTTP and gRPC go through Go's driver in the node. So `ErrBacklogFull` al
 
 Storing the refusal would settle the request at once. But an SDK of format 5 retries under the same id, and would get that refusal for ever.
 
-`TestAFullBacklogDoesNotEndARequestInDoubt` fails without the fix.
+A test of the Go driver fails without the fix.
+
+The feature was later [withdrawn](../design/bounded-backlogs-withdrawn.md), and its patch has this fix.
