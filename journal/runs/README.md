@@ -14,3 +14,4 @@
 | [overload-review](overload-review.md) | The tests that bounded backlogs and the new ration changed |
 | [verification-of-format-8](verification-of-format-8.md) | The check from outside learns format 8 |
 | [bookings-at-format-8](bookings-at-format-8.md) | Bookings with one log and one link for a node |
+| [six-machines](six-machines.md) | Six machines |
