@@ -5,7 +5,10 @@ With a bound of 12 on the queue of runs, 17 of 768 simulator seeds failed. Twelv
 
 We have not found the cause. One guess is that a partition's small share fills with runs that another limit holds, and so keeps out those that could go on.
 To drop the bound from the workload would have hidden that. So the feature went, with its tests, and the simulator's wait is as it was before.
-[The patch](../alternatives/bounded-backlogs.patch) applies to the commit that adds it, and needs `make generate`.
+[The patch](../alternatives/bounded-backlogs.patch) applies to `82ee524f`, and needs `make generate`.
+
+A second reader compared what is left with `2930798a`. The limits' protos, views, commands, SDKs and page are the same as there.
+The withdrawal had also taken four rows of `verify/README.md` that were about other checks, and had left half of a comment in two drivers. Both are mended.
 
 ## Other failures that are open
 

@@ -28,6 +28,7 @@ Those three have tests in virtual time, and were not measured by themselves.
 
 ## Bounded backlogs
 
+These were [withdrawn](bounded-backlogs-withdrawn.md) before any release.
 The bound is a third field of a limit, so it reaches all partitions as those do. Each keeps to its share of the slots. A gate would be exact, but costs
 two commits for each push just when there are too many. A bound on age needs no shares, but with priorities and delays the oldest job says little.
 The refusal is `OVERLOADED` with a flag, and is not stored. So an earlier SDK retries it rightly, and the same idempotency key works later.

@@ -222,7 +222,7 @@ func (d *Driver) replyOf(lane *lane, c *call, a answer) *api.Reply {
 	}
 	c.excusesLink = false
 	d.notePath(lane, c, a, reply)
-	// A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way.
+	// A refusal that does not come from the log knows nothing of earlier copies.
 	if reply.Error != nil && a.index == 0 && c.maybeApplied {
 		reply.Error.OutcomeUnknown = true
 	}

@@ -48,8 +48,7 @@ func (g *Generator) tameCommand(p *rows.Partition) *api.Command {
 	case n < 98:
 		return Lone(&api.Redrive{Queue: "y", Limit: uint32(g.IntN(3))})
 	case p.From == 0:
-		limit := &api.Limit{Scope: Pick(g.Dice, Scopes...), Concurrency: uint32(Pick(g.Dice, 0, 1, 3, 6)), Rate: Pick(g.Dice, 0, 0, 20.0), KeepRate: g.OneIn(4)}
-		return Lone(limit)
+		return Lone(&api.Limit{Scope: Pick(g.Dice, Scopes...), Concurrency: uint32(Pick(g.Dice, 0, 1, 3, 6)), Rate: Pick(g.Dice, 0, 0, 20.0), KeepRate: g.OneIn(4)})
 	}
 	return new(api.Command)
 }

@@ -118,7 +118,7 @@ export class Request implements Sendable {
     const refusal = (this.#refusal = reply.error);
     this.driver.learn(answer, reply);
     if (!refusal) return reply;
-    // A refusal that does not come from the log knows nothing of earlier copies. One that is not stored cannot stop those on their way.
+    // A refusal that does not come from the log knows nothing of earlier copies.
     refusal.outcomeUnknown ||= this.doubt && answer.index === 0n;
     // A leader can hear of a raise later than its client.
     const mayPass = isRetryable(refusal.code) || (refusal.needsFormat > 0 && this.driver.hasFormat(refusal.needsFormat));
