@@ -15,3 +15,4 @@
 | [verification-of-format-8](verification-of-format-8.md) | The check from outside learns format 8 |
 | [bookings-at-format-8](bookings-at-format-8.md) | Bookings with one log and one link for a node |
 | [six-machines](six-machines.md) | Six machines |
+| [following-the-manual](following-the-manual.md) | Following the manual as a newcomer |
