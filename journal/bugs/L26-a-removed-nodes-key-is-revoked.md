@@ -1,6 +1,6 @@
 # L26: the certificate of a removed node kept all its rights
 
-Found by the review before this round, as lead 26.
+Found by an earlier review, as lead 26.
 
 **How it showed.** After `keelson cluster remove`, that node's certificate could still write keys, make tokens and join.
 

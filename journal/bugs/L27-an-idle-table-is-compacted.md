@@ -1,6 +1,6 @@
 # L27: an idle store kept the room of deleted values
 
-Found by the review before this round, as lead 27.
+Found by an earlier review, as lead 27.
 
 **How it showed.** Every value of a store was deleted, and its blob files kept their size for as long as nothing more was written.
 

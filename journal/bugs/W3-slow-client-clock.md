@@ -6,7 +6,7 @@ Found by the check of the promises from outside.
 
 A client's clock was an hour slow, and the answer to its first write was lost. It got `too_old`, with an unknown outcome. So did HTTP callers of a node with such a clock.
 A clock that was nearly ten minutes slow was never corrected, and left only seconds for retries.
-W3 was found by the check of the promises on real processes, and lead 28 by the review before this round.
+W3 was found by the check of the promises on real processes, and lead 28 by an earlier review.
 
 ## Cause
 

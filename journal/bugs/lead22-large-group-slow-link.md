@@ -5,7 +5,7 @@ Found by the review of the whole system at `83aab9c`, as a lead.
 ## How it showed
 
 With 70 ms for each read of a stream's end, the check of a sync with 4,096 moved positions was refused as unavailable at every attempt. This was shown on the check alone, and not on a real link.
-Suspected by the review before this round.
+Suspected by an earlier review.
 
 ## Cause
 

@@ -1,7 +1,7 @@
 # Defaults that were doubted from reading, each with its verdict
 
 **The problem.** A reading of `3eb67e4f` listed places where a note or an option stood in place of a fix. None had been tried.
-Each has a verdict here: fixed, a stated limit, part of a planned feature (issue 45), or open. The options that lost were rejected by argument, and have no numbers.
+Each has a verdict here: fixed, a stated limit, part of a planned feature, or open. The options that lost were rejected by argument, and have no numbers.
 
 ## Wrong results
 
