@@ -40,9 +40,11 @@ test-short: compile-tests ## Run the quick tests of the core and the Go SDK, and
 
 # These fill histories by the megabyte. The detector slows that so much that their workers lose leases, which they do not allow for.
 TOO_LARGE_FOR_RACE = TestAFullHistoryBlocksItsRunUntil|TestTheAdviceToContinueAsNewIsReplayed|TestParallelWaitsForSignalsThatOverrun
+RACE_PACKAGES = . ./internal/client/... ./internal/wire/transport
 race: ## Run the tests of the Go SDK and what is under it with the race detector
 	tools/need $(C_COMPILER)
-	CGO_ENABLED=1 go test -race -timeout 30m -skip '$(TOO_LARGE_FOR_RACE)' . ./internal/client/... ./internal/wire/transport
+	CGO_ENABLED=1 go list -race -export -deps -test $(RACE_PACKAGES) >/dev/null
+	CGO_ENABLED=1 $(SUITE) -race -skip '$(TOO_LARGE_FOR_RACE)' $(RACE_PACKAGES)
 
 open-bugs: test-programs ## Run the tests of the known issues, which are expected to fail
 	go run ./internal/lab/cmd/openbugs

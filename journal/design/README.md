@@ -182,3 +182,4 @@ In about the order of the work.
 | [review-of-shedding-and-search](review-of-shedding-and-search.md) | A second reading of shedding, turns, search and bulk actions |
 | [review-of-the-shared-log](review-of-the-shared-log.md) | A review of the node's log |
 | [bounded-backlogs-withdrawn](bounded-backlogs-withdrawn.md) | Bounded backlogs were built, and withdrawn |
+| [race-stage](race-stage.md) | The race detector gets a process for each test |

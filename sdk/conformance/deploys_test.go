@@ -98,6 +98,12 @@ func checkCalls(c client, labels string, workers ...call) {
 	}
 }
 
+func showRunOnFailure(c client) {
+	if c.t.Failed() {
+		c.t.Logf("the run: %+v", c.begin(`describe {"run": "r"}`).await())
+	}
+}
+
 func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Options{Partitions: 3})
@@ -115,6 +121,7 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 			deploy := func(name string, test func(lost, heir client)) {
 				deploys.run(t, fmt.Sprintf("%s/%s+%s", name, sdk, heirSDK), func(t *testing.T) {
 					place := newPlace(c)
+					defer showRunOnFailure(client{subjects["go"], t, place})
 					test(client{subjects[sdk], t, place}, client{subjects[heirSDK], t, place})
 				})
 			}

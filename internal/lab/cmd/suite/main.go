@@ -1,9 +1,9 @@
 // Command suite runs the tests of some packages as `go test` does, but sooner, and names the slowest.
 //
 // Seeded tests cannot run side by side in one process, since Raft's jitter has a global source. So each test of the
-// packages that have such tests gets a process of its own.
+// packages that have such tests gets a process of its own. With -race, every test does.
 //
-//	go run ./internal/lab/cmd/suite [-skip PATTERN] PACKAGE...
+//	go run ./internal/lab/cmd/suite [-race] [-skip PATTERN] PACKAGE...
 package main
 
 import (
@@ -32,14 +32,15 @@ const simulator = "simulation"
 
 func main() {
 	skip := flag.String("skip", "", "leave out the tests that match this pattern")
+	race := flag.Bool("race", false, "use the race detector")
 	flag.Parse()
-	if err := run(flag.Args(), *skip); err != nil {
+	if err := run(flag.Args(), *skip, *race); err != nil {
 		fmt.Fprintln(os.Stderr, "suite:", err)
 		os.Exit(1)
 	}
 }
 
-func run(patterns []string, skip string) error {
+func run(patterns []string, skip string, race bool) error {
 	packages, err := listPackages(patterns)
 	if err != nil {
 		return err
@@ -51,7 +52,11 @@ func run(patterns []string, skip string) error {
 	defer os.RemoveAll(programs)
 	cores := runtime.GOMAXPROCS(0)
 	s := suite{skip: skip, report: report{out: os.Stdout}}
-	_ = parallel.Count(len(packages), max(cores/5, 2), func(i int) error { // Failures are in the report, so that every package is run.
+	width := max(cores/5, 2)
+	if race {
+		s.detector, width = newDetector(cores), len(packages)
+	}
+	_ = parallel.Count(len(packages), width, func(i int) error { // Failures are in the report, so that every package is run.
 		s.test(packages[i], filepath.Join(programs, fmt.Sprint(i), packages[i].name()+".test"), cores)
 		return nil
 	})

@@ -15,6 +15,8 @@ import (
 type suite struct {
 	skip   string
 	report report
+	// detector is nil without -race.
+	detector *detector
 }
 
 // outcome is how one process ended.
@@ -37,7 +39,11 @@ func execute(dir string, command ...string) (o outcome) {
 // test builds a package's tests as the given program, runs them, and reports.
 func (s *suite) test(p testPackage, program string, cores int) {
 	began := time.Now()
-	outcomes := []outcome{execute(p.dir, "go", "test", "-c", "-ldflags=-w", "-o", program)}
+	build := []string{"go", "test", "-c", "-ldflags=-w", "-o", program}
+	if s.detector != nil {
+		build = append(build, "-race")
+	}
+	outcomes := []outcome{execute(p.dir, build...)}
 	if outcomes[0].err == nil {
 		outcomes = s.runProgram(p, program, cores)
 	}
@@ -59,21 +65,23 @@ func (s *suite) runProgram(p testPackage, program string, cores int) []outcome {
 	command := func(pattern string) []string {
 		return []string{program, "-test.v", "-test.paniconexit0", "-test.timeout=30m", "-test.skip=" + s.skip, "-test.run=" + pattern}
 	}
-	if !slices.Contains(spread, p.name()) {
+	if s.detector == nil && !slices.Contains(spread, p.name()) {
 		return []outcome{execute(p.dir, command("")...)}
 	}
 	list := execute(p.dir, program, "-test.list=.")
 	if list.err != nil {
 		return []outcome{list}
 	}
-	width, prefix := max(cores/4, 1), []string(nil)
-	if p.name() == simulator {
+	width, prefix, run := max(cores/4, 1), []string(nil), execute
+	if s.detector != nil {
+		width, run = cap(s.detector.running), s.detector.execute
+	} else if p.name() == simulator {
 		width, prefix = cores, lowPriority()
 	}
 	tests := listedTest.FindAll(list.output, -1)
 	outcomes := make([]outcome, len(tests))
 	_ = parallel.Count(len(tests), width, func(i int) error { // The outcomes have the failures.
-		outcomes[i] = execute(p.dir, slices.Concat(prefix, command(fmt.Sprintf("^%s$", tests[i])))...)
+		outcomes[i] = run(p.dir, slices.Concat(prefix, command(fmt.Sprintf("^%s$", tests[i])))...)
 		return nil
 	})
 	return outcomes
