@@ -6,6 +6,7 @@ renewed whatever the handlers do. Only the handlers run on the client's loop, an
 
 import asyncio
 import contextvars
+import copy
 import inspect
 import threading
 import time
@@ -164,7 +165,8 @@ class Services:
                 runner.run(live())
 
         self.begun, self._loop, self._closed = True, asyncio.new_event_loop(), asyncio.Event()
-        self._connection = Connection(self._main.addrs, self._main.credentials, self._main.layout)
+        # Two threads must not reach into one message, since protobuf makes the objects for its parts without a lock.
+        self._connection = Connection(self._main.addrs, self._main.credentials, copy.deepcopy(self._main.layout))
         self._thread = threading.Thread(target=run, name="keelson-consumers", daemon=True)
         self._thread.start()
 

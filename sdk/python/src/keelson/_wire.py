@@ -2,6 +2,7 @@
 
 import math
 import types
+from collections.abc import Mapping
 from datetime import UTC, datetime, timedelta
 from importlib.resources import files
 from typing import Any, TypeAlias
@@ -14,14 +15,30 @@ Message: TypeAlias = Any
 Duration: TypeAlias = timedelta | float
 """A number is so many seconds."""
 
+# Protobuf finds its classes and descriptors through a table of bare pointers, and makes them anew when they are missing. If one thread
+# takes one from there while another frees it, the process crashes. So all are made here, on one thread, and are never freed.
+_classes: dict[str, Any] = {}
+_descriptors: list[object] = []
+
+
+def _keep(messages: Mapping[str, Any], enums: Mapping[str, Any]) -> None:
+    for enum in enums.values():
+        _descriptors.extend([enum, *enum.values])
+    for message in messages.values():
+        _classes[message.full_name] = message_factory.GetMessageClass(message)
+        _descriptors.extend([message, *message.fields, *message.oneofs])
+        _keep(message.nested_types_by_name, message.enum_types_by_name)
+
+
 # The pool is private, so that the names of its files cannot clash with a program's own.
 _pool = descriptor_pool.DescriptorPool()
-for _file in descriptor_pb2.FileDescriptorSet.FromString(files(__package__).joinpath("api.binpb").read_bytes()).file:
-    _pool.Add(_file)
+for _source in descriptor_pb2.FileDescriptorSet.FromString(files(__package__).joinpath("api.binpb").read_bytes()).file:
+    _descriptors.append(_file := _pool.AddSerializedFile(_source.SerializeToString()))
+    _keep(_file.message_types_by_name, _file.enum_types_by_name)
 
 
 def _message(name: str) -> Any:
-    return message_factory.GetMessageClass(_pool.FindMessageTypeByName(f"keelson.v1.{name}"))
+    return _classes[f"keelson.v1.{name}"]
 
 
 Request, Response, Effect, KeyValue, Refusal = map(_message, ("ThinRequest", "ThinResponse", "Effect", "KeyValue", "Error"))
