@@ -38,6 +38,7 @@ import (
 	"keelson.dev/keelson/internal/node/lobby"
 	"keelson.dev/keelson/internal/node/member"
 	"keelson.dev/keelson/internal/node/peers"
+	"keelson.dev/keelson/internal/node/remote"
 	"keelson.dev/keelson/internal/node/resources"
 	"keelson.dev/keelson/internal/wire/transport"
 	"keelson.dev/keelson/internal/wire/trust"
@@ -96,6 +97,8 @@ type Node struct {
 	lobby  *lobby.Lobby
 	// handlers are the requests that the server is at work on.
 	handlers handlers
+	// workers are those that it runs for thin clients.
+	workers *remote.Roster
 	// refusals are those of the gateway, and those at the door.
 	refusals gateway.Refusals
 	// peers is how it reaches other nodes.
@@ -135,6 +138,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.lobby = n.newLobby()
+	n.workers = remote.NewRoster()
 	n.server = n.newServer()
 	listener := n.lobby.Listen(cfg.Listener)
 	if cfg.Certs != nil {
@@ -228,12 +232,16 @@ func (n *Node) NextTimer(ctx context.Context, partition uint32, namespace, queue
 }
 
 // Stop is Close for a node that has time. It passes on what it leads, so that its clients see no
-// election, and lets unary requests finish. Other clients move to another node when it has closed.
+// election, hands back the runs of its remote workers, and lets unary requests finish.
+// Other clients move to another node when it has closed.
 func (n *Node) Stop() error {
 	n.stopping.Store(true)
+	var dismissing sync.WaitGroup
+	dismissing.Go(func() { n.workers.Dismiss(n.ctx) })
 	if m := n.member.Load(); m != nil {
 		m.Replicas.Each(func(hosted *hosting.Hosted) { hosted.HandOver(n.ctx) })
 	}
+	dismissing.Wait()
 	ctx, cancel := context.WithTimeout(n.ctx, finishTime)
 	defer cancel()
 	_ = n.server.Shutdown(ctx) // Close ends what is left

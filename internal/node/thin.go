@@ -34,7 +34,7 @@ func (n *Node) serveThin(w http.ResponseWriter, r *http.Request) {
 	}
 	caller := access.CallerOf(r.Context())
 	guest.WorkFor(caller.Tenant(namespace))
-	thin.Serve(r.Context(), socket, m.Driver, thin.Client{Namespace: namespace, Grant: caller.Grant(), Memory: guest,
+	thin.Serve(r.Context(), socket, m.Driver, thin.Client{Namespace: namespace, Grant: caller.Grant(), Memory: guest, Workers: n.workers,
 		Dial: func(context.Context) (*transport.Conn, error) {
 			near, far := transport.Pipe()
 			inner := n.lobby.Enter(func() { go far.Close() })

@@ -314,3 +314,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-remote-worker-waited-for-its-own-memory](a-remote-worker-waited-for-its-own-memory.md) | A remote worker's link waited for memory that only its own next frames would free |
 | [a-plain-wait-replays-a-select](a-plain-wait-replays-a-select.md) | A plain wait could take a select's outcome for its own |
 | [python-crashed-on-a-freed-message-class](python-crashed-on-a-freed-message-class.md) | Python crashed on a message class that had been freed |
+| [a-remote-workers-node-cost-it-its-leases](a-remote-workers-node-cost-it-its-leases.md) | A node's restart, or its want of memory, counted as a crash of its Python workers |

@@ -16,4 +16,4 @@ Found by a second reader, by reading, and then on real processes.
 
 **Tests.** `TestALargeResultIsRecordedAndFreedWithoutAnotherFrame`, `TestAWorkersPingDoesNotWaitForMemory` and `TestAReadThatFindsNoRoomCostsNoAttempt`.
 
-**What remains.** Pings still wait behind a large frame. If other clients keep the pool full for seconds just then, the worker loses its leases.
+**What remained.** Pings waited [behind a large frame](a-remote-workers-node-cost-it-its-leases.md).

@@ -140,3 +140,28 @@ func TestAPythonCallThatBlocksTheEventLoopKeepsItsLeaseAndCostsOthersNoAttempt(t
 	user.begin(`execute {"run": "r", "steps": [{"op": "call", "name": "block", "blocksMs": 12000}]}`).want(`"ok"`)
 	other.want(`"ok"`)
 }
+
+// A lease that the node leaves behind runs out every time. A stall of the machine can do the same to one that it means to give up.
+func TestARestartOfAPythonWorkersNodeIsNoCrashForItsRuns(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Options{Nodes: 1})
+	user := client{startSubject(t, "python"), t, newPlace(c)}
+	worker := user.begin("work")
+	const restarts = 4
+	for i := range restarts {
+		user.begin(`start {"run": "r%d", "steps": [{"op": "call", "name": "r%[1]d", "hang": true, "timeoutMs": 600000, "maxAttempts": 1}]}`, i).value()
+		called := fmt.Sprint("called r", i)
+		worker.awaitEvent(called)
+		check(t, c.Nodes[0].Terminate())
+		check(t, c.Nodes[0].Start(t.Context()))
+		eventually(t, "the call to be made again", func() bool { return len(keysOf(worker.told(), called)) > 1 })
+		if keys := keysOf(worker.told(), called); len(slices.Compact(keys)) != 1 {
+			t.Errorf("the call had several keys: %v", worker.told())
+		}
+		if (captures{}).fit(t, `{"lostLeases": 0}`, user.begin(`describe {"run": "r%d"}`, i).await()) {
+			return
+		}
+		t.Log("a lease was lost")
+	}
+	t.Errorf("all of %d restarts have counted as crashes", restarts)
+}

@@ -12,6 +12,7 @@ import (
 	"keelson.dev/keelson/internal/client/driver"
 	"keelson.dev/keelson/internal/node/access"
 	"keelson.dev/keelson/internal/node/lobby"
+	"keelson.dev/keelson/internal/node/remote"
 	"keelson.dev/keelson/internal/node/thin"
 	"keelson.dev/keelson/internal/wire/transport"
 )
@@ -66,7 +67,7 @@ func (l *thinLinks) serve(ctx context.Context, addr string, w http.ResponseWrite
 	l.sockets.Store(socket, func() error { return errors.Join(d.Close(), socket.Close()) })
 	defer l.sockets.Delete(socket)
 	memory := lobby.New(ctx, 1<<30, func(int) {}).Enter(func() {})
-	thin.Serve(ctx, socket, d, thin.Client{Namespace: access.Namespace(r.Header), Grant: d.Grant(), Memory: memory,
+	thin.Serve(ctx, socket, d, thin.Client{Namespace: access.Namespace(r.Header), Grant: d.Grant(), Memory: memory, Workers: remote.NewRoster(),
 		Dial: func(ctx context.Context) (*transport.Conn, error) {
 			// Only the node repeats a worker's commands. If it died at each lost answer, no lease would ever be opened.
 			l.sockets.Delete(socket)

@@ -149,6 +149,7 @@ func (l *lease) drain() {
 		case <-l.runs.none():
 		case <-l.ctx.Done():
 		case <-timeout:
+		case <-l.overdue():
 		}
 		return
 	}

@@ -15,12 +15,21 @@ type Remote interface {
 	// AwaitWord returns once the process has had its say about all attempts so far, or has died. Until then, code that seems
 	// to hang may never have begun, or its process may be frozen.
 	AwaitWord()
+	// Overdue is closed once a stopping worker may wait no longer for its steps, whatever its StopTimeout.
+	Overdue() <-chan struct{}
 	// Admit takes the memory for a run, and gives what frees that. It gives nil if there is no room.
 	Admit(activation *api.Activation) (free func())
 }
 
 // RemotePanic is a cause for a panic that says all about itself. The stack of this process would be of no use.
 type RemotePanic string
+
+func (w *worker) overdue() <-chan struct{} {
+	if w.Remote == nil {
+		return nil
+	}
+	return w.Remote.Overdue()
+}
 
 func (r *run) admit() (free func()) {
 	if free = r.worker.Remote.Admit(r.Activation); free == nil {

@@ -104,15 +104,17 @@ func (w *Worker) Await(ctx context.Context, effect *api.Effect) error {
 
 func (w *Worker) maySend(effect *api.Effect, waited time.Duration) bool {
 	switch silence := w.link.Silence(); {
-	case silence > quietTime || w.last.Load() == nil:
+	case w.last.Load() == nil:
 		return false
+	case silence > quietTime: // Its pings may lie in the socket.
+		return effect.GetRenew().GetLease() != 0 && !effect.GetRenew().GetGiveUp() && w.link.Unread()
 	case effect.GetClaim() != nil:
 		return w.blockedFor() < busyTime && w.hasRoomAgain()
 	case effect.GetProbation().GetSurvived():
 		return silence < waited // The run may have killed the machine just now.
 	case effect.GetRenew().GetGiveUp(): // No code may begin after that.
 		at := w.clearedAt.Load()
-		return at == nil || max(time.Since(*at), waited) > maxClearance || w.stopping.Err() != nil
+		return at == nil || max(time.Since(*at), waited) > maxClearance || w.askedToStop.Load()
 	}
 	return true
 }
@@ -125,7 +127,7 @@ func (w *Worker) watchSilence(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if silent++; w.link.Silence() < quietTime {
+		if silent++; w.link.Silence() < quietTime || w.link.Unread() {
 			silent = 0
 		} else if silent >= silentTicks {
 			w.link.HangUp()

@@ -2,7 +2,7 @@
 //
 // Each branch of a run has a goroutine here that stands in for its code, and takes the steps which that asks for.
 // worker.go has one worker's life, and pulse.go what ties its leases to the process. branch.go relays steps, and attempt.go
-// their code. memory.go keeps the runs within the node's budget.
+// their code. memory.go keeps the runs within the node's budget, and roster.go hands them back when the node stops.
 package remote
 
 import (
@@ -26,13 +26,16 @@ import (
 type Link struct {
 	Namespace string
 	Memory    *lobby.Guest
+	Roster    *Roster
 	// Dial opens a main link that has the process's rights and no more, and that counts toward the same budget.
 	Dial func(context.Context) (*transport.Conn, error)
 	// Send waits for room in the line for the socket, or for the link's end.
 	Send func(tag uint64, message *api.ToWorker)
 	// Silence is for how long no byte has been read.
 	Silence func() time.Duration
-	HangUp  func()
+	// Unread tells whether that is the node's doing, which has no memory yet for the next frame.
+	Unread func() bool
+	HangUp func()
 }
 
 // Frame is one from the process.
@@ -53,9 +56,12 @@ type Worker struct {
 	// closed ends with the link. dead follows once the driver can send no more.
 	closed context.Context
 	dead   chan struct{}
-	// stopping and hurried end as the process asks.
+	// stopping and hurried end as the process asks. The first also ends when the node stops, and overdue then follows.
 	stopping, hurried context.Context
 	stop, hurry       context.CancelFunc
+	overdue           chan struct{}
+	// askedToStop says that the process begins no more code.
+	askedToStop atomic.Bool
 	pulse
 	room
 
@@ -66,7 +72,7 @@ type Worker struct {
 
 // New makes a worker for a link that lasts as long as ctx.
 func New(ctx context.Context, link Link) *Worker {
-	w := &Worker{link: link, closed: ctx, dead: make(chan struct{}), branches: map[uint64]*branch{}}
+	w := &Worker{link: link, closed: ctx, dead: make(chan struct{}), overdue: make(chan struct{}), branches: map[uint64]*branch{}}
 	w.stopping, w.stop = context.WithCancel(context.Background())
 	w.hurried, w.hurry = context.WithCancel(context.Background())
 	w.jam.Store(new(make(chan struct{})))
@@ -75,9 +81,16 @@ func New(ctx context.Context, link Link) *Worker {
 
 // Run works until the link ends, or until it has told the process why it has stopped.
 func (w *Worker) Run(hello *api.RemoteHello) {
+	leave := w.link.Roster.enter(w)
+	if leave == nil {
+		w.link.HangUp()
+		return
+	}
+	defer leave()
 	err := w.run(hello)
 	refusal := driver.Refusal(err)
-	if errors.Is(err, driver.ErrClosed) || err != nil && (refusal == nil || refusal.Code == api.Code_CODE_UNAVAILABLE) {
+	dismissed := w.link.Roster.dismissed.Err() != nil
+	if dismissed || errors.Is(err, driver.ErrClosed) || err != nil && (refusal == nil || refusal.Code == api.Code_CODE_UNAVAILABLE) {
 		w.link.HangUp() // Another node may do better.
 		return
 	}
@@ -166,6 +179,7 @@ func (w *Worker) Deliver(frame Frame) {
 	if ping := frame.GetPing(); ping != nil {
 		w.notePing(ping)
 	} else if stop := frame.GetStop(); stop != nil {
+		w.askedToStop.Store(true)
 		if w.stop(); stop.Hurry {
 			w.hurry()
 		}

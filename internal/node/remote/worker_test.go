@@ -48,6 +48,7 @@ func startProcess(t *testing.T, budget int64) *process {
 	p := &process{t: t, client: client, memory: lobby.New(over, budget, func(int) {}), heard: make(chan *api.ThinResponse), hungUp: ctx.Done()}
 	p.worker = remote.New(ctx, remote.Link{
 		Namespace: "n", Memory: p.memory.Enter(func() { t.Error("the worker has passed the budget") }), HangUp: hangUp,
+		Roster: remote.NewRoster(), Unread: func() bool { return false },
 		Dial: func(ctx context.Context) (*transport.Conn, error) {
 			return transport.Dial(ctx, addr, api.CallsPath, nil)
 		},

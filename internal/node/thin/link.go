@@ -52,8 +52,9 @@ type Client struct {
 	// Grant is nil for one who may do anything.
 	Grant  *api.Grant
 	Memory *lobby.Guest
-	// Dial is that of a remote.Link.
-	Dial func(context.Context) (*transport.Conn, error)
+	// Workers and Dial are for a remote.Link.
+	Workers *remote.Roster
+	Dial    func(context.Context) (*transport.Conn, error)
 }
 
 type link struct {
@@ -65,6 +66,8 @@ type link struct {
 	heard     hearing
 	// worker is nil unless the link is one's.
 	worker *remote.Worker
+	// unread is set while a worker's frame waits for memory, with its pings behind it. The lobby bounds that wait.
+	unread atomic.Bool
 	// idle counts the goroutines that wait at toIdle for another request.
 	idle   atomic.Int32
 	toIdle chan func()
@@ -122,7 +125,7 @@ func (l *link) read(life context.Context, in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	request, refusal, err := decode(ctx, in, int(size))
+	request, refusal, err := l.decode(ctx, in, int(size))
 	if err != nil {
 		return err // The guest leaves, with all that it holds.
 	}
@@ -199,7 +202,7 @@ func (l *link) endIdle() {
 var errTooNew = api.Errorf(api.Code_CODE_INVALID, "the request uses something that this node does not know, so the client may be newer than the cluster")
 
 // decode gives a refusal for a request that can be answered, and an error for one that cannot.
-func decode(ctx context.Context, in io.Reader, size int) (request *api.ThinRequest, refusal *api.Error, err error) {
+func (l *link) decode(ctx context.Context, in io.Reader, size int) (request *api.ThinRequest, refusal *api.Error, err error) {
 	data, request := make([]byte, size), new(api.ThinRequest)
 	if _, err := io.ReadFull(in, data); err != nil {
 		return nil, nil, err
@@ -213,6 +216,8 @@ func decode(ctx context.Context, in io.Reader, size int) (request *api.ThinReque
 			request.Tag = tagIn(data)
 			return request, api.Errorf(api.Code_CODE_TOO_LARGE, "the request has more than %d fields, counting each item of a list: split it up", api.MaxFields), nil
 		}
+		l.unread.Store(l.worker != nil)
+		defer l.unread.Store(false)
 		if err := lobby.RequestOf(ctx).Grow(ctx, fields*api.FieldBytes); err != nil {
 			return nil, nil, err
 		}
@@ -268,6 +273,9 @@ func (l *link) write(ctx context.Context, out *bufio.Writer) {
 			next = outgoing{response: &api.ThinResponse{Layout: layout}}
 		case <-ping.C:
 			l.endIdle()
+			if l.unread.Load() {
+				l.Memory.Hold(0) // Its pings would have counted as progress.
+			}
 			next = outgoing{response: new(api.ThinResponse)}
 		case <-ctx.Done():
 			return

@@ -19,7 +19,7 @@ func FuzzRequests(f *testing.F) {
 			t.Fatal(err)
 		}
 		defer end()
-		r, refusal, err := decode(ctx, bytes.NewReader(data), len(data))
+		r, refusal, err := new(link).decode(ctx, bytes.NewReader(data), len(data))
 		l := &link{Client: Client{Namespace: "own", Grant: &api.Grant{Right: api.Right_RIGHT_READ, Namespace: "own"}}}
 		if err == nil && refusal == nil && l.check(r) == nil && r.GetQuery().GetNamespace() != "own" && r.GetWatch() == nil && r.GetFindDead() == nil {
 			t.Errorf("a reader may send %v", r)

@@ -13,6 +13,8 @@ import (
 // admit waits for a frame's memory. A worker's branches have that for its short frames, and its pings must not wait.
 func (l *link) admit(life context.Context, size int) (_ context.Context, end func(), _ error) {
 	if l.worker == nil || size > shortBytes {
+		l.unread.Store(l.worker != nil)
+		defer l.unread.Store(false)
 		return l.Memory.Begin(life, size)
 	}
 	l.Memory.Hold(0) // That counts as progress.
@@ -31,7 +33,8 @@ func (l *link) toWorker(life context.Context, request *api.ThinRequest, refusal 
 	}
 	send := func(tag uint64, message *api.ToWorker) { l.sendToWorker(life, tag, message) }
 	l.worker = remote.New(life, remote.Link{
-		Namespace: l.Namespace, Memory: l.Memory, Dial: l.Dial, Send: send, Silence: l.heard.silence, HangUp: l.hangUp,
+		Namespace: l.Namespace, Memory: l.Memory, Roster: l.Workers, Dial: l.Dial,
+		Send: send, Silence: l.heard.silence, Unread: l.unread.Load, HangUp: l.hangUp,
 	})
 	if refusal == nil {
 		refusal = l.Grant.Allows(api.Right_RIGHT_WORKER, l.Namespace)
