@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"keelson.dev/keelson/internal/lab/simulation/virtual"
@@ -73,12 +72,12 @@ func TestOneSeedReplaysARun(t *testing.T) {
 type chaos struct {
 	*group
 	frail   []uint32
-	backups map[uint32][]*vfs.MemFS
+	backups map[uint32][]*virtual.Disk
 }
 
 func newChaos(t *testing.T, seed uint64) *chaos {
 	size := []int{3, 5, 3, 3, 1, 3, 5, 3}[seed%8]
-	c := &chaos{group: newGroup(t, seed, size, smallLog, repeatable), backups: map[uint32][]*vfs.MemFS{}}
+	c := &chaos{group: newGroup(t, seed, size, smallLog, repeatable), backups: map[uint32][]*virtual.Disk{}}
 	for _, i := range c.Rand.Perm(size)[:size/2] {
 		c.frail = append(c.frail, c.ids[i])
 	}

@@ -83,7 +83,7 @@ func TestAPowerCutAtAnyStepOfARestoreLeavesItToBeRepeated(t *testing.T) {
 		_, index := g.proposeCopy()
 		dir, err := g.awaitCopy(1, index)
 		g.powerCut(1)
-		disk := vfs.NewCrashableMem()
+		disk := virtual.NewDisk()
 		if err == nil {
 			_, err = vfs.Clone(g.Node(1).Disk(), disk, dir, "staged", vfs.CloneSync)
 		}
@@ -92,11 +92,11 @@ func TestAPowerCutAtAnyStepOfARestoreLeavesItToBeRepeated(t *testing.T) {
 			t.Fatal(err)
 		}
 
-		var after *vfs.MemFS
+		var after *virtual.Disk
 		var steps atomic.Int64
 		watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && steps.Add(1) == int64(step+1) {
-				after = disk.CrashClone(vfs.CrashCloneCfg{})
+				after = disk.SyncedPart()
 			}
 			return nil
 		}))

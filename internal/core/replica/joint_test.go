@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // jointStory brings a group to a joint table, in which the voters of old and new both count.
@@ -18,8 +18,8 @@ type jointStory struct {
 }
 
 // begin returns once the leader has applied the joint table.
-func (s jointStory) begin(t *testing.T, seed uint64) (*group, map[uint32]*vfs.MemFS) {
-	g, backups := newGroup(t, seed, len(s.old)), map[uint32]*vfs.MemFS{}
+func (s jointStory) begin(t *testing.T, seed uint64) (*group, map[uint32]*virtual.Disk) {
+	g, backups := newGroup(t, seed, len(s.old)), map[uint32]*virtual.Disk{}
 	g.write(5)
 	for _, id := range s.old {
 		backups[id] = g.Node(id).CopyDisk()
@@ -63,14 +63,14 @@ func TestEachNodeFailsInAJointTable(t *testing.T) {
 	for _, story := range jointStories {
 		for id := range slices.Max(slices.Concat(story.old, story.new)) {
 			id++
-			faults := map[string]func(*group, *vfs.MemFS){
-				"is killed": func(g *group, _ *vfs.MemFS) { g.kill(id) },
-				"reboots":   func(g *group, _ *vfs.MemFS) { g.powerCut(id) },
+			faults := map[string]func(*group, *virtual.Disk){
+				"is killed": func(g *group, _ *virtual.Disk) { g.kill(id) },
+				"reboots":   func(g *group, _ *virtual.Disk) { g.powerCut(id) },
 			}
 			if story.keepsMajorities(id) {
-				faults["is wiped"] = func(g *group, _ *vfs.MemFS) { g.Node(id).SwapDisk(nil) }
-				faults["is restored"] = func(g *group, backup *vfs.MemFS) { g.Node(id).SwapDisk(backup); g.powerCut(id) }
-				faults["stays away"] = func(g *group, _ *vfs.MemFS) { g.powerCut(id); g.write(5) }
+				faults["is wiped"] = func(g *group, _ *virtual.Disk) { g.Node(id).SwapDisk(nil) }
+				faults["is restored"] = func(g *group, backup *virtual.Disk) { g.Node(id).SwapDisk(backup); g.powerCut(id) }
+				faults["stays away"] = func(g *group, _ *virtual.Disk) { g.powerCut(id); g.write(5) }
 			}
 			for name, fault := range faults {
 				t.Run(fmt.Sprintf("%s/node %d %s", story.name, id, name), func(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keelson.dev/keelson/internal/core/replica"
 	"keelson.dev/keelson/internal/core/replica/replicapb"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 // newRollCallGroup readmits nobody, so that the roll call alone decides when a wait ends.
@@ -28,7 +28,7 @@ func bothWays(t *testing.T, size int, story func(t *testing.T, g *group)) {
 
 // backup is a node's disk, and the placement that it knew then.
 type backup struct {
-	disk *vfs.MemFS
+	disk *virtual.Disk
 	told *replica.Placement
 }
 
@@ -113,7 +113,7 @@ func TestChildThatIsFoundedAgainLooksForItsFormerSelf(t *testing.T) {
 	f := newFamily(t, 3)
 	f.proposeFork()
 	f.Run(time.Second)
-	first := []*vfs.MemFS{f.Node(1).CopyDisk(), f.Node(2).CopyDisk(), f.Node(3).CopyDisk()}
+	first := []*virtual.Disk{f.Node(1).CopyDisk(), f.Node(2).CopyDisk(), f.Node(3).CopyDisk()}
 	f.becomeChild(1, 2, 3)
 	f.move(4, 5, 6)
 	f.write(5)

@@ -95,7 +95,7 @@ func (n *nemesis) rewind(id uint32) {
 	n.restore(id, pick(n.cluster, n.backups[id]))
 }
 
-func (n *nemesis) restore(id uint32, backup *vfs.MemFS) {
+func (n *nemesis) restore(id uint32, backup *virtual.Disk) {
 	n.note("node %d gets an old disk", id)
 	n.Node(id).SwapDisk(backup)
 	if n.Chance(0.5) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"keelson.dev/keelson/internal/lab/simulation/virtual"
 )
 
 const (
@@ -20,7 +20,7 @@ type nemesis struct {
 	frail []uint32
 	// tainted nodes may hold damage that has not been found yet, and so stay frail.
 	tainted map[uint32]bool
-	backups map[uint32][]*vfs.MemFS
+	backups map[uint32][]*virtual.Disk
 	// retiring nodes are being emptied, and will then be removed.
 	retiring map[uint32]bool
 	// undoneBy is when the last fault will be over.
@@ -28,7 +28,7 @@ type nemesis struct {
 }
 
 func newNemesis(c *cluster) *nemesis {
-	n := &nemesis{cluster: c, tainted: map[uint32]bool{}, retiring: map[uint32]bool{}, backups: map[uint32][]*vfs.MemFS{}}
+	n := &nemesis{cluster: c, tainted: map[uint32]bool{}, retiring: map[uint32]bool{}, backups: map[uint32][]*virtual.Disk{}}
 	for _, i := range c.Rand.Perm(c.nodes)[:slices.Min(c.sizes)/2] {
 		n.frail = append(n.frail, uint32(i+1))
 	}

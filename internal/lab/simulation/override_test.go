@@ -11,8 +11,6 @@ import (
 	"testing/cryptotest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"keelson.dev/keelson/api"
 	"keelson.dev/keelson/internal/core/partition"
 	"keelson.dev/keelson/internal/core/replica"
@@ -259,7 +257,7 @@ func TestAVouchThatGivesUpASplitLeavesItsNewHalfAlone(t *testing.T) {
 	playOverride(t, func(n *nemesis) func() {
 		order := n.candidates()
 		silent, old := order[0], order[1:]
-		backups := []*vfs.MemFS{n.Node(old[0]).CopyDisk(), n.Node(old[1]).CopyDisk()}
+		backups := []*virtual.Disk{n.Node(old[0]).CopyDisk(), n.Node(old[1]).CopyDisk()}
 		_, child := n.splitInUse()
 		n.runController()
 		n.runWhile(func() string {
@@ -308,7 +306,7 @@ func TestANodeThatJoinedInAMoveWhichAVouchGaveUpBreaksNoPromise(t *testing.T) {
 	playOverride(t, func(n *nemesis) func() {
 		order := n.candidates()
 		old := order[1:]
-		backups := []*vfs.MemFS{n.Node(old[0]).CopyDisk(), n.Node(old[1]).CopyDisk()}
+		backups := []*virtual.Disk{n.Node(old[0]).CopyDisk(), n.Node(old[1]).CopyDisk()}
 		n.runController()
 		n.join()
 		silent := without(n.serverIDs(), order...)[0]

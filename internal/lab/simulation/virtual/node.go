@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ type Node struct {
 	Unreadable func(path string) bool
 
 	world   *World
-	disk    *vfs.MemFS
+	disk    *Disk
 	marks   map[uint32]page // shared memory, by group
 	process *Process
 	stalled time.Duration // no work starts before this time
@@ -43,7 +42,7 @@ type page struct {
 func newNode(w *World, id uint32) *Node {
 	return &Node{
 		ID: id, WorkTime: Span{100 * time.Microsecond, time.Millisecond},
-		world: w, disk: vfs.NewCrashableMem(), marks: map[uint32]page{},
+		world: w, disk: NewDisk(), marks: map[uint32]page{},
 	}
 }
 
@@ -57,7 +56,7 @@ func (n *Node) Process() *Process { return n.process }
 // All that it wrote stays. Without KeepsCache that counts as synced, and a file whose removal it had not synced comes back.
 func (n *Node) Kill() { n.end(n.afterKill(n.disk), false) }
 
-func (n *Node) afterKill(disk *vfs.MemFS) *vfs.MemFS {
+func (n *Node) afterKill(disk *Disk) *Disk {
 	if n.KeepsCache {
 		return disk
 	}
@@ -65,9 +64,9 @@ func (n *Node) afterKill(disk *vfs.MemFS) *vfs.MemFS {
 }
 
 // PowerCut ends the process silently, and loses unsynced writes and shared memory.
-func (n *Node) PowerCut() { n.end(syncedPart(n.disk), true) }
+func (n *Node) PowerCut() { n.end(n.disk.SyncedPart(), true) }
 
-func (n *Node) end(disk *vfs.MemFS, reboot bool) {
+func (n *Node) end(disk *Disk, reboot bool) {
 	// The dead process keeps the old disk, or can change it no more, so nothing that it does while it is stopped can matter.
 	n.disk = disk
 	if reboot {
@@ -94,12 +93,12 @@ func (n *Node) ForgetArrivals() {
 }
 
 // CopyDisk returns a backup for SwapDisk.
-func (n *Node) CopyDisk() *vfs.MemFS { return everything(n.disk) }
+func (n *Node) CopyDisk() *Disk { return everything(n.disk) }
 
 // SwapDisk kills the process and puts in a copy of a backup, or an empty disk for nil.
-func (n *Node) SwapDisk(backup *vfs.MemFS) {
+func (n *Node) SwapDisk(backup *Disk) {
 	if backup == nil {
-		backup = vfs.NewCrashableMem()
+		backup = NewDisk()
 	}
 	n.end(everything(backup), false)
 }
@@ -153,11 +152,4 @@ func (n *Node) FlipBit(path string, where float64) error {
 		return err
 	}
 	return f.Sync()
-}
-
-// A crash keeps all unsynced data or none. CrashClone can keep a random part, but chooses it in map order.
-func syncedPart(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
-
-func everything(disk *vfs.MemFS) *vfs.MemFS {
-	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }

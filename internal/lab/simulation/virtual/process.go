@@ -28,7 +28,7 @@ type Process struct {
 
 	node      *Node
 	program   Program
-	disk      *vfs.MemFS
+	disk      *Disk
 	paused    bool
 	backlog   []func() // what came due during a pause
 	advancing bool     // an Advance is scheduled
@@ -169,7 +169,7 @@ func (p *Process) CrashAt(powerCut bool, when func(errorfs.Op) bool) {
 		if when(op) {
 			keep := p.node.afterKill
 			if powerCut {
-				keep = syncedPart
+				keep = (*Disk).SyncedPart
 			}
 			disk := keep(p.disk)
 			p.dead.Store(true)

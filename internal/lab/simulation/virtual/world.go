@@ -7,7 +7,6 @@
 package virtual
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"time"
 )
@@ -46,7 +45,7 @@ func (w *World) Now() time.Duration { return w.now }
 // After calls f once d has passed. Calls due at the same instant keep their order.
 func (w *World) After(d time.Duration, f func()) {
 	w.serial++
-	heap.Push(&w.events, event{w.now + d, w.serial, f})
+	w.events.push(event{w.now + d, w.serial, f})
 }
 
 // Run lets d pass.
@@ -60,7 +59,7 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 			w.now = end
 			return false
 		}
-		e := heap.Pop(&w.events).(event)
+		e := w.events.pop()
 		w.now = e.at
 		e.run()
 	}
@@ -84,17 +83,35 @@ type event struct {
 	run    func()
 }
 
+func (e *event) before(other *event) bool {
+	return e.at < other.at || e.at == other.at && e.serial < other.serial
+}
+
+// eventHeap does without container/heap, which would allocate twice for each event.
 type eventHeap []event
 
-func (h eventHeap) Len() int      { return len(h) }
-func (h eventHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h eventHeap) Less(i, j int) bool {
-	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].serial < h[j].serial
+func (h *eventHeap) push(e event) {
+	*h = append(*h, e)
+	events, i := *h, len(*h)-1
+	for ; i > 0 && e.before(&events[(i-1)/2]); i = (i - 1) / 2 {
+		events[i] = events[(i-1)/2]
+	}
+	events[i] = e
 }
-func (h *eventHeap) Push(e any) { *h = append(*h, e.(event)) }
-func (h *eventHeap) Pop() any {
-	last := len(*h) - 1
-	e := (*h)[last]
-	(*h)[last], *h = event{}, (*h)[:last]
-	return e
+
+func (h *eventHeap) pop() event {
+	events, last, i := *h, len(*h)-1, 0
+	first := events[0]
+	for child := 1; child < last; child = 2*i + 1 {
+		if child+1 < last && events[child+1].before(&events[child]) {
+			child++
+		}
+		if events[last].before(&events[child]) {
+			break
+		}
+		events[i], i = events[child], child
+	}
+	events[i] = events[last]
+	events[last], *h = event{}, events[:last]
+	return first
 }
