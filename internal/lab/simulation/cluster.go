@@ -35,6 +35,8 @@ type shape struct {
 
 	flushBytes   int
 	keepLogBytes int64
+	// filePerTable has small stores write the files of large ones.
+	filePerTable bool
 	// wander is the chance that a call goes to any replica, and not to the supposed leader.
 	wander float64
 }

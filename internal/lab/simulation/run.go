@@ -25,6 +25,7 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 	w := newWorld(seed)
 	s := drawShape(w)
 	s.lastRelease = seed >= firstRaisingSeed
+	s.filePerTable = seed%8 == 0 // Those cost half as much again.
 	c := newCluster(w, s, log)
 	c.verbose = verbose
 	err := c.play(func() {

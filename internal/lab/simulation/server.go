@@ -20,6 +20,8 @@ const (
 	settleEvery = 200 * time.Millisecond
 	// sharedLogBytes is small, so that a server's log often drops and carries notes.
 	sharedLogBytes = 256 << 10
+	// smallStoreBytes is a node's.
+	smallStoreBytes = 4 << 20
 )
 
 // server is the program of a node, and stands in for package node.
@@ -105,6 +107,10 @@ func (s *server) Stop() {
 }
 
 func (s *server) configure(partition uint32) replica.Config {
+	stores := store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)}
+	if !s.c.filePerTable {
+		stores.SmallBytes = smallStoreBytes
+	}
 	return replica.Config{
 		Group: partition, Node: s.id, FS: s.FS, Dir: folderOf(partition), Witness: virtual.Host{Process: s.Process, Group: partition},
 		FlushBytes: s.c.flushBytes, KeepLogBytes: s.c.keepLogBytes, Deliver: s.deliver, Newborn: s.newborns[partition],
@@ -112,6 +118,6 @@ func (s *server) configure(partition uint32) replica.Config {
 
 		SharedLog: s.log,
 		Log:       raftlog.Options{SegmentBytes: 64 << 10, CacheBytes: 8 << 10},
-		Store:     store.Options{RowCache: store.NewRowCache(64 << 10), Strict: true, Repeatable: true, MinSegmentBytes: 256, Logger: slog.New(slog.DiscardHandler)},
+		Store:     stores,
 	}
 }

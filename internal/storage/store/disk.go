@@ -373,7 +373,11 @@ func (d *disk) compactIfDue() error {
 	if !d.repeatable {
 		return nil
 	}
-	if d.uncompacted++; d.uncompacted < compactionDepth {
+	depth := compactionDepth
+	if d.isSmall.Load() { // Each of its flushes then slows the reads of all tables, and a compaction writes only a few files.
+		depth /= 4
+	}
+	if d.uncompacted++; d.uncompacted < depth {
 		return nil
 	}
 	d.uncompacted = 0
