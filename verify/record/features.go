@@ -33,7 +33,6 @@ const (
 	Poke        = "poke"
 	Chosen      = "chosen"
 	Overcounted = "overcounted"
-	Again       = "again"
 )
 
 // Their sizes.
