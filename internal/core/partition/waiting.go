@@ -15,14 +15,17 @@ type clientID struct {
 type shares struct {
 	bytes    int
 	byClient map[clientID]share
-	// heavy is the last client that was found to have more than its share, and probably still has.
-	heavy clientID
+	// clients are those of byClient, in an order that a simulation can repeat.
+	clients []clientID
+	// heavy is the place of the last one that was found to have more than its share, and probably still has.
+	heavy int
 }
 
 // share is a list of one client's requests, which is linked through their fields older and newer.
 type share struct {
 	bytes  int
 	newest *Request
+	place  int // in clients
 }
 
 func (r *Request) clientID() clientID { return clientID{r.caller, r.client} }
@@ -37,8 +40,10 @@ func (s *shares) add(r *Request) {
 	own := s.byClient[r.clientID()]
 	if r.older = own.newest; r.older != nil {
 		r.older.newer = r
+	} else {
+		own.place, s.clients = len(s.clients), append(s.clients, r.clientID())
 	}
-	s.byClient[r.clientID()] = share{own.bytes + r.waitingWeight, r}
+	s.byClient[r.clientID()] = share{own.bytes + r.waitingWeight, r, own.place}
 	s.bytes += r.waitingWeight
 }
 
@@ -57,9 +62,20 @@ func (s *shares) remove(r *Request) {
 	s.bytes -= r.waitingWeight
 	if own.newest == nil {
 		delete(s.byClient, r.clientID())
+		s.vacate(own.place)
 	} else {
 		s.byClient[r.clientID()] = own
 	}
+}
+
+func (s *shares) vacate(place int) {
+	last := len(s.clients) - 1
+	if client := s.clients[last]; place < last {
+		moved := s.byClient[client]
+		moved.place = place
+		s.clients[place], s.byClient[client] = client, moved
+	}
+	s.clients[last], s.clients = clientID{}, s.clients[:last]
 }
 
 // loser is the request that must go to make room for r. That is r itself, unless its client would stay below an equal share.
@@ -73,15 +89,12 @@ func (s *shares) loser(r *Request) *Request {
 	if own.bytes+r.waitingWeight > equal {
 		return r
 	}
-	if s.byClient[s.heavy].bytes <= equal {
-		for client, theirs := range s.byClient {
-			if theirs.bytes > equal {
-				s.heavy = client
-				break
-			}
+	for ; ; s.heavy++ { // Since r's client has less than an equal share, another has more.
+		s.heavy %= len(s.clients)
+		if theirs := s.byClient[s.clients[s.heavy]]; theirs.bytes > equal {
+			return theirs.newest
 		}
 	}
-	return s.byClient[s.heavy].newest
 }
 
 var errTooManyWaiting = api.Errorf(api.Code_CODE_OVERLOADED,

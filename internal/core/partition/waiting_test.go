@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -36,4 +37,29 @@ func TestTheClientWithTheMostWaitingMakesRoomForOthers(t *testing.T) {
 		d.p.Forget(d)
 		want(t, "what is counted once all have gone", d.p.WaitingBytes(), 0)
 	}
+}
+
+func TestTheSameClientsMakeRoomEveryTime(t *testing.T) {
+	losers := func() (places []int) {
+		d := newDesk(t)
+		d.p.LimitWaiting(1 << 20)
+		var tags []uint64
+		for refused := false; !refused; refused = d.answers[d.tags] != nil {
+			tags = append(tags, d.waitFor(uint64(len(tags)), 2<<10))
+		}
+		for client := range uint64(40) {
+			want(t, "a newcomer's read is parked", d.answers[d.waitFor(1000+client, 0)] == nil, true)
+		}
+		for i, tag := range tags {
+			if d.answers[tag] != nil {
+				places = append(places, i)
+			}
+		}
+		d.p.Forget(d)
+		want(t, "what is counted once all have gone", d.p.WaitingBytes(), 0)
+		return places
+	}
+	first := losers()
+	want(t, "some have made room", len(first) > 2, true)
+	want(t, "the losers", fmt.Sprint(losers()), fmt.Sprint(first))
 }

@@ -382,6 +382,7 @@ func (d *disk) compactIfDue() error {
 	}
 	d.uncompacted = 0
 	err := d.db.Compact(d.guard.working, []byte{0}, append(bytes.Clone(stampKey), 0), false)
+	d.awaitCleaning() // or a crash in the rest of the flush would leave any number of the old files
 	return cmp.Or(d.guard.err(), err)
 }
 
