@@ -18,7 +18,7 @@ var heavySeeds = flag.Int("heavy-seeds", 2, "how many seeds TestSeedsWithLargeVa
 // The views check the work of each entry themselves, and panic here if it is over the budget.
 func TestSeedsWithLargeValuesAndTrees(t *testing.T) {
 	eachSeed(*heavySeeds, func(seed uint64) bool {
-		if out, err := runApart(t, "TestHeavySeed", seed, 30*time.Minute); err != nil {
+		if out, err := runApart(t, "TestHeavySeed", seed); err != nil {
 			t.Errorf("seed %d: %v\n%s", seed, err, out)
 		}
 		return true

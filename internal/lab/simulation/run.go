@@ -19,10 +19,9 @@ type Result struct {
 	Counts map[string]int
 }
 
-// Run plays one seed, and returns the first Violation. It tells its story to log, with verbose
+// Run plays one seed in its new world, and returns the first Violation. It tells its story to log, with verbose
 // down to each request. Raft draws on crypto/rand, which the caller must have seeded.
-func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
-	w := newWorld(seed)
+func Run(w *virtual.World, seed uint64, log io.Writer, verbose bool) (Result, error) {
 	s := drawShape(w)
 	s.lastRelease = seed >= firstRaisingSeed
 	s.filePerTable = seed%8 == 0 // Those cost half as much again.
@@ -45,6 +44,7 @@ func Run(seed uint64, log io.Writer, verbose bool) (Result, error) {
 		c.windDown()
 		c.audit()
 	})
+	c.counts["events"] = int(w.Played())
 	return Result{c.trace.Sum64(), c.counts}, err
 }
 

@@ -38,7 +38,9 @@ func TestSeed(t *testing.T) {
 		log = os.Stdout
 	}
 	cryptotest.SetGlobalRandom(t, *seed)
-	result, err := Run(*seed, log, *verbose)
+	w := newWorld(*seed)
+	watchForRunaway(t, w)
+	result, err := Run(w, *seed, log, *verbose)
 	if err != nil {
 		t.Fatal(failurePrefix, err)
 	}
@@ -49,10 +51,8 @@ func TestSeed(t *testing.T) {
 const failurePrefix = "broken:"
 
 // runApart gives a test of one seed a process of its own, since the source of Raft's jitter is global.
-// It is killed once it has used so much CPU. The time that passes says less, since seeds give way to all other work.
-func runApart(t *testing.T, test string, seed uint64, cpu time.Duration) (out []byte, err error) {
-	cmd := exec.CommandContext(t.Context(), "sh", "-c", fmt.Sprintf(`ulimit -t %.0f && exec "$0" "$@"`, cpu.Seconds()),
-		os.Args[0], "-test.run=^"+test+"$", "-test.v", "-test.timeout=30m", fmt.Sprint("-seed=", seed))
+func runApart(t *testing.T, test string, seed uint64) (out []byte, err error) {
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+test+"$", "-test.v", "-test.timeout=30m", fmt.Sprint("-seed=", seed))
 	// Collecting seldom saves time. But without a limit, the garbage of a seed on each core can fill the machine.
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=2GiB")
 	err = jobserver.Do(func() (err error) {
@@ -63,7 +63,7 @@ func runApart(t *testing.T, test string, seed uint64, cpu time.Duration) (out []
 }
 
 func playApart(t *testing.T, seed uint64) (result Result, err error) {
-	out, err := runApart(t, "TestSeed", seed, 5*time.Minute)
+	out, err := runApart(t, "TestSeed", seed)
 	if _, failure, ok := bytes.Cut(out, []byte(failurePrefix+" ")); ok {
 		failure, _, _ = bytes.Cut(failure, []byte("\n--- FAIL"))
 		return result, fmt.Errorf("%s", failure)

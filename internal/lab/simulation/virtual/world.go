@@ -8,6 +8,7 @@ package virtual
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,7 @@ type World struct {
 	events eventHeap
 	serial uint64
 	nodes  []*Node
+	played atomic.Int64
 }
 
 // New makes a world of nodes numbered from 1, with a fast, faultless network.
@@ -41,6 +43,9 @@ func (w *World) Node(id uint32) *Node { return w.nodes[id-1] }
 
 // Now is the true time since Epoch.
 func (w *World) Now() time.Duration { return w.now }
+
+// Played counts the events so far. Any goroutine may ask.
+func (w *World) Played() int64 { return w.played.Load() }
 
 // After calls f once d has passed. Calls due at the same instant keep their order.
 func (w *World) After(d time.Duration, f func()) {
@@ -61,6 +66,7 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 		}
 		e := w.events.pop()
 		w.now = e.at
+		w.played.Add(1)
 		e.run()
 	}
 	return true
