@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { connect as dial, createServer, type AddressInfo, type Socket } from "node:net";
+import { connect as dial, createServer, Socket, type AddressInfo } from "node:net";
 import { describe, test, type TestContext } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
@@ -56,6 +56,20 @@ describe("a connection", () => {
       await setImmediate();
     }
     assert.ok(unsent.size > 50 && unsent.size < 100, `${unsent.size} of 100 MiB were held back`);
+  });
+
+  test("pings at each beat that comes a second late", async (t) => {
+    const timers = t.mock.method(globalThis, "setInterval");
+    const link = await Link.open(process.env.KEELSON_ADDR!, {}, t.signal);
+    t.after(() => link.close());
+    const beat = timers.mock.calls.at(-1)!.arguments[0] as () => void;
+    let nowMs = performance.now();
+    t.mock.method(performance, "now", () => nowMs);
+    const writes = t.mock.method(Socket.prototype, "write");
+    for (let i = 0; i < 3; i++) ((nowMs += 1000), beat());
+    const pings = writes.mock.callCount();
+    t.mock.restoreAll();
+    assert.equal(pings, 3);
   });
 
   test("lets those behind a request that gives up have its place in line", async () => {

@@ -7,6 +7,8 @@ import { BadToken, Link, type Credentials } from "./link.js";
 
 /** How long a node that does not answer delays the try of the next. */
 const DIAL_STAGGER_MS = 200;
+/** That is counted in ticks, since a dial takes a few turns of the event loop, and more dials would only make slow turns slower. */
+const DIAL_STAGGER_TICKS = 5;
 
 /**
  * Tries each address once, and does not wait for a slow one to fail before it tries the next. It gives the first link, or else
@@ -35,7 +37,10 @@ export async function race(addrs: string[], credentials: Credentials, ours: Layo
   for (const addr of addrs) {
     if (racing.signal.aborted) break;
     tries.push(open(addr).catch((error: unknown) => fail(addr, error)));
-    await within(DIAL_STAGGER_MS, racing.signal, (limit) => settled.next(limit));
+    const failures = errors.length;
+    for (let tick = 0; tick < DIAL_STAGGER_TICKS && errors.length === failures && !racing.signal.aborted; tick++) {
+      await within(DIAL_STAGGER_MS / DIAL_STAGGER_TICKS, racing.signal, (limit) => settled.next(limit));
+    }
   }
   await Promise.all(tries);
   racing.abort();

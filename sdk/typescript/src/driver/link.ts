@@ -113,7 +113,9 @@ export class Link {
   readonly #reader = new FrameReader();
   #early: Answer[] = [];
   #flushing = false;
-  #beats = 0;
+  /** When the last beat came, and how long that was after our last ping. */
+  #beatMs = performance.now();
+  #sincePingMs = 0;
   #silentBeats = 0;
 
   /** Resolves once the node has greeted. A KeelsonError or a BadToken means that trying again will not help. */
@@ -229,7 +231,18 @@ export class Link {
     if (++this.#silentBeats > Math.max(PATIENCE_BEATS * (this.#reader.slow ? BEATS_IN_SLOW_BEAT : 1), this.#slowBeats)) {
       if (this.#slowBeats > 0) this.slowPatience?.ranOut(this.#slowBeats);
       this.#socket.destroy();
-    } else if (++this.#beats % BEATS_IN_SLOW_BEAT === 0) this.#socket.write(SLOW_PING);
+    } else this.#pingIfDue();
+  }
+
+  /** The node goes by the clock, and a busy event loop has few beats. So it pings unless the next, if as late as this one, will do. */
+  #pingIfDue(): void {
+    const now = performance.now();
+    const tookMs = Math.max(now - this.#beatMs, BEAT_MS);
+    this.#beatMs = now;
+    this.#sincePingMs += tookMs;
+    if (Math.round((this.#sincePingMs + tookMs) / BEAT_MS) <= BEATS_IN_SLOW_BEAT) return;
+    this.#sincePingMs = 0;
+    this.#socket.write(SLOW_PING);
   }
 }
 
