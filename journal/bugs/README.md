@@ -315,3 +315,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-plain-wait-replays-a-select](a-plain-wait-replays-a-select.md) | A plain wait could take a select's outcome for its own |
 | [python-crashed-on-a-freed-message-class](python-crashed-on-a-freed-message-class.md) | Python crashed on a message class that had been freed |
 | [a-remote-workers-node-cost-it-its-leases](a-remote-workers-node-cost-it-its-leases.md) | A node's restart, or its want of memory, counted as a crash of its Python workers |
+| [a-busy-event-loop-lost-its-links](a-busy-event-loop-lost-its-links.md) | A busy event loop lost its links, and redialing kept it busy |
+| [followers-shared-their-bytes](followers-shared-their-bytes.md) | Go followers decoded the same bytes |

@@ -48,6 +48,39 @@ func TestAppendReadAndRetain(t *testing.T) {
 	f.gives(many[info.First:])(gathered(readings.Read(f.ctx, f.client, "a", keelson.ReadOptions{}), valueOfRecord))
 }
 
+// inverted decodes in place.
+type inverted byte
+
+func (b *inverted) EncodeKeelson() ([]byte, error) { return []byte{^byte(*b)}, nil }
+
+func (b *inverted) DecodeKeelson(data []byte) error {
+	data[0] = ^data[0]
+	*b = inverted(data[0])
+	return nil
+}
+
+func TestFollowersThatShareAReadEachDecodeTheirOwnBytes(t *testing.T) {
+	const records = 20
+	f, stream := newFixture(t, nodetest.Options{Configure: nodetest.InMemory}), keelson.NewStreams[inverted]("")
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	for range 4 {
+		followers.Go(func() {
+			for record, err := range stream.Follow(f.ctx, f.client, "s") {
+				if err != nil || uint64(record.Value) != record.Offset {
+					t.Errorf("record %d is %d: %v", record.Offset, record.Value, err)
+				}
+				if record.Offset == records-1 {
+					return
+				}
+			}
+		})
+	}
+	for i := range inverted(records) {
+		f.ok(errorOf(stream.Append(f.ctx, f.client, "s", []inverted{i})))
+	}
+}
+
 func TestAFollowerMissesNothingWhileNodesStop(t *testing.T) {
 	f := newFixture(t, nodetest.Options{Nodes: 3})
 	f.ok(errorOf(readings.Append(f.ctx, f.client, "a", []int{0})))
