@@ -80,15 +80,15 @@ verify-clock: ## The same with one node's time of day wrong, in a build whose ti
 
 SIM_SEED ?= 1
 SIM_SEEDS ?= 1000
-# SIM_TIGHT=1 reaches the code for full entries and queues, which has found one bug. It is off because a seed then takes about 20 s
-# of CPU in place of 7. Turn it on after a change to a limit or a queue; CI runs both. See journal/design/simulator.md.
+# SIM_TIGHT=1 reaches the code for full entries and queues, which has found one bug. It is off because a seed then takes about 19 s
+# of CPU in place of 14. Turn it on after a change to a limit or a queue; CI runs both. See journal/design/simulator.md.
 SIMULATE = $(if $(SIM_TIGHT),go run ./internal/lab/cmd/mutants tight,go test ./internal/lab/simulation -count=1) -test.v -test.timeout=0
 sim: sim-seeds sim-heavy ## Check every promise on simulated clusters: SIM_SEEDS runs from SIM_SEED on, with tiny limits if SIM_TIGHT=1
 
 sim-seeds:
 	$(SIMULATE) -test.run='^TestSeeds$$' -first=$(SIM_SEED) -seeds=$(SIM_SEEDS)
 
-# These seeds fill the budgets of entries, so they always have the real limits.
+# These seeds fill the budgets of entries, so they always have the real limits. Each takes about a minute of CPU.
 sim-heavy:
 	go test ./internal/lab/simulation -count=1 -timeout=0 -run=LargeValuesAndTrees -first=$(SIM_SEED) -heavy-seeds=$$(($(SIM_SEEDS) / 100 + 1))
 

@@ -317,3 +317,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-remote-workers-node-cost-it-its-leases](a-remote-workers-node-cost-it-its-leases.md) | A node's restart, or its want of memory, counted as a crash of its Python workers |
 | [a-busy-event-loop-lost-its-links](a-busy-event-loop-lost-its-links.md) | A busy event loop lost its links, and redialing kept it busy |
 | [followers-shared-their-bytes](followers-shared-their-bytes.md) | Go followers decoded the same bytes |
+| [a-long-seed-was-taken-for-a-runaway](a-long-seed-was-taken-for-a-runaway.md) | A long seed was taken for a runaway |
+| [seeds-that-did-not-replay](seeds-that-did-not-replay.md) | Some seeds did not replay their runs |

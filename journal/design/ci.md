@@ -16,7 +16,7 @@ The stages were not timed with each change alone. CI is now bound by CPU, most o
 
 - The tag for costly checks was first called `invariants`, which is also Pebble's. A tight seed then spent 36% of its time taking stack traces.
 - Under `nice`, three long seeds ended with status 2 while the other tests had the machine. Their output was lost, so that the five-minute time-out ended them is inferred. They pass by themselves, after 20 to 95 s of CPU.
-  A seed is now bound by five minutes of CPU. One that blocks without using any fails only after 30 minutes.
+  A seed was then bound by five minutes of CPU, and [later by its events](../bugs/a-long-seed-was-taken-for-a-runaway.md). One that blocks without using any fails only after 30 minutes.
 - Two new tests that fill histories by the megabyte failed under the race detector. Their disk in memory stalled for seconds, the worker lost its lease, and an unrecorded call was rightly made again.
   They and a third of their kind now run only without the detector, with the same expectations. Nobody else has reviewed that.
 - Five trials failed once on ten cores at a load average of 270, beside cold builds. In two upgrade trials, a run at a remote step on a busy key had lost 3 and 7 leases, and had not ended 90 s after the last fault.

@@ -83,6 +83,20 @@ take 20 s or more, and the others about 5. Two reads opened every new file: the 
 Without them, seeds 1 to 12 took 86 s of CPU in place of 100 s, side by side on a busy machine. One file for all tables saved 30% on seeds 1 to 8, but then the simulator would no longer test the files that a node writes, so it is not done.
 `GOGC` of 150, or no collection below 1 GiB, was no faster than the 400 that seeds have.
 
+**What it costs with format 8.** A seed has 12,000 commands, and took about 23 s, or 28 s with tight limits (12 seeds of each, on a crowded machine). We guessed that the shared log had made seeds several times
+dearer. It had not: six seeds took 17 s each at `2930798a`, and 19 s with it. The figure in the Makefile was only old. Pebble's small files were nearly half of the profile, and the rest is flat.
+
+| change | gain by itself |
+|---|---|
+| The simulator's own disk, whose copies share their bytes and whose syncs copy nothing. A test compares it with Pebble's. | 11% and 21% on two seeds with many crashes, with the same traces |
+| Stores have a node's `SmallBytes`, so tables share files. No seed had tested those files. One in eight keeps a file for each table. | from 1.93 to 1.49 ms a command, on four seeds |
+| Such a store compacts at every fourth flush. Every eighth was as good. | from 1.49 to 1.31 ms |
+| A queue of events without `container/heap` | about 2% of the profile, and lost in the noise |
+| `GOGC` of 100, 200 or 1,000 | none |
+| Huge pages for the heap | 5% less in user mode, and 4 s more in the kernel; not kept |
+
+Now 257 seeds took 14.6 s each, or 19.7 s with tight limits. The stories take 700 s together. Much more can be had only from fewer seeds or a lighter load.
+
 ## The checks can fail
 
 `make mutants` plants each of these, and demands a seed that fails with it and passes without. This is one run; the seeds move as the code does.

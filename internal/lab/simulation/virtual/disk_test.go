@@ -28,7 +28,7 @@ func contents(t *testing.T, disk vfs.FS, dir string) map[string]string {
 		} else {
 			f, _ := disk.Open(name)
 			data, err := io.ReadAll(f)
-			all[name] = fmt.Sprint(info.Size(), data, err)
+			all[name] = fmt.Sprint(info.Size(), string(data), err)
 		}
 	}
 	return all
@@ -101,7 +101,7 @@ func TestADiskKeepsAndLosesWhatPebblesDoes(t *testing.T) {
 	}
 }
 
-// A run keeps dozens of copies of its disks, and a seed whose heap nears its limit does little but collect garbage.
+// A run makes dozens of copies of its disks, and keeps many.
 func TestCopiesOfADiskShareTheirBytes(t *testing.T) {
 	const size = 1 << 20
 	node := New(1, 1).Node(1)
