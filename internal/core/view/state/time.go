@@ -179,6 +179,16 @@ func (tx *Tx) NoteRunRetention(formerMs int64) {
 // MayBeEarlyRemoval is false if a run's removal at this time was not scheduled under a shorter retention than the present one.
 func (tx *Tx) MayBeEarlyRemoval(at int64) bool { return at <= tx.head.EarlyRemovalsUntilMs }
 
+// NoteForgottenBulk follows the removal of a share of a bulk action.
+func (tx *Tx) NoteForgottenBulk(createdAtMs int64) {
+	tx.head.BulksForgottenMs = max(tx.head.BulksForgottenMs, createdAtMs)
+}
+
+// MayHaveForgottenBulk is false if no share of a bulk action from that time has been removed.
+func (tx *Tx) MayHaveForgottenBulk(createdAtMs int64) bool {
+	return createdAtMs <= tx.head.BulksForgottenMs
+}
+
 // age advances the aging clock to an entry. It takes the same two proofs as a doubt does: what the
 // steady clock has counted, or how far log time has passed the last entry's ceiling.
 func (tx *Tx) age(at Time) {

@@ -686,6 +686,8 @@ type Head struct {
 	RetentionHeldAtMs *int64 `protobuf:"varint,71,opt,name=retention_held_at_ms,json=retentionHeldAtMs,proto3,oneof" json:"retention_held_at_ms,omitempty"`
 	// A run's removal that is scheduled up to this time on the aging clock may be from before a raise of the retention.
 	EarlyRemovalsUntilMs int64 `protobuf:"varint,70,opt,name=early_removals_until_ms,json=earlyRemovalsUntilMs,proto3" json:"early_removals_until_ms,omitempty"`
+	// When the newest bulk action whose share has expired here was created, by the first partition's clock.
+	BulksForgottenMs int64 `protobuf:"varint,206,opt,name=bulks_forgotten_ms,json=bulksForgottenMs,proto3" json:"bulks_forgotten_ms,omitempty"`
 	// After a split: the key from which the other half's rows have yet to be deleted.
 	SweepFrom []byte `protobuf:"bytes,8,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"`
 	// An entry has followed that split, and has had the store drop the rows that need no sweep.
@@ -863,6 +865,13 @@ func (x *Head) GetRetentionHeldAtMs() int64 {
 func (x *Head) GetEarlyRemovalsUntilMs() int64 {
 	if x != nil {
 		return x.EarlyRemovalsUntilMs
+	}
+	return 0
+}
+
+func (x *Head) GetBulksForgottenMs() int64 {
+	if x != nil {
+		return x.BulksForgottenMs
 	}
 	return 0
 }
@@ -1740,7 +1749,7 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"SplitPoint\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xed\v\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x9c\f\n" +
 	"\x04Head\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12*\n" +
 	"\x11deadlines_from_ms\x18\x02 \x01(\x03R\x0fdeadlinesFromMs\x12$\n" +
@@ -1758,7 +1767,8 @@ const file_internal_core_view_viewpb_entry_proto_rawDesc = "" +
 	"agreements\x18H \x03(\v2\x17.keelson.view.AgreementR\n" +
 	"agreements\x124\n" +
 	"\x14retention_held_at_ms\x18G \x01(\x03H\x00R\x11retentionHeldAtMs\x88\x01\x01\x125\n" +
-	"\x17early_removals_until_ms\x18F \x01(\x03R\x14earlyRemovalsUntilMs\x12\x1d\n" +
+	"\x17early_removals_until_ms\x18F \x01(\x03R\x14earlyRemovalsUntilMs\x12-\n" +
+	"\x12bulks_forgotten_ms\x18\xce\x01 \x01(\x03R\x10bulksForgottenMs\x12\x1d\n" +
 	"\n" +
 	"sweep_from\x18\b \x01(\fR\tsweepFrom\x12\x1f\n" +
 	"\vsweep_begun\x18< \x01(\bR\n" +

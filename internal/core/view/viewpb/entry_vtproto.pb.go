@@ -604,6 +604,13 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BulksForgottenMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BulksForgottenMs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.NamedOriginsAfterMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamedOriginsAfterMs))
 		i--
@@ -1832,6 +1839,9 @@ func (m *Head) SizeVT() (n int) {
 	}
 	if m.NamedOriginsAfterMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamedOriginsAfterMs))
+	}
+	if m.BulksForgottenMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BulksForgottenMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4575,6 +4585,25 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamedOriginsAfterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 206:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulksForgottenMs", wireType)
+			}
+			m.BulksForgottenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulksForgottenMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8323,6 +8352,25 @@ func (m *Head) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamedOriginsAfterMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 206:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BulksForgottenMs", wireType)
+			}
+			m.BulksForgottenMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BulksForgottenMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -117,8 +117,10 @@ func takeBulkOrder(tx *state.Tx, order *pb.BulkOrder) {
 }
 
 // mayHaveExpired tells whether an order that finds no share may be of a later round than one that was done here, and has outlived it.
+// Its age counts too, since a recovery may have cost this partition all trace of the action.
 func mayHaveExpired(tx *state.Tx, order *pb.BulkOrder) bool {
-	return (order.Again || order.OverBelow > 0) && tx.Now-order.CreatedAtMs > tx.Settings().RunRetentionMs
+	return (order.Again || order.OverBelow > 0) &&
+		(tx.MayHaveForgottenBulk(order.CreatedAtMs) || tx.Now-order.CreatedAtMs > tx.Settings().RunRetentionMs)
 }
 
 // passOn sends the order to the next partition. The last sends the first only the news that all is over.
@@ -163,6 +165,7 @@ func bulkDue(tx *state.Tx, id string, at int64) (rows int) {
 		return 1
 	}
 	if b.ScheduledMs = 0; b.overEverywhere() {
+		tx.NoteForgottenBulk(b.Order.CreatedAtMs)
 		tx.Delete(b.key)
 		return 1
 	}

@@ -185,3 +185,25 @@ func TestABulkActionWhoseEndTheFirstPartitionHasLostDoesNotBeginAgain(t *testing
 		}
 	}
 }
+
+func TestABulkActionThatHasExpiredDoesNotBeginAgainUnderALongerRetention(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	early, late := in(third, "early"), in(third, "late")
+	c.do(&api.Start{RunId: early, Workflow: flow})
+	c.do(&api.Bulk{Id: "b", Filter: &api.ListRuns{Workflow: flow}, Action: api.Bulk_ACTION_SIGNAL, Signal: "news"})
+	c.settle()
+	recoverFirst := c.survivor(home)
+	c.turns(3)
+	c.do(&api.Start{RunId: late, Workflow: flow})
+	c.pass(2 * retention)
+	c.retain(10 * retention)
+	recoverFirst()
+	for range 3 {
+		c.turns(3)
+		c.pass(minute)
+	}
+	want(t, "signals of the early run", len(c.describe(early).UnreadSignals), 1)
+	want(t, "signals of the late run", len(c.describe(late).UnreadSignals), 0)
+	want(t, "the action", c.bulk("b"), "stopped 0+0")
+}
