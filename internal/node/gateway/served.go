@@ -159,6 +159,11 @@ func (s *served) answer(answers []*api.Answer, writeNow bool) {
 	settled := s.settled.Swap(0)
 	unanswered := s.unanswered.Add(-settled) + settled
 	s.release(int(settled))
+	if s.NoRevision {
+		for _, answer := range answers {
+			answer.Reply = markNewerSteps(answer.Reply)
+		}
+	}
 	if s.Memory != nil {
 		size := 0
 		for _, answer := range answers {
