@@ -68,6 +68,12 @@ func (a *account) add(c change, writes uint64) {
 	a.writes, a.state, a.entries = writes, c.state, append(a.entries, c.entries...)
 }
 
+func (a *account) clone() account {
+	c := *a
+	c.entries = slices.Clone(a.entries)
+	return c
+}
+
 // note is an entry of the shared log. It has an account's Writes after the first from, up to the first to.
 type note struct {
 	name     Name

@@ -60,6 +60,8 @@ type Shared struct {
 	admitted map[Name]bool // the Logs whose sequels may be later than found
 	unnoted  []Name        // accounts that have begun anew since the last write
 	queue    []*Write
+	// remains is set once a Log has had to look into a damaged log. To set it takes writing too.
+	remains *remains
 	// suspect says that a write has failed, and no trial has succeeded since.
 	suspect bool
 	// pause is the last between two attempts to revive it, and wait what is left of that.
@@ -133,7 +135,7 @@ func (s *Shared) load(through vfs.FS) error {
 		if !s.isDamage(err) {
 			return err
 		}
-		s.opts.Logger.Error("the node's log is damaged; any replicas that were using it will be rebuilt", "error", err)
+		s.opts.Logger.Error("the node's log is damaged; any replicas that may need the damaged part will be rebuilt", "error", err)
 	}
 	s.adopt(d, accounts, err)
 	return nil
@@ -146,7 +148,7 @@ func (s *Shared) adopt(d *disk, accounts map[Name]*account, damage error) {
 	clear(s.accounts)
 	clear(s.admitted)
 	maps.Copy(s.accounts, accounts)
-	s.loaded, s.damage, s.unnoted = true, damage, nil
+	s.loaded, s.damage, s.unnoted, s.remains = true, damage, nil, nil
 	if d != nil {
 		d.fs = s.fs
 		s.disk, s.end, s.found = d, d.end(), d.layout.Last
@@ -177,13 +179,18 @@ func (s *Shared) read(through vfs.FS) (*disk, map[Name]*account, error) {
 	return d, accounts, nil
 }
 
+// aside is where a damaged log is kept once it has been replaced.
+func (s *Shared) aside() string {
+	return s.fs.PathJoin(s.fs.PathDir(s.dir), damagedPrefix+s.fs.PathBase(s.dir))
+}
+
 // revive needs writing, and makes the log if there is none. A damaged one is kept beside it, since it may have the only copy of something.
 func (s *Shared) revive() error {
 	if err := s.load(s.fs); err != nil || s.disk != nil {
 		return err
 	}
 	if _, err := s.fs.Stat(s.dir); s.damage != nil && err == nil {
-		aside := s.fs.PathJoin(s.fs.PathDir(s.dir), damagedPrefix+s.fs.PathBase(s.dir))
+		aside := s.aside()
 		if err := s.fs.RemoveAll(aside); err != nil {
 			return err
 		}
@@ -366,7 +373,9 @@ func (s *Shared) fail(err error) error {
 func (s *Shared) release(name Name, own revision) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.begin(name, own)
+	if s.begin(name, own); s.remains != nil {
+		delete(s.remains.accounts, name)
+	}
 }
 
 // begin needs mu.
@@ -409,9 +418,7 @@ func (s *Shared) recall(through vfs.FS, name Name, own *layout) (_ account, epoc
 	case next.Shared && (!s.end.Shared || next.Salt != s.end.Salt):
 		return account{}, 0, damaged("it goes on in the node's log, and %s is missing or has been replaced", s.dir)
 	case a != nil && a.after == at:
-		found := *a
-		found.entries = slices.Clone(a.entries)
-		return found, s.epoch.Load(), nil
+		return a.clone(), s.epoch.Load(), nil
 	case a != nil && a.after.Writes >= at.Writes:
 		return account{}, 0, damaged("it ends at write %d, and is older than the node's log %s, which knows of write %d", at.Writes, s.dir, a.after.Writes)
 	case next.Index > s.found && !s.admitted[name]:

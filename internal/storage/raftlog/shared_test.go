@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"keelson.dev/keelson/internal/storage/durable"
 )
 
 const sharedDir = "shared"
@@ -323,23 +325,16 @@ func TestFoldersFromDifferentTimesAreNoticed(t *testing.T) {
 	}
 }
 
-// sharedDamages can each be done to the shared log of a busyNode.
+// sharedDamages can each be done to the shared log of a busyNode. Its second record is the first that both busy groups need.
 func sharedDamages(t *testing.T) map[string]func(*Shared, *vfs.MemFS) {
-	flipIn := func(fs *vfs.MemFS, path string, offset int64) {
-		file, err := fs.OpenReadWrite(path, writeCategory)
-		must(t, err)
-		b := []byte{0}
-		_, err = file.ReadAt(b, offset)
-		must(t, err)
-		_, err = file.WriteAt([]byte{^b[0]}, offset)
-		must(t, syncAndClose(file, err))
-	}
 	oldest := func(s *Shared) string { return s.path(segmentName(s.disk.layout.oldestFile())) }
 	return map[string]func(*Shared, *vfs.MemFS){
-		"a header":     func(s *Shared, fs *vfs.MemFS) { flipIn(fs, oldest(s), 10) },
-		"a note":       func(s *Shared, fs *vfs.MemFS) { flipIn(fs, oldest(s), int64(headerSize)+10) },
-		"the manifest": func(s *Shared, fs *vfs.MemFS) { flipIn(fs, s.path(manifestName), 20) },
-		"a lost file":  func(s *Shared, fs *vfs.MemFS) { must(t, fs.Remove(oldest(s))) },
+		"a header":     func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, oldest(s), blockSize+10) },
+		"a note":       func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, oldest(s), blockSize+int64(headerSize)+10) },
+		"the manifest": func(s *Shared, fs *vfs.MemFS) { flipIn(t, fs, s.path(manifestName), 20) },
+		"a lost file": func(s *Shared, fs *vfs.MemFS) {
+			must(t, errors.Join(fs.Remove(oldest(s)), durable.SyncDir(fs, sharedDir)))
+		},
 	}
 }
 

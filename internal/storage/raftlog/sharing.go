@@ -42,7 +42,7 @@ type sharing struct {
 }
 
 // Open is the package's, for a Log that may have used s, and may again. It is ErrDamaged if the Log's newest Writes may
-// have been in a shared log that is damaged or gone, or if the two are from different times. s may be nil.
+// have been in a part of a shared log that is damaged or gone, or if the two are from different times. s may be nil.
 func (s *Shared) Open(fs vfs.FS, dir string, name Name, opts Options) (*Log, error) {
 	l, err := openOwn(fs, dir, opts)
 	if err == nil {
@@ -64,8 +64,27 @@ func (l *Log) recall(s *Shared, name Name) (err error) {
 	} else if s == nil {
 		return nil
 	}
-	if h.unfiled, h.epoch, err = s.recall(l.disk.fs, name, own); err != nil || h.unfiled.writes == 0 {
+	if h.unfiled, h.epoch, err = s.recall(l.disk.fs, name, own); err == nil {
+		return l.stageUnfiled(s)
+	} else if !h.open || !errors.Is(err, ErrDamaged) {
 		return err
+	}
+	if h.unfiled, err = s.salvage(l.disk.fs, name, own, err); err != nil {
+		return err
+	}
+	if err := l.stageUnfiled(s); err != nil {
+		return err
+	}
+	h.shared, h.name = s, name
+	w := l.Take() // It files everything, since nobody has asked it to share yet.
+	defer l.Done(w)
+	return w.Run()
+}
+
+func (l *Log) stageUnfiled(s *Shared) error {
+	h := &l.sharing
+	if h.unfiled.writes == 0 {
+		return nil
 	}
 	if h.unfiled.first != l.last+1 {
 		return damaged("it ends at entry %d, and the node's log goes on at %d", l.last, h.unfiled.first)

@@ -145,7 +145,7 @@ var bugs = []bug{
 		{"internal/storage/raftlog/recover.go", "return d.head.SyncData()", "return nil"},
 	}},
 	{"restart-ignores-the-shared-log", []edit{
-		{"internal/storage/raftlog/shared.go", "found := *a", "a = &account{after: at}; found := *a"},
+		{"internal/storage/raftlog/shared.go", "return a.clone(),", "return account{after: at},"},
 	}},
 	{"shared-log-carries-nothing", []edit{
 		{"internal/storage/raftlog/shared.go", "if a.at <= base {", "if a.at == 0 {"},

@@ -1,0 +1,156 @@
+package raftlog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func spoil(t failer, s *Shared, fs *vfs.MemFS, file uint64, offset int64) {
+	flipIn(t, fs, s.path(segmentName(file)), offset)
+}
+
+func flipIn(t failer, fs *vfs.MemFS, path string, offset int64) {
+	f, err := fs.OpenReadWrite(path, writeCategory)
+	must(t, err)
+	b := []byte{0}
+	_, err = f.ReadAt(b, offset)
+	must(t, err)
+	_, err = f.WriteAt([]byte{^b[0]}, offset)
+	must(t, syncAndClose(f, err))
+}
+
+// crashWithOldDamage spoils a note that the second group needs, and that the first has filed before it shared more.
+func crashWithOldDamage(t *testing.T, offset int64) (*node, *vfs.MemFS) {
+	n, mem := busyNode(t)
+	at, g := n.shared.disk.layout.summary, n.groups[0]
+	beats(t, 1, n.groups[:2]...)
+	g.log.Share(false)
+	must(t, flush(g.log))
+	g.log.Share(true)
+	if beats(t, 5, n.groups[:2]...); g.log.sharing.unfiled.writes == 0 {
+		t.Fatal("the group has filed everything")
+	}
+	fs := crash(mem)
+	spoil(t, n.shared, fs, at.Head.File, at.End-blockSize+offset)
+	return n, fs
+}
+
+func TestDamageToANoteTouchesOnlyTheLogsThatMayNeedIt(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []int64{10, int64(headerSize) + 10} {
+		n, fs := crashWithOldDamage(t, offset)
+		n.wantRefused(t, fs, 1)
+		fs = crash(fs)
+		must(t, fs.RemoveAll(sharedDir))
+		n.wantRefused(t, fs, 1)
+	}
+}
+
+func TestALogIsSalvagedAfterOthersHaveReplacedTheSharedLog(t *testing.T) {
+	t.Parallel()
+	n, fs := crashWithOldDamage(t, 10)
+	next := n.on(fs)
+	next.groups = append(next.groups, &group{name: Name{3, 7}})
+	must(t, errors.Join(next.open(next.groups[2]), next.open(next.groups[3])))
+	if beats(t, 5, next.groups[2:]...); next.shared.Syncs() == 0 {
+		t.Fatal("nothing is shared again")
+	}
+	next.wantRefused(t, crash(fs), 1)
+	must(t, next.open(next.groups[0]))
+	beats(t, 5, next.groups[0], next.groups[2])
+	next.wantRefused(t, crash(fs), 1)
+}
+
+func TestASalvageSurvivesAPowerCutOrAnErrorAtEveryStep(t *testing.T) {
+	t.Parallel()
+	rng := rand.New(rand.NewPCG(1, 0))
+	for failAt, failed := 1, true; failed; failAt++ {
+		n, mem := crashWithOldDamage(t, 10)
+		step := 0
+		next := n.on(beforeEachChange(mem, func() error {
+			if step++; step != failAt {
+				return nil
+			}
+			n.wantRefused(t, history{rng: rng}.powerCut(mem), 1)
+			return syscall.ENOSPC
+		}))
+		if failed = next.open(next.groups[0]) != nil; failed {
+			must(t, next.open(next.groups[0]))
+		}
+		n.wantRefused(t, crash(mem), 1)
+	}
+}
+
+func TestNothingIsSalvagedIfTheEndIsInDoubt(t *testing.T) {
+	t.Parallel()
+	for _, damage := range []func(*Shared, *vfs.MemFS, summary){
+		func(s *Shared, fs *vfs.MemFS, l summary) {
+			spoil(t, s, fs, l.Head.File, l.End-blockSize+int64(headerSize))
+		},
+		func(s *Shared, fs *vfs.MemFS, l summary) { spoil(t, s, fs, l.Head.File, l.End-2*blockSize) },
+		func(s *Shared, fs *vfs.MemFS, l summary) { must(t, fs.Remove(s.path(segmentName(l.Spare.File)))) },
+		func(s *Shared, fs *vfs.MemFS, _ summary) { must(t, fs.Remove(s.path(manifestName))) },
+	} {
+		n, fs := crashWithOldDamage(t, 10)
+		damage(n.shared, fs, n.shared.disk.layout.summary)
+		n.wantRefused(t, fs, 0, 1)
+	}
+}
+
+// The last write is spared, since damage there passes for a tear in any log.
+func TestWhateverIsDamagedALogIsWholeOrRefused(t *testing.T) {
+	t.Parallel()
+	rng, mem := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	n, salvaged, refused := newNode(t, mem, 3), 0, 0
+	for range 300 {
+		must(t, n.wander(rng))
+		if n.shared.disk == nil || len(n.shared.disk.layout.spans) == 0 {
+			continue
+		}
+		l, fs := &n.shared.disk.layout, crash(mem)
+		for range 1 + rng.IntN(2) {
+			s := l.spans[rng.IntN(len(l.spans))]
+			if block := s.Start + rng.Int64N(s.size()/blockSize)*blockSize; !isOfWrite(t, n.shared, s, block, l.Writes) {
+				spoil(t, n.shared, fs, s.File, block+rng.Int64N(2*int64(headerSize)))
+			}
+		}
+		next := n.on(fs)
+		for _, g := range next.groups {
+			own, err := NewSurvey(fs, g.dir())
+			must(t, err)
+			if err := next.open(g); errors.Is(err, ErrDamaged) {
+				refused++
+			} else if must(t, err); next.shared.damage != nil && own.Last < g.durable.last() {
+				salvaged++
+			}
+		}
+	}
+	if t.Logf("%d logs were salvaged, and %d refused", salvaged, refused); min(salvaged, refused) < 20 {
+		t.Fatal("that is too few")
+	}
+}
+
+func isOfWrite(t failer, s *Shared, in span, block int64, write uint64) bool {
+	buf, err := s.readFile(segmentName(in.File), block, block+blockSize)
+	must(t, err)
+	h, ok := decodeHeader(buf, s.disk.layout.Salt)
+	return ok && h.Write == write
+}
+
+func TestAnOldFolderIsNotSalvaged(t *testing.T) {
+	t.Parallel()
+	n, fs := crashWithOldDamage(t, 10)
+	g, old := n.groups[0], crash(fs)
+	must(t, g.log.Close())
+	beats(t, 2, n.groups[1])
+	fs = crash(n.fs.(*vfs.MemFS))
+	spoil(t, n.shared, fs, n.shared.disk.layout.oldestFile(), 10)
+	copyDir(t, old, fs, g.dir())
+	if next := n.on(fs); !errors.Is(next.open(next.groups[0]), ErrDamaged) {
+		t.Fatal("it was not refused")
+	}
+}
