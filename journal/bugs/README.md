@@ -319,3 +319,7 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [followers-shared-their-bytes](followers-shared-their-bytes.md) | Go followers decoded the same bytes |
 | [a-long-seed-was-taken-for-a-runaway](a-long-seed-was-taken-for-a-runaway.md) | A long seed was taken for a runaway |
 | [seeds-that-did-not-replay](seeds-that-did-not-replay.md) | Some seeds did not replay their runs |
+| [an-old-worker-replays-a-select](an-old-worker-replays-a-select.md) | A worker of format 5 took a select's outcome for its wait's |
+| [bulk-begins-again-under-a-longer-retention](bulk-begins-again-under-a-longer-retention.md) | A finished bulk action began again once the retention was raised |
+| [old-damage-in-the-nodes-log](old-damage-in-the-nodes-log.md) | Damage to a note that nobody needed cost a node all its busy replicas |
+| [scans-over-shed-rows](scans-over-shed-rows.md) | After a lopsided split, one entry can step over all of the other half's runs |
