@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelson.dev/keelson/api"
@@ -45,6 +46,8 @@ type controller struct {
 
 	asks  sync.WaitGroup
 	seats chan struct{}
+	// handOvers counts those under way. One can take seconds, in which moves must go on.
+	handOvers atomic.Int32
 
 	mu sync.Mutex
 	// asking has the nodes to which a question is on its way, or waits in line for a seat.
@@ -72,6 +75,7 @@ func Control(ctx context.Context, cluster Cluster, w *Writer, logger *slog.Logge
 		case <-ctx.Done():
 			return
 		}
+		c.planner.HandingOver = c.handOvers.Load() > 0
 		layout, statuses := cluster.Layout(), c.latest()
 		informed = informed || len(statuses) >= len(layout.Nodes)
 		if informed {
@@ -139,23 +143,22 @@ func (c *controller) latest() placement.Statuses {
 var errOvertaken = api.Errorf(api.Code_CODE_CONFLICT, "the layout has changed meanwhile")
 
 func (c *controller) act(ctx context.Context, layout *api.Layout, decision placement.Decision) {
-	ctx, cancel := context.WithTimeout(ctx, actTime)
-	defer cancel()
 	if decision.Layout != nil && !c.commit(ctx, layout, decision.Layout) {
 		return
 	}
 	for _, note := range decision.Notes {
 		c.logger.Info(note, "layout", c.cluster.Layout().Version)
 	}
-	var all sync.WaitGroup
 	for _, h := range decision.HandOvers {
-		all.Go(func() { c.handOver(ctx, layout, h) })
+		c.handOvers.Add(1)
+		c.asks.Go(func() { c.handOver(ctx, layout, h) })
 	}
-	all.Wait()
 }
 
 // commit reports whether next has taken the place of the layout on which it was decided.
 func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool {
+	ctx, cancel := context.WithTimeout(ctx, actTime)
+	defer cancel()
 	var newer *api.Layout
 	written, err := c.writer.Change(ctx, func(current *api.Layout) *api.Error {
 		if current.Version != layout.Version {
@@ -178,7 +181,10 @@ func (c *controller) commit(ctx context.Context, layout, next *api.Layout) bool 
 
 // handOver also asks both nodes anew, so that the next round knows who leads.
 func (c *controller) handOver(ctx context.Context, layout *api.Layout, h placement.HandOver) {
-	if err := c.cluster.HandOver(ctx, h.From, &api.HandOver{Partition: h.Partition, ToNode: h.To}); err != nil {
+	defer c.handOvers.Add(-1)
+	acting, cancel := context.WithTimeout(ctx, actTime)
+	defer cancel()
+	if err := c.cluster.HandOver(acting, h.From, &api.HandOver{Partition: h.Partition, ToNode: h.To}); err != nil {
 		c.logger.Warn("a lead was not handed over", "partition", h.Partition, "error", err)
 	}
 	for _, n := range layout.Nodes {

@@ -23,7 +23,7 @@ const (
 // balanceLeaders hands leads to followers that are better placed for them. Such a node has had all of its
 // replicas well for the whole wait, so a lead that has left a failing node is not pulled back while it fails.
 // No node takes part in two hand-overs at once.
-func (r *round) balanceLeaders() {
+func (r *round) balanceLeaders(mustWait bool) {
 	engaged := map[*node]bool{}
 	for _, g := range r.groups {
 		if g.leader == nil {
@@ -33,7 +33,7 @@ func (r *round) balanceLeaders() {
 		for _, to := range slices.SortedStableFunc(slices.Values(g.members), func(a, b *node) int { return cmp.Compare(a.led, b.led) }) {
 			why := r.betterLeader(g, to)
 			f := finding{"better leader", g.Id, to.Id}
-			if why == "" || !r.lasted(f, r.waitFor(why)) || engaged[from] || engaged[to] {
+			if why == "" || !r.lasted(f, r.waitFor(why)) || mustWait || engaged[from] || engaged[to] {
 				continue
 			}
 			delete(r.held, f) // An attempt holds up writes, so one that fails is not repeated at once.

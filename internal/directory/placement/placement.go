@@ -45,6 +45,9 @@ type HandOver struct{ Partition, From, To uint32 }
 // Planner remembers only how long each of its findings has held, so that it acts on none that
 // passes, and on which nodes replicas have stalled. A new one, which is the zero value, counts afresh.
 type Planner struct {
+	// HandingOver is set by the caller while earlier hand-overs are under way. No others are then decided.
+	HandingOver bool
+
 	held    map[finding]time.Duration
 	shunned []uint32
 }
@@ -83,7 +86,7 @@ func (p *Planner) Decide(layout *api.Layout, statuses Statuses, elapsed time.Dur
 	r.retire()
 	r.proposeSplits()
 	r.balanceReplicas()
-	r.balanceLeaders()
+	r.balanceLeaders(p.HandingOver)
 	p.held, p.shunned = r.held, r.shunned
 	if r.changed {
 		r.Layout = next
