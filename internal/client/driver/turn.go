@@ -17,7 +17,7 @@ import (
 const (
 	// shareTime is for how long one turn is handed on.
 	shareTime = api.TurnTime / 2
-	// linePatience is how long a reader waits behind others of this Driver before it asks for itself.
+	// linePatience is how long a reader waits behind others of this Driver before it asks for itself, if none of them gets through.
 	linePatience = 2 * time.Second
 	// reorderPatience is how long a turn waits for the one that it follows, which another goroutine is about to bring.
 	reorderPatience = 5 * time.Millisecond
@@ -44,6 +44,8 @@ type turnLine struct {
 	user *Turn
 	// unanswered counts the commands on their way. The line outlives them, since a later turn may go on from what they leave.
 	unanswered int
+	// applied counts the commands that have got through.
+	applied int
 
 	// value is what the commands so far will leave, or nil if that is not known. They are one chain, each
 	// resting on the one before. chain counts those, and index is the entry after which this one began.
@@ -152,17 +154,18 @@ func (l *turnLine) wait(ctx context.Context, position int) (h handover, inLine b
 	}
 	own := make(chan handover, 1)
 	l.waiting = slices.Insert(l.waiting, position, own)
-	l.unlock()
-
-	patience := time.NewTimer(linePatience)
-	defer patience.Stop()
-	select {
-	case h, inLine = <-own:
-		return h, inLine
-	case <-patience.C:
-	case <-ctx.Done():
+	for moves := true; moves; {
+		applied := l.applied
+		l.unlock()
+		select {
+		case h, inLine = <-own:
+			return h, inLine
+		case <-time.After(linePatience):
+		case <-ctx.Done():
+		}
+		l.lock()
+		moves = l.applied != applied && ctx.Err() == nil
 	}
-	l.lock()
 	defer l.unlock()
 	if i := slices.Index(l.waiting, own); i >= 0 {
 		l.waiting = slices.Delete(l.waiting, i, i+1)
@@ -325,6 +328,9 @@ func (t *Turn) answered(applied bool) {
 	defer l.unlock()
 	if !applied && l.chain == t.chain {
 		l.breakChain()
+	}
+	if applied {
+		l.applied++
 	}
 	l.unanswered--
 	l.advance()

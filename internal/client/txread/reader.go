@@ -36,8 +36,8 @@ type Reader struct {
 	ends  map[string]uint64
 	reads driver.Reads
 	turn  *driver.Turn
-	// readBusyKey is set by a read for which the step could take no turn.
-	readBusyKey bool
+	// busyKey is one that the step would reach only through the relay.
+	busyKey string
 	// choseTurn is set once a read has been picked for the turn.
 	choseTurn bool
 	// turnKey is the key of that read, and outOfTurn has the other keys that were found busy.
@@ -109,16 +109,18 @@ func (r *Reader) fetch(key string) (*api.KeyValue, error) {
 		return kv, err
 	}
 	if !wantsTurn || r.isRelayed(key) {
-		wish := api.Turn_TURN_NOT_YET
-		if !wantsTurn && r.Driver.HasFormat(severalTurnsSince) {
+		wish, mayVisit := api.Turn_TURN_NOT_YET, wantsTurn || r.needsVersion(key) && r.isRelayed(key)
+		if !mayVisit && r.Driver.HasFormat(severalTurnsSince) {
 			wish = api.Turn_TURN_ONLY_LOOK
 		}
 		reply, err := r.Driver.Ask(r.Ctx, &api.Query{
 			Namespace: r.Namespace, Consistency: hint, Turn: wish, Kind: &api.Query_Get{Get: &api.Get{Key: key}},
 		})
 		if wantsTurn {
-			r.readBusyKey = reply.GetBusy()
-			r.choseTurn = r.readBusyKey || reply.GetKey().GetVersion() != 0
+			r.choseTurn = reply.GetBusy() || reply.GetKey().GetVersion() != 0
+		}
+		if mayVisit && reply.GetBusy() {
+			r.busyKey = cmp.Or(r.busyKey, key)
 		} else if reply.GetBusy() {
 			r.outOfTurn = append(r.outOfTurn, key)
 		}
@@ -217,7 +219,7 @@ func (r *Reader) BeginStep(ctx context.Context, b *worker.Branch, slot uint32) {
 
 // EndStep tells the worker of the reads, and leaves the turn to it.
 func (r *Reader) EndStep(attempt *worker.Attempt) {
-	attempt.Conditions, attempt.Turn, attempt.ReadBusyKey = r.reads.Conditions(), r.turn, r.readBusyKey
+	attempt.Conditions, attempt.Turn, attempt.BusyKey = r.reads.Conditions(), r.turn, r.busyKey
 	attempt.NeedsVersions, attempt.ReadLargeValue = r.needsVersions, r.readLargeValue
 }
 

@@ -73,8 +73,8 @@ type Attempt struct {
 	Conditions    []*api.Condition
 	Effects, Sent []*api.Effect
 	Turn          *driver.Turn
-	// ReadBusyKey says that the code has read a busy key at which the step is not open.
-	ReadBusyKey bool
+	// BusyKey is one that the code has read, if any, and at which the step is not open.
+	BusyKey string
 	// NeedsVersions says that it has looked at a key's version, and ReadLargeValue that it has read one too large to be prefetched.
 	NeedsVersions, ReadLargeValue bool
 	// Conflict is set if the attempt is known to have lost: it has given way on a busy key, or has panicked on a stale read.

@@ -27,24 +27,54 @@ func (b *Branch) Commit(
 ) Outcome {
 	s := newStep(api.StepKind_STEP_KIND_COMMIT, name)
 	return b.doStep(s, func() *api.Event {
-		defer func() { s.turn.Pass() }() // The run may stop before the command is sent.
-		return s.attemptUntilRecorded(func(conflict *api.Error) steps.Action {
+		defer func() { // The run may stop before the command is sent.
+			s.turn.Pass()
+			s.leaveSeat(false)
+		}()
+		event := s.attemptUntilRecorded(func(conflict *api.Error) steps.Action {
 			if s.run.OpenCommitsFirst && s.path != "" && s.open == nil && s.opening == nil { // Its code may be what kills the run's workers.
 				return s.submit(s.commandToOpen(), false)
 			}
 			if conflict != nil {
 				if why := s.awaitRerun(conflict, lost); why != "" {
-					return s.submit(s.postponed(cmp.Or(conflict.Current.GetKey(), name), why), false)
+					return s.putOff(cmp.Or(conflict.Current.GetKey(), name), why)
 				}
 			}
 			slot := api.RouteSlot(s.run.worker.Namespace, cmp.Or(s.machine.Site(), api.Route(s.RunID())))
-			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) })
-			if lost := s.confirmFailure(policy, attempt); lost != nil {
-				return s.machine.Lost(lost, attempt.Conditions, attempt.ReadBusyKey)
+			if s.machine.MayCheckVisit() && time.Since(s.checked) > visitTrust {
+				return s.machine.CheckVisit(slot)
 			}
-			return s.submit(s.commandFor(policy, attempt), attempt.ReadBusyKey)
+			attempt := s.try(policy, func(ctx context.Context) Attempt { return code(ctx, slot) })
+			return s.submitCommit(policy, &attempt)
 		})
+		s.leaveSeat(true)
+		return event
 	})
+}
+
+const tooManyVisitors = "too many others wait for a busy key in another partition"
+
+// submitCommit gives the machine an attempt at a commit. One that leads to a visit first waits for a seat, unless others wait
+// for the end of its run's probation.
+func (s *step) submitCommit(policy Policy, attempt *Attempt) steps.Action {
+	s.needsVersions = attempt.NeedsVersions
+	s.crowded = s.crowded || s.seat != nil && time.Since(s.checked) > slowAttempt
+	busy := attempt.BusyKey != ""
+	if lost := s.confirmFailure(policy, *attempt); lost != nil {
+		return s.machine.Lost(lost, attempt.Conditions, busy)
+	}
+	cmd := s.commandFor(policy, *attempt)
+	if cmd.Step.Retry != nil {
+		s.leaveSeat(false)
+	} else if busy && !s.run.isOnProbation() && !s.awaitSeat(attempt.BusyKey) {
+		return s.putOff(attempt.BusyKey, tooManyVisitors)
+	}
+	return s.submit(cmd, busy)
+}
+
+func (s *step) putOff(awaited, why string) steps.Action {
+	s.leaveSeat(false)
+	return s.submit(s.postponed(awaited, why), false)
 }
 
 // Track is called by a commit's code before its first read. The reads are needed even if the code never returns.
@@ -87,6 +117,14 @@ func (s *step) confirmFailure(policy Policy, attempt Attempt) *api.Error {
 func (s *step) awaitRerun(conflict *api.Error, lost func(context.Context, *api.Error)) (why string) {
 	if s.conflicts%maxConflicts == 0 {
 		return fmt.Sprintf("%d conflicts in a row, the last: %s", maxConflicts, conflict.Message)
+	}
+	if s.needsVersions {
+		s.crowded = true
+	} else if s.crowded { // The line for turns must get shorter before anybody is done.
+		s.leaveSeat(false)
+	}
+	if site := s.machine.Site(); site != "" && !s.awaitSeat(cmp.Or(conflict.Current.GetKey(), site)) {
+		return tooManyVisitors
 	}
 	ctx, cancel := context.WithTimeout(s.run.ctx, rerunPatience)
 	defer cancel()

@@ -90,6 +90,8 @@ type probation struct {
 	over chan struct{}
 }
 
+func (r *run) isOnProbation() bool { return r.probation != nil && !isClosed(r.probation.over) }
+
 // isAlone tells whether the worker is kept free for this run.
 func (r *run) isAlone() bool {
 	return r.probation != nil && r.worker.isolation.alone.Load() == r.probation

@@ -37,6 +37,10 @@ type step struct {
 	conflicts int
 	// turn is the last attempt's.
 	turn *driver.Turn
+	// seat is for the visits of a step on a busy key.
+	seat *seat
+	// needsVersions is the last attempt's. crowded says that the step has met too many others since it got its seat.
+	needsVersions, crowded bool
 	// calling is set while the step's call has lent the run's credit back.
 	calling bool
 	// span is that of the attempt in progress, if the worker traces.

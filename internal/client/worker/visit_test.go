@@ -10,6 +10,7 @@ import (
 
 	"keelson.dev/keelson"
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/client/driver"
 )
 
 // Large steps go straight to their sites, and small ones through the relay. Each is answered before
@@ -76,4 +77,33 @@ func TestVisitsAtTheSameTimeLeaveRoomForCompensations(t *testing.T) {
 	_, err := flow.Await(t.Context(), s.client, id)
 	want(t, "the run was canceled", errors.Is(err, keelson.ErrCanceled), true)
 	want(t, "compensations", s.count(undone), 1)
+}
+
+// Through the relay it would lose to every step that has a visit. The attempt that finds the key busy is dropped.
+func TestAStepThatNeedsTheVersionOfABusyKeyAsksForAVisit(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	key, id := s.name("site", 1), s.name("run", 0)
+	loser, err := driver.Connect(t.Context(), driver.Options{Addrs: s.Addrs})
+	check(t, err)
+	t.Cleanup(func() { loser.Close() })
+	var attempts atomic.Int32
+	s.serve(keelson.WorkerOptions{}, func(run *keelson.Run, _ string) (string, error) {
+		return "", run.Commit("add", func(tx *keelson.Tx) error {
+			attempts.Add(1)
+			_, turn, _ := loser.TakeTurn(t.Context(), driver.Swap{Namespace: s.namespace, Key: key, AfterConflict: true})
+			turn.Pass()
+			count, err := counts.LookupTx(tx, key)
+			return errors.Join(err, counts.PutTx(tx, key, count.Value+1))
+		})
+	})
+	// A new leader has forgotten that the key is busy.
+	for runs := 0; int(attempts.Load()) == runs; runs++ {
+		if runs == 5 {
+			t.Fatal("every first attempt was sent")
+		}
+		s.start(fmt.Sprint("{", id, "}/", runs), "")
+		s.await(fmt.Sprint("{", id, "}/", runs))
+		want(t, "the count", s.count(key), runs+1)
+	}
 }

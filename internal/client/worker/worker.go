@@ -109,6 +109,7 @@ type worker struct {
 	stays      stays
 	// postponements says when the steps that are put off come back.
 	postponements postponements
+	windows       windows
 	// running counts the goroutines of partitions and of leases.
 	running sync.WaitGroup
 	// stopping is closed once no further step may start.

@@ -216,3 +216,18 @@ func TestTheCopyOfALargeStepIsAnsweredThoughTheFirstIsWithdrawn(t *testing.T) {
 	p.home.pass(time.Minute)
 	p.wantOpen("the copy is told that the step is open", again)
 }
+
+func TestAKeyOnWhichARelayedStepHasLostIsBusy(t *testing.T) {
+	p := newTrip(t)
+	isBusy := func() bool {
+		get := &api.Query_Get{Get: &api.Get{Key: p.key}}
+		return p.site.reply(p.site.ask(&api.Query{Namespace: "test", Consistency: api.Consistency_CONSISTENCY_HINT, Turn: api.Turn_TURN_NOT_YET, Kind: get})).Busy
+	}
+	want(t, "busy at first", isBusy(), false)
+	stale := p.add("", 0, 1)
+	stale.Conditions = []*api.Condition{(&api.KeyValue{Key: p.key, Version: 1}).Unchanged()}
+	p.leave(stale)
+	want(t, "busy after the loss", isBusy(), true)
+	p.site.pass(time.Minute)
+	want(t, "busy much later", isBusy(), false)
+}

@@ -84,6 +84,18 @@ func (t *turns) join(r *Request) bool {
 	return true
 }
 
+// noteLoss makes a key busy on which a relayed step has lost. Behind a slow relay its worker has let go of the run by now, and
+// the next holder knows of no conflict. So no reader would ever say that the key needs turns.
+func (t *turns) noteLoss(name keyName) {
+	k := t.busy[name]
+	if k == nil {
+		k = t.track(name)
+	}
+	if k != nil {
+		k.busyUntil = t.host.Mono() + busyTime
+	}
+}
+
 func wantsSeveral(r *Request) bool {
 	return r.query.GetTurn() == api.Turn_TURN_FIRST_OF_SEVERAL || holdsOthers(r)
 }

@@ -73,6 +73,8 @@ type Applied struct {
 	// Awaited has a topic for each command, which is 0 unless the command has just sent its step to
 	// another partition. Its reply then stays up to date until that topic is woken.
 	Awaited []state.Topic
+	// Contended has the keys on which steps from other partitions have lost.
+	Contended []state.KeyName
 	// CommandWork has the work that each command took.
 	CommandWork []int
 	Woken       []state.Topic
@@ -234,7 +236,7 @@ func (m *Machine) Apply(at state.Time, term uint64, data []byte) (*Applied, erro
 	}
 	m.sessions.Settle()
 	m.followSplit(entry)
-	out.Woken, out.Tally = tx.End(), tx.Tally
+	out.Woken, out.Tally, out.Contended = tx.End(), tx.Tally, tx.Contended
 	out.Work, out.ItemWork = tx.EntryWork()
 	out.checkWork()
 	tx.Enter("")

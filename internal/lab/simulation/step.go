@@ -51,8 +51,12 @@ func (s *liveStep) complete(open *api.OpenStep) *api.Event {
 	for action.Kind != steps.Done && !s.left {
 		switch action.Kind {
 		case steps.Try:
-			if s.lost = action.Refusal != nil; !s.checkLease(s.lease) || s.left {
+			if s.lost = action.Refusal != nil || s.lost && m.Site() != "" && !m.MayCheckVisit(); !s.checkLease(s.lease) || s.left {
 				s.left = true
+				break
+			}
+			if m.MayCheckVisit() && s.c.Chance(0.3) {
+				action = m.CheckVisit(api.RouteSlot(namespace, m.Site()))
 				break
 			}
 			cmd := s.attempt()

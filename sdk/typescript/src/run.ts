@@ -183,9 +183,7 @@ export class Run<In = never> {
       current.reads = tx.reads;
       return tx.draft(code, resultOf).then(productOf);
     };
-    const stored = await this.#branch.take(StepKind.COMMIT, name, (step) =>
-      step.commit(policy, attempt, (conflict) => contention.lost(conflict)),
-    );
+    const stored = await this.#branch.take(StepKind.COMMIT, name, (step) => step.commit(policy, attempt, contention));
     const event = this.#opened(stored);
     if (!event) return never();
     const own = event.effects.filter(({ sent }) => !sent);
@@ -640,17 +638,17 @@ function openJobs(record: EffectRecord, sealer: Sealer): EffectRecord {
   };
 }
 
-function productOf({ outcome, conditions, effects, sent, turn, readBusyKey, conflict }: Draft<Encoded>): Product {
+function productOf({ outcome, conditions, effects, sent, turn, busyKey, conflict }: Draft<Encoded>): Product {
   if ("value" in outcome) {
     const { result, isAnswer } = outcome.value;
-    if (isAnswer || !markerIn(result, effects.length)) return { result, conditions, effects, sent, turn, readBusyKey, conflict };
+    if (isAnswer || !markerIn(result, effects.length)) return { result, conditions, effects, sent, turn, busyKey, conflict };
     outcome = { thrown: invalid('its result has {"resultOfEffect":N} in it, which stands for the answer to a write: rename that field') };
     [effects, sent] = [[], []];
   }
   const failed = failedWith(outcome.thrown);
   failed.misuse ||= isBug(outcome.thrown);
   failed.permanent ||= isConflict(outcome.thrown); // The log checks the reads behind it, so it rests on no old value.
-  return { ...failed, conditions, effects, sent, turn, readBusyKey };
+  return { ...failed, conditions, effects, sent, turn, busyKey };
 }
 
 /** No bytes stand for no result, so an empty text is recorded in quotes. */

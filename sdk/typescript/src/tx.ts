@@ -100,8 +100,8 @@ export interface Draft<T> {
   effects: Effect[];
   sent: Effect[];
   turn?: Turn;
-  /** It has read a busy key on which it could take no turn. */
-  readBusyKey?: boolean;
+  /** A busy key that it has read, and would reach only through another partition. */
+  busyKey?: string;
   /** It has given way to the readers of a busy key, and passed its turn. It must not be sent. */
   conflict?: Refusal;
   /** The Tx itself has failed, say because a read did. It cannot be sent as a command, but its reads must still be confirmed. */
@@ -142,7 +142,7 @@ export class Tx {
   readonly #sent: Effect[] = [];
   readonly #commit: Commit;
   #turn?: Turn;
-  #readBusyKey = false;
+  #busyKey?: string;
   /** A read has been picked for the turn. */
   #choseTurn = false;
   /** The key of that read. */
@@ -344,7 +344,7 @@ export class Tx {
       effects: commits ? this.#effects : [],
       sent: commits ? this.#sent : [],
       turn: this.#turn,
-      readBusyKey: this.#readBusyKey,
+      busyKey: this.#busyKey,
     };
   }
 
@@ -518,9 +518,10 @@ export class Tx {
       if (!(taking instanceof Promise)) return taking;
       return taking.then((read) => ((this.#choseTurn = !!(read.turn ?? read.value.version)), read));
     }
-    const turn = !wantsTurn && driver.hasFormat(SEVERAL_TURNS_SINCE) ? Wish.ONLY_LOOK : Wish.NOT_YET;
+    const mayVisit = wantsTurn || (this.#contention.needsVersion(key) && this.#isRelayed(key));
+    const turn = !mayVisit && driver.hasFormat(SEVERAL_TURNS_SINCE) ? Wish.ONLY_LOOK : Wish.NOT_YET;
     return driver.ask({ consistency: Consistency.HINT, turn, kind: { case: "get", value: { key } } }, this.#signal).then((reply) => {
-      if (wantsTurn) this.#readBusyKey ||= reply.busy;
+      if (mayVisit && reply.busy) this.#busyKey ??= key;
       else if (reply.busy) this.#outOfTurn.push(key);
       const value = partOf(reply, "key");
       if (wantsTurn) this.#choseTurn = reply.busy || !!value.version;

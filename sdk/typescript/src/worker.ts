@@ -10,6 +10,7 @@ import { CallSlots } from "./engine/slots.js";
 import { Execution, MISMATCH_ADVICE, troubleOf, type Exit } from "./engine/execution.js";
 import { describeStep, kindName, placeName } from "./engine/history.js";
 import { Postponements } from "./engine/postpone.js";
+import { Windows } from "./engine/window.js";
 import { Prefetcher } from "./engine/prefetch.js";
 import { Workload } from "./engine/probation.js";
 import { servePartitions } from "./engine/serve.js";
@@ -106,6 +107,7 @@ export async function runWorker(
     workload: new Workload(),
     prefetcher: new Prefetcher(),
     postponements: new Postponements(),
+    windows: new Windows(),
     logger,
     warn: sparingly(logger),
   };

@@ -24,6 +24,10 @@ const (
 	askingIfStillOut
 	askingIfOpenAtSite
 	awaitingVisitsEnd
+
+	checkingAtSite
+	checkingAtHome
+	pausingForCheck
 )
 
 // Machine takes one step to its outcome. It is for one goroutine at a time, and is of no use before Begin.
@@ -34,8 +38,10 @@ type Machine struct {
 	state state
 	// inherited says that an earlier holder's attempt is out at its site. A visit that it begins is of no use to this holder.
 	inherited bool
-	repeats   int32
-	attempt   Attempt
+	// checked says that the site has just said that the step is open there, and missed that a visit which was asked for has ended unused.
+	checked, missed bool
+	repeats         int32
+	attempt         Attempt
 	// sent is the command on its way: the attempt's, or one that opens or closes a visit.
 	sent *api.Command
 	// unconfirmed is the refusal that stands if the attempt's reads are confirmed.
@@ -44,7 +50,9 @@ type Machine struct {
 	refusal *api.Error
 	// site is the route at which the step is open for further attempts, if any.
 	site string
-	news uint64
+	// siteSlot is that of site, during a check.
+	siteSlot uint32
+	news     uint64
 }
 
 // Begin begins a step that the activation's history has no event for. open is what an earlier holder has left at its place, or nil.
@@ -57,7 +65,7 @@ func (m *Machine) Begin(host Host, activation *api.Activation, place *api.Place,
 }
 
 func (m *Machine) try(conflict *api.Error) Action {
-	m.state = trying
+	m.state, m.checked = trying, m.state == checkingAtSite
 	return Action{Kind: Try, Refusal: conflict}
 }
 
@@ -108,6 +116,10 @@ func (m *Machine) Answered(outcome *api.StepOutcome, err *api.Error) Action {
 		return m.heardIfStillOut(outcome, err)
 	case askingIfOpenAtSite:
 		return m.sendUnlessEarly(outcome, sendingToSite, pausingForSite)
+	case checkingAtSite:
+		return m.checkedAtSite(outcome)
+	case checkingAtHome:
+		return m.checkedAtHome(outcome, err)
 	default:
 		panic("a step was given an answer that it did not ask for")
 	}
@@ -116,6 +128,9 @@ func (m *Machine) Answered(outcome *api.StepOutcome, err *api.Error) Action {
 // Paused follows a Pause.
 func (m *Machine) Paused() Action {
 	m.repeats++
+	if m.state == pausingForCheck {
+		return m.checkAtSite()
+	}
 	if m.state == pausingForSite {
 		return m.ask(askingIfStillOut, new(api.Query), &api.AwaitStep{PastSite: true})
 	}
@@ -177,7 +192,7 @@ func (m *Machine) end(kind Kind, why *api.Error) Action {
 
 // send sends a command for the first time. The state says where.
 func (m *Machine) send(cmd *api.Command, sending state) Action {
-	m.sent, m.repeats, m.inherited = cmd, 0, false
+	m.sent, m.repeats, m.inherited, m.missed = cmd, 0, false, false
 	return m.resend(sending)
 }
 

@@ -58,6 +58,9 @@ func describe(a Action) string {
 func (h host) feed(m *Machine, last Action, input string) Action {
 	switch last.Kind {
 	case Try:
+		if input == "check" && m.MayCheckVisit() {
+			return m.CheckVisit(0)
+		}
 		return m.Attempted(h.attempt(input))
 	case Pause:
 		return m.Paused()
@@ -84,6 +87,10 @@ func TestAStepFollowsTheProtocol(t *testing.T) {
 			"try:bulky send-opening:visit send-site:lost pause ask-past:open send-site:lost pause ask-past:open ask-site:early " +
 				"pause ask-past:closed await-past:closed send:open await:event done",
 			"try:busy send-opening:visit try:plain send-site-closing:open await-past:closed send:event done",
+			"try:busy send-opening:visit try:check ask-site:early ask-past:open pause ask-site:open try:busy send-site:event done",
+			"try:busy send-opening:visit try:check ask-site:early ask-past:closed try:busy send:conflict try:busy send-opening:unknown hand-back",
+			"try:busy send-opening:visit try:busy send-site:conflict try:check ask-site:early ask-past:closed try:busy send-opening:visit " +
+				"try:check ask-site:early ask-past:lost hand-back",
 		},
 		api.StepKind_STEP_KIND_CALL: {
 			"try:plain send:open await:now try:plain send:yielded drop",
@@ -116,7 +123,7 @@ func TestWhateverTheAnswersAStepIsDoneOnlyWithAnEventAndNeverTriedAfterItsRefusa
 		for action.Kind < Done {
 			input := answers[dice.IntN(len(answers))]
 			if action.Kind == Try {
-				input = []string{"plain", "busy", "bulky"}[dice.IntN(3)]
+				input = []string{"plain", "busy", "bulky", "check"}[dice.IntN(4)]
 			}
 			next := h.feed(m, action, input)
 			if next.Kind == Done && input != "event" || next.Kind == Try && m.Refusal() != nil ||

@@ -25,7 +25,7 @@ type Host interface {
 type Kind uint8
 
 const (
-	// Try asks for an attempt. Refusal is the conflict that the last one has lost, if it has. Go on with Attempted or Lost.
+	// Try asks for an attempt. Refusal is the conflict that the last one has lost, if it has. Go on with Attempted, Lost or CheckVisit.
 	Try Kind = iota + 1
 	// Send asks for Command to be applied. If that is for home, the host may set its Yield or Stay. Go on with Answered.
 	Send

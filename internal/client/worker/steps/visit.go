@@ -2,6 +2,7 @@ package steps
 
 import (
 	"keelson.dev/keelson/api"
+	"keelson.dev/keelson/internal/base/invariant"
 	"keelson.dev/keelson/internal/client/driver"
 )
 
@@ -17,6 +18,41 @@ func IsBulky(cmd *api.Command) bool { return len(cmd.Effects) > 0 && cmd.SizeVT(
 
 // Site is the route to which the next attempt will go straight, or "" if it will go to the run's home.
 func (m *Machine) Site() string { return m.site }
+
+// MayCheckVisit tells whether the step has a visit that was not checked just now.
+func (m *Machine) MayCheckVisit() bool { return m.site != "" && !m.checked }
+
+// CheckVisit follows a Try, in place of the attempt, if the visit may not have begun yet or may be over. A swap that the site turns
+// away undoes all that rest on it. So the next Try comes once the step is open there, or has no visit. slot is that of Site.
+func (m *Machine) CheckVisit(slot uint32) Action {
+	invariant.Assert(m.state == trying && m.MayCheckVisit(), "a visit is checked before an attempt in it")
+	m.siteSlot, m.repeats = slot, 0
+	return m.checkAtSite()
+}
+
+func (m *Machine) checkAtSite() Action { return m.askIfOpen(checkingAtSite, m.siteSlot) }
+
+func (m *Machine) askIfOpen(asking state, slot uint32) Action {
+	return m.ask(asking, &api.Query{Slot: slot, SlotEnd: slot + 1}, &api.AwaitStep{AtSite: true})
+}
+
+func (m *Machine) checkedAtSite(outcome *api.StepOutcome) Action {
+	if !outcome.GetTooEarly() { // After an error, only the attempt will tell.
+		return m.try(nil)
+	}
+	return m.ask(checkingAtHome, new(api.Query), &api.AwaitStep{PastSite: true})
+}
+
+func (m *Machine) checkedAtHome(outcome *api.StepOutcome, err *api.Error) Action {
+	if err != nil {
+		return m.end(HandBack, err)
+	}
+	if !isDecided(outcome) {
+		return m.pause(pausingForCheck)
+	}
+	m.site, m.missed = "", m.sent.Step.OpenAt != ""
+	return m.conclude(outcome)
+}
 
 // deliver sends the attempt on its way. One that does not belong at the step's site first has the visit closed.
 func (m *Machine) deliver() Action {
@@ -38,9 +74,10 @@ func (m *Machine) deliver() Action {
 	return m.send(cmd, sendingToSite)
 }
 
-// openingFor gives the command that begins a visit, if the relay would serve the attempt badly.
+// openingFor gives the command that begins a visit, if the relay would serve the attempt badly. After a missed visit the
+// relay gets its chance, since it has no time limit. So however slow the cluster is, an attempt loses only if another has won.
 func (m *Machine) openingFor(cmd *api.Command) *api.Command {
-	if !m.attempt.ReadBusyKey && !m.attempt.Bulky {
+	if m.missed || !m.attempt.ReadBusyKey && !m.attempt.Bulky {
 		return nil
 	}
 	route, _ := cmd.Site() // The driver refuses an attempt with two.
@@ -92,7 +129,7 @@ func (m *Machine) heardIfStillOut(outcome *api.StepOutcome, err *api.Error) Acti
 	case m.repeats == 1:
 		return m.resend(sendingToSite)
 	}
-	return m.ask(askingIfOpenAtSite, &api.Query{Slot: m.sent.Slot, SlotEnd: m.sent.Slot + 1}, &api.AwaitStep{AtSite: true})
+	return m.askIfOpen(askingIfOpenAtSite, m.sent.Slot)
 }
 
 func (m *Machine) awaitVisitsEnd() Action {

@@ -40,6 +40,8 @@ type Tx struct {
 	Lone bool
 	// Awaited is set by a command that has sent a step to another partition: see view.Applied.
 	Awaited Topic
+	// Contended has the keys on which relayed steps have lost in the present entry.
+	Contended []KeyName
 	// Tally is of the present entry.
 	Tally Tally
 	// Claiming is the present entry's: see viewpb.Entry.
@@ -69,6 +71,9 @@ type Tx struct {
 	Decoder flat.Decoder
 	lenders lenders
 }
+
+// KeyName names one of the users' keys.
+type KeyName struct{ Namespace, Key string }
 
 var (
 	headKey   = Key{byte(Meta)}.Name("head").In(WholePartition)
@@ -100,7 +105,7 @@ func (tx *Tx) AddOverlay(o store.Overlay, tables ...Table) *store.Store {
 
 // Begin starts an entry.
 func (tx *Tx) Begin(at Time, term uint64) {
-	tx.Time, tx.woken, tx.inserted, tx.Tally = at, tx.woken[:0], 0, Tally{}
+	tx.Time, tx.woken, tx.inserted, tx.Tally, tx.Contended = at, tx.woken[:0], 0, Tally{}, nil
 	tx.applying = true
 	tx.meter.beginEntry()
 	tx.noteRaise(at)

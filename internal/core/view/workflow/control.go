@@ -53,7 +53,7 @@ func (r *run) terminate(why string, copied int) {
 
 // The end of a terminated run waits for its steps that are out. If they take this long, a probe follows them, and
 // closes any whose outcome will never come, whatever has become of it. By then a visit is over.
-const probeAfterMs = 4 * visitMs
+const probeAfterMs = maxVisitMs
 
 // terminateForGood is for a run that no other is to follow under its id, as a signal with a start would have one do.
 func (r *run) terminateForGood(why string, copied int) {

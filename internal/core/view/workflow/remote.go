@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,7 +42,7 @@ func Deliver(tx *state.Tx, message *pb.Message, execute Executor) {
 	tx.Repetition = state.Either(message.Repetition, tx.RepetitionAt(message.SentMs))
 	switch kind := message.Kind.(type) {
 	case *pb.Message_Request:
-		serveRequest(tx, kind.Request, execute)
+		serveRequest(tx, kind.Request, tx.Now-cmp.Or(message.SentMs, tx.Now), execute)
 	case *pb.Message_Outcome:
 		takeOutcome(tx, kind.Outcome, execute)
 	case *pb.Message_Sent:
@@ -133,18 +134,19 @@ func mayReserveMore(o *pb.Open) bool {
 var errTooLittleReserved = api.Errorf(api.Code_CODE_CONFLICT, "the step needs more room in the history than was kept for it")
 
 // serveRequest is the site's part. A request that asks for it, or loses a conflict on a key, begins a visit.
-func serveRequest(tx *state.Tx, request *pb.Request, execute Executor) {
+func serveRequest(tx *state.Tx, request *pb.Request, lagMs int64, execute Executor) {
 	if mustSkip(tx, request) {
 		skipRequest(tx, request, execute)
 		return
 	}
 	if route := request.Step.OpenAt; route != "" {
-		beginVisit(tx, request, api.RouteSlot(tx.Namespace, route))
+		beginVisit(tx, request, api.RouteSlot(tx.Namespace, route), askedVisitMs(lagMs))
 		return
 	}
 	outcome := attemptRequest(tx, request, execute)
 	if lost := outcome.Refusal.GetCurrent(); lost != nil && outcome.Refusal.Code == api.Code_CODE_CONFLICT && len(request.Conditions) > 0 {
-		beginVisit(tx, request, api.NameSlot(tx.Namespace, lost.Key))
+		beginVisit(tx, request, api.NameSlot(tx.Namespace, lost.Key), visitMs)
+		tx.Contended = append(tx.Contended, state.KeyName{Namespace: strings.Clone(tx.Namespace), Key: strings.Clone(lost.Key)})
 		outcome.OpenAtSite = true
 	}
 	sendHome(tx, outcome, execute)

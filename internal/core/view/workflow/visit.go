@@ -16,20 +16,28 @@ import (
 // closes it, or when its time is up, and that same entry sends the outcome home. Without a visit's row nothing is
 // accepted, so no record has to outlive it to fence a late worker.
 
-// visitMs is short, since the run can be neither claimed nor ended meanwhile.
-const visitMs = 1500
+const (
+	// visitMs is short, since the run can be neither claimed nor ended meanwhile.
+	visitMs = 1500
+	// But a visit must last for a few commits, and its request has taken about one to arrive. So one that a worker has asked for
+	// lasts at least visitLags times as long as that, up to maxVisitMs.
+	visitLags  = 4
+	maxVisitMs = 4 * visitMs
+)
+
+func askedVisitMs(lagMs int64) int64 { return min(max(visitLags*lagMs, visitMs), maxVisitMs) }
 
 func visitKey(tx *state.Tx, step *api.Step, slot uint32) state.Key {
 	return tx.Key(Visits).Name(step.Hold.RunId).Name(step.Place.Branch).Uint(uint64(step.Place.Number)).In(slot)
 }
 
-func beginVisit(tx *state.Tx, request *pb.Request, slot uint32) {
+func beginVisit(tx *state.Tx, request *pb.Request, slot uint32, forMs int64) {
 	step, key := request.Step, visitKey(tx, request.Step, slot)
 	visit, name := state.Borrow[pb.Visit](tx), state.Borrow[api.Step](tx)
 	name.Hold, name.Place = step.Hold, step.Place
 	*visit = pb.Visit{
 		Step: name, Origin: tx.Origin, StartedBefore: request.StartedBefore, Repetition: tx.Repetition,
-		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(visitMs), Began: tx.Last(), Request: request.Number,
+		Room: request.Room + uint32(eventBytes(step)), UntilMs: tx.After(forMs), Began: tx.Last(), Request: request.Number,
 	}
 	// After a recovery there can be a visit already, whose beginning home has lost or whose end the site has.
 	earlier := state.Borrow[pb.Visit](tx)

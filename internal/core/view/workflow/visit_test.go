@@ -226,3 +226,19 @@ func TestTheNextHolderHearsOfAFinalRefusal(t *testing.T) {
 	want(t, "the step is to be awaited", len(h.OpenSteps) == 1 && h.OpenSteps[0].Remote, true)
 	want(t, "refusal", c.ok(h.await("0")).GetStep().Refusal.GetCode(), api.Code_CODE_OUT_OF_BOUNDS)
 }
+
+func TestAVisitThatWasAskedForLastsLongerBehindASlowRelay(t *testing.T) {
+	for lag, lasts := range map[int64]int64{0: 1500, second: 4 * second, 8 * second: 6 * second} {
+		for _, late := range []int64{-1, 1} {
+			t.Run(fmt.Sprint(lasts+late, " ms"), func(t *testing.T) {
+				c, _, h := story(t)
+				h.step("0", openAt(site))
+				c.advance(lag)
+				c.settle()
+				c.advance(lasts + late)
+				event := h.try("0", atSite(commit("swap", add(in(site, "n"))))).GetStep().GetEvent()
+				want(t, "admitted", event != nil, late < 0)
+			})
+		}
+	}
+}

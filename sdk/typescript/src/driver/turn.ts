@@ -17,7 +17,7 @@ import { TurnSets, type Reads } from "./turn-set.js";
 
 /** For how long one turn is handed on. */
 const SHARE_MS = TURN_MS / 2;
-/** How long a reader waits behind others of this client before it asks for itself. */
+/** How long a reader waits behind others of this client before it asks for itself, if none of them gets through. */
 const LINE_PATIENCE_MS = 2000;
 const SWEEP_MS = 50;
 
@@ -110,6 +110,9 @@ class Line {
   #reader?: Share;
   /** Counts the commands on their way. The line outlives them, since a later turn may go on from what they leave. */
   #unanswered = 0;
+  /** A command has got through since the last sweep, and when one last had. */
+  #moved = false;
+  #movedMs = 0;
   /** What the commands so far will leave, if that is known. They are one chain, each resting on the one before, and chains are counted. */
   #value?: KeyValue;
   #chain = 0;
@@ -179,6 +182,7 @@ class Line {
   /** If a command was not applied, neither will be those that rest on it. */
   answered(turn: Share, applied: boolean): void {
     if (!applied && turn.chain === this.#chain) this.#beginChain(undefined);
+    this.#moved ||= applied;
     this.#unanswered--;
     this.#advance();
   }
@@ -186,7 +190,8 @@ class Line {
   /** A reader's code may be slow, or never return. The leader has then ended the turn, and nobody need wait for it here either. */
   sweep(nowMs: number): void {
     if (this.#reader && nowMs - this.#reader.sinceMs > TURN_MS) this.#reader.pass();
-    this.#dismiss((waiter) => nowMs - waiter.sinceMs > LINE_PATIENCE_MS);
+    if (this.#moved) [this.#moved, this.#movedMs] = [false, nowMs];
+    this.#dismiss((waiter) => nowMs - Math.max(waiter.sinceMs, this.#movedMs) > LINE_PATIENCE_MS);
   }
 
   /** Ends a turn for which no command will come. If this fails, the turn runs out. */

@@ -39,8 +39,8 @@ export interface Product {
   effects?: Effect[];
   sent?: Effect[];
   turn?: Turn;
-  /** It has read a busy key in another partition, and so could take no turn. */
-  readBusyKey?: boolean;
+  /** A busy key that it has read in another partition, without a visit. */
+  busyKey?: string;
   /** It has given way to the readers of a busy key, and must not be sent. */
   conflict?: Refusal;
 }

@@ -4,6 +4,7 @@ import type { Activation, Event, Finish } from "../gen/api/workers_pb.js";
 import type { Sealer } from "../payload.js";
 import type { Branch } from "./branch.js";
 import type { Postponements } from "./postpone.js";
+import type { Windows } from "./window.js";
 import type { Prefetcher } from "./prefetch.js";
 import type { Workload } from "./probation.js";
 import type { CallSlots } from "./slots.js";
@@ -40,6 +41,12 @@ export const SHORT_WAIT_MS = 250;
 export const REMOTE_PATIENCE_MS = 1000;
 /** How long it stays for home to hear that a visit has closed. It is long, since the attempt's record would be lost with the run. */
 export const VISIT_PATIENCE_MS = 10_000;
+/** How long after its last attempt a step goes to its site without asking whether it is open there. */
+export const VISIT_TRUST_MS = 250;
+/** How long an attempt in a visit may take, with its wait for a turn, before the line counts as too long. */
+export const SLOW_ATTEMPT_MS = 500;
+/** How long a step waits for a seat before it is put off. */
+export const SEAT_PATIENCE_MS = 5000;
 /** How often a run asks, during an outside call, whether it is still held. */
 export const HOLD_CHECK_MS = 1000;
 /** How old the last word from a run's home may be when a call begins. Otherwise the worker asks first. */
@@ -76,6 +83,7 @@ export interface Config {
   workload: Workload;
   prefetcher: Prefetcher;
   postponements: Postponements;
+  windows: Windows;
   logger: Logger;
   /** For what many runs may meet at once. */
   warn(message: string): void;

@@ -14,6 +14,7 @@ import type { FirstReads } from "./prefetch.js";
 import type { Step } from "./step.js";
 import { Versions } from "./version.js";
 import type { Probation } from "./probation.js";
+import type { Seat } from "./window.js";
 
 /** How a worker's hold on a run ends. There is none if the partition has already taken the run back. */
 export type Exit = { finish: Finish["outcome"]; hasCompensations?: boolean } | { yield: Yield["reason"] } | undefined;
@@ -57,6 +58,8 @@ export class Execution {
   /** Set once a branch waits for the others to finish their steps, so that the run can be handed back. */
   standingDown = false;
   probation?: Probation;
+  /** Those of its steps, which never return once it has stopped. */
+  seats?: Set<Seat>;
   firstReads?: FirstReads;
   #exit: Exit;
   /** The attempts whose code is running. */
@@ -146,6 +149,7 @@ export class Execution {
     this.stopped = true;
     this.#exit = exit;
     this.firstReads?.end();
+    this.seats?.forEach((seat) => seat.leave(0));
     if (!this.#attempts?.size) return this.ended(exit);
     for (const attempt of this.#attempts) attempt.abort(new Error("the worker no longer holds the run"));
   }

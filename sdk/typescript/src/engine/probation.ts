@@ -86,6 +86,10 @@ export class Probation {
     this.#workload = run.lease!.config.workload;
   }
 
+  get isOver(): boolean {
+    return this.#over.aborted;
+  }
+
   /** Resolves once the run's code may begin, or the run has stopped. */
   async begin(): Promise<void> {
     const [{ run, terms }, workload] = [this, this.#workload];

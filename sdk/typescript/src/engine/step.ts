@@ -1,5 +1,5 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Backoff, ignore, leaseClock, never, onAbort, startDue, type Piece } from "../async.js";
+import { Backoff, ignore, leaseClock, never, onAbort, startDue, within, type Piece } from "../async.js";
 import { confirm, overflowsByTurn, skipsConditions, TURN_TOO_LARGE } from "../driver/confirm.js";
 import { partOf } from "../driver/driver.js";
 import { MAX_WAIT_MS, storable } from "../driver/limits.js";
@@ -22,8 +22,11 @@ import {
   NEWS_LIFE_MS,
   QUIET_FAILURES,
   REMOTE_PATIENCE_MS,
+  SEAT_PATIENCE_MS,
   SHORT_WAIT_MS,
+  SLOW_ATTEMPT_MS,
   VISIT_PATIENCE_MS,
+  VISIT_TRUST_MS,
   type Phase,
 } from "./config.js";
 import { HAND_BACK, type Execution } from "./execution.js";
@@ -31,6 +34,7 @@ import { describeStep, placeName } from "./history.js";
 import { awaitingUpgrade, isFinal, isGone, type Lease } from "./lease.js";
 import { LOST_RACE } from "./race.js";
 import { slotTimeoutMs } from "./postpone.js";
+import type { Seat } from "./window.js";
 
 /** Is about what an event takes in memory beside its size. */
 const DECODED_EVENT_BYTES = 384;
@@ -46,6 +50,12 @@ function recordBytes(effects: Effect[]): number {
     size += RECORD_BYTES + Buffer.byteLength(key ?? stream ?? queue ?? lease ?? runId ?? "");
   }
   return size;
+}
+
+/** What a commit knows of its conflicts. */
+interface Contention {
+  readonly needsVersions: boolean;
+  lost(conflict: Refusal): Promise<void>;
 }
 
 type StepFields = Pick<MessageInitShape<typeof StepSchema>, "result" | "failure" | "sent" | "wait" | "retry">;
@@ -69,6 +79,13 @@ export class Step {
   readonly #run: Execution;
   /** The route at which the step is open for further attempts, if any. */
   #site = "";
+  /** A visit that was asked for has had no attempt yet. If it ends so, the next goes through the relay, which has no time limit. */
+  #visitUnused = false;
+  /** Is for the visits of a step on a busy key. */
+  #seat?: Seat;
+  /** The step has met too many others since it got its seat. */
+  #crowded = false;
+  #contention?: Contention;
   /** That of the last attempt. */
   #turn?: Turn;
   /** The reads of the attempt whose command is on its way. */
@@ -130,16 +147,14 @@ export class Step {
   }
 
   /** Records a result together with its effects. `code` is told the slot that its command will be sent to. */
-  commit(
-    policy: Policy,
-    code: (slot: number, attempt: Attempt) => Promise<Product>,
-    lost: (conflict: Refusal) => Promise<void>,
-  ): Promise<Event> {
+  commit(policy: Policy, code: (slot: number, attempt: Attempt) => Promise<Product>, contention: Contention): Promise<Event> {
     const { namespace } = this.#lease.config.driver;
-    const attempt = () => {
+    this.#contention = contention;
+    const attemptNow = () => {
       const slot = this.#site ? routeSlot(namespace, this.#site) : nameSlot(namespace, this.#run.id);
       return this.#try(policy, (attempt) => code(slot, attempt)).then((product) => this.#judge(policy, product));
     };
+    const attempt = () => (this.#site && Date.now() - this.checkedMs > VISIT_TRUST_MS ? this.#checkVisit().then(attemptNow) : attemptNow());
     let mustOpen = this.#run.activation.openCommitsFirst && !!this.place.branch && !this.open;
     return this.#persist((conflict) => {
       if (mustOpen) {
@@ -147,9 +162,44 @@ export class Step {
         return this.#command({ retry: { postponed: true } }); // Its code may be what kills the run's workers.
       }
       if (!conflict) return attempt();
-      if (++this.conflicts % MAX_CONFLICTS !== 0) return lost(conflict).then(attempt);
-      return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`, conflict.current?.key);
+      const key = conflict.current?.key;
+      if (++this.conflicts % MAX_CONFLICTS === 0)
+        return this.#postponed(`${MAX_CONFLICTS} conflicts in a row, the last: ${conflict.message}`, key);
+      if (contention.needsVersions) this.#crowded = true;
+      else if (this.#crowded) this.#leaveSeat(); // The line for turns must get shorter before anybody is done.
+      const again = () => contention.lost(conflict).then(attempt);
+      return this.#site ? this.#whenSeated(key ?? this.#site, again) : again();
     });
+  }
+
+  /** Goes on once the step has a seat, or puts it off if that takes too long. */
+  async #whenSeated(key: string, next: () => Command | Promise<Command | Refusal>): Promise<Command | Refusal> {
+    if (this.#seat) return next();
+    const { windows, stopping } = this.#lease.config;
+    const seat = (this.#seat = windows.join(key, this.#contention!.needsVersions));
+    this.#crowded = false;
+    (this.#run.seats ??= new Set()).add(seat);
+    if (!seat.granted) await within(SEAT_PATIENCE_MS, stopping, (limit) => seat.bell.next(limit));
+    if (this.#run.stopped) return (this.#leaveSeat(), never());
+    return seat.granted ? next() : this.#postponed("too many others wait for a busy key in another partition", key);
+  }
+
+  /** Takes the seat out of the window if the step has met a crowd. Otherwise one that is done adds another. */
+  #leaveSeat(done = false): void {
+    if (!this.#seat) return;
+    this.#seat.leave(this.#crowded ? -1 : done ? 1 : 0);
+    this.#run.seats!.delete(this.#seat);
+    this.#seat = undefined;
+  }
+
+  /** Resolves once the step is open at its site, or has no visit. A swap that the site turned away would undo all that rest on it. */
+  async #checkVisit(): Promise<void> {
+    const slot = routeSlot(this.#lease.config.driver.namespace, this.#site);
+    for (const pause = new Backoff(); await this.#isTooEarly(slot); await pause.wait()) {
+      const atHome = await this.#ask(0, true).catch(ignore);
+      if (!atHome || this.#run.stopped) return this.#run.leave(HAND_BACK);
+      if (this.#isDecided(atHome)) return void (this.#site = "");
+    }
   }
 
   /** Acts outside of Keelson. Every attempt gets the same idempotency key. */
@@ -322,6 +372,7 @@ export class Step {
       this.#turn?.pass();
       return never();
     }
+    if (this.#seat && Date.now() - this.checkedMs > SLOW_ATTEMPT_MS) this.#crowded = true;
     if (product.conflict) return Promise.resolve(product.conflict);
     if (product.heldUp) return this.#postponed("the attempt ran out of time while Keelson kept it waiting");
     const { conditions, effects, sent } = product;
@@ -336,7 +387,10 @@ export class Step {
     }
     if (!failure) {
       const command = this.#command({ result, sent }, conditions, effects);
-      return product.readBusyKey && !this.#site ? this.#openingFor(command) : command;
+      if (!product.busyKey || this.#site || this.#visitUnused) return command;
+      const opening = this.#openingFor(command);
+      // Others wait for the end of a probation, which comes with the run's first command.
+      return this.#run.probation?.isOver === false ? opening : this.#whenSeated(product.busyKey, () => opening);
     }
     // The loss may be what has failed it.
     if (this.branch.racing?.lost && !product.permanent) return this.#command({ failure: this.#cancellation });
@@ -345,13 +399,13 @@ export class Step {
   }
 
   /** Goes on with a failure only if the reads behind it were not stale. */
-  #ifConfirmed({ conditions, readBusyKey }: Product, next: () => Command | Promise<never>): Command | Promise<Command | Refusal> {
+  #ifConfirmed({ conditions, busyKey }: Product, next: () => Command | Promise<never>): Command | Promise<Command | Refusal> {
     const turn = this.#turn;
     this.#turn = undefined;
     if (!conditions?.length) return (turn?.pass(), next());
     return this.#confirm(conditions, turn).then<Command | Refusal>((conflict) => {
       if (!conflict) return next();
-      if (!readBusyKey || this.#site) return conflict;
+      if (!busyKey || this.#site) return conflict;
       const key = conflict.current?.key; // A mistaken attempt may have read other routes too.
       const there = conditions.filter((condition) => !key || conditionRoute(condition) === routeOf(key));
       return this.#openingFor(this.#command({}, there));
@@ -360,6 +414,7 @@ export class Step {
 
   /** Counts a failed attempt, and gives the command that records it. */
   #retry(policy: Policy, failure: Failure): Command {
+    this.#leaveSeat();
     this.#failures++;
     if (this.failures >= QUIET_FAILURES) {
       const { workflow } = this.#run.activation;
@@ -384,6 +439,7 @@ export class Step {
 
   /** `key` is the one that the step has lost on, if that is why. */
   #postponed(why: string, key?: string): Command {
+    this.#leaveSeat();
     const dueMs = Date.now() - Number(this.branch.lastMs);
     const afterMs = this.#lease.config.postponements.delay(key ?? this.name, dueMs);
     return this.#command({ retry: { error: storable(why), afterMs, postponed: true } });
@@ -431,6 +487,7 @@ export class Step {
 
   /** Gives the event of an outcome, which for a refusal it has to record first. */
   #settle({ refusal, event }: StepOutcome): Event | Promise<Event> {
+    this.#leaveSeat(true);
     if (refusal) return this.#recordRefusal(refusal);
     if (this.#called) this.#run.unrecordedCalls--;
     this.branch.advanced = true;
@@ -462,6 +519,7 @@ export class Step {
   /** Gives an outcome with an event, a refusal or a `retryNow`. */
   async #send(command: Command): Promise<StepOutcome> {
     this.branch.firstReads?.end(); // The step may have made no attempt, or one that has not returned.
+    this.#visitUnused = false;
     const atSite = this.#site && (await this.#sendToSite(command));
     if (atSite) return atSite;
     const step = command.step!;
@@ -474,7 +532,7 @@ export class Step {
     if (step.wait && !outcome.refusal) this.observe("waiting");
     if (outcome.yielded) return this.#run.leave();
     if (!this.#isDecided(outcome)) outcome = await this.#await(outcome.news, patienceMs);
-    if (outcome.openAtSite) this.#site = step.openAt || siteOf(command);
+    if (outcome.openAtSite) [this.#site, this.#visitUnused] = [step.openAt || siteOf(command), !!step.openAt];
     return outcome;
   }
 
