@@ -5,6 +5,7 @@ One entry for each design decision: the problem, the options with their numbers,
 Entries are history. Each tells what was true when it was written, so a name or a figure in one may have changed since.
 [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is, and [docs/benchmarks.md](../docs/benchmarks.md) has the present figures.
 Most of the machines were busy, so trust the ratios. "The Xeon" and "the EPYC" are virtual machines, and "the design" is the plan that we had before there was code.
+A "second reader" is a model that reviewed a change which it had not written.
 
 **Where to start.** Read [the concepts](../docs/concepts.md) and ARCHITECTURE.md for the words, and then these five:
 
