@@ -25,4 +25,4 @@ The stages were not timed with each change alone. CI is now bound by CPU, most o
   and the `cluster upgrade` of `TestARaiseOutlivesAPowerCutAmidASplitAndAMove` ended with status 3. A stalled disk or starvation is the likely cause, and was not traced.
   The race detector now runs alone, fewer packages run at once, and the mutants' builds wait for the tests.
 - With the new engine's traces, the mutant `vouch-begins-no-era` broke no check early. Its nodes exchanged Raft messages without end, and after seven minutes of CPU it had not reached the simulator's deadline.
-  Those scenarios now also fail at three million messages. Sound seeds need up to 203,000.
+  Those scenarios now also fail at a million messages. Sound seeds need up to 203,000. At three million, that mutant took four minutes, and was the last to end.

@@ -33,7 +33,7 @@ func playOverrideAt(t *testing.T, from, seeds uint64, override func(n *nemesis) 
 		}
 		s := shape{nodes: 3, partitions: 2, replicas: 3, sizes: []int{3}, flushBytes: 32 << 20, wander: 0.2}
 		c := newCluster(newWorld(seed), s, log)
-		c.maxMessages = 3_000_000 // about 15 times what a seed needs
+		c.maxMessages = 1_000_000 // about five times what the longest seeds need
 		err := c.play(func() {
 			c.runWhile(c.unwell)
 			n := newNemesis(c)
