@@ -323,3 +323,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [bulk-begins-again-under-a-longer-retention](bulk-begins-again-under-a-longer-retention.md) | A finished bulk action began again once the retention was raised |
 | [old-damage-in-the-nodes-log](old-damage-in-the-nodes-log.md) | Damage to a note that nobody needed cost a node all its busy replicas |
 | [scans-over-shed-rows](scans-over-shed-rows.md) | After a lopsided split, one entry can step over all of the other half's runs |
+| [conformance-swamped-its-own-subjects](conformance-swamped-its-own-subjects.md) | The conformance suite swamped its own subjects |

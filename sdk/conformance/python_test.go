@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -48,6 +49,8 @@ func TestThePythonGuidesProgram(t *testing.T) {
 	python, err := process.Python()
 	check(t, err)
 	said := node{t, "../python", clustertest.Start(t, cluster.Options{Nodes: 1}).Nodes[0].Addr}.run(python, "-X", "dev", "examples/shop.py")
+	// In that mode asyncio tells of each callback that has taken 100 ms, as any may on a crowded machine.
+	said = regexp.MustCompile(`Executing <.*> took [\d.]+ seconds\n`).ReplaceAllString(said, "")
 	if want := "{anvil} is down to 7\n0 Sale(item='anvil', count=3)\nshipping 3 anvil\n"; said != want {
 		t.Errorf("it said %q, want %q", said, want)
 	}

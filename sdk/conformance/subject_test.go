@@ -254,9 +254,22 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// all runs subtests at once, however few the cores, since they mostly wait.
-type all struct{ sync.WaitGroup }
+// all runs subtests side by side, however few the cores, since they mostly wait.
+type all struct {
+	sync.WaitGroup
+	running chan struct{}
+}
+
+// atOnce bounds them. Hundreds would swamp the one thread of a subject that they share, and its workers would lose their leases.
+const atOnce = 24
 
 func (a *all) run(t *testing.T, name string, test func(t *testing.T)) {
-	a.Go(func() { t.Run(name, test) })
+	if a.running == nil {
+		a.running = make(chan struct{}, atOnce)
+	}
+	a.Go(func() {
+		a.running <- struct{}{}
+		defer func() { <-a.running }()
+		t.Run(name, test)
+	})
 }
