@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -40,6 +41,9 @@ func TestStories(t *testing.T) {
 	for sdk := range sdks {
 		subjects[sdk] = startSubject(t, sdk)
 	}
+	// A lost answer ends a thin link only if that has no worker. So Python's workers get a process apart, and its client must do the retries.
+	workers := maps.Clone(subjects)
+	workers["python"] = startSubject(t, "python")
 	var plays all
 	defer plays.Wait()
 	for _, story := range stories {
@@ -56,7 +60,7 @@ func TestStories(t *testing.T) {
 			plays.run(t, fmt.Sprintf("%s/%s/lossy", filepath.Base(story), sdk), func(t *testing.T) {
 				var replies firstReplies
 				place := with(newPlace(c), "addr", startProxy(t, c.Nodes[0].Addr, replies.lose).addr)
-				if play(t, story, client{own, t, place}, client{own, t, place}); replies.lost.Load() == 0 {
+				if play(t, story, client{own, t, place}, client{workers[sdk], t, place}); replies.lost.Load() == 0 {
 					t.Error("no reply was lost")
 				}
 			})
