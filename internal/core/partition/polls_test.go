@@ -1,6 +1,7 @@
 package partition_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,6 +19,39 @@ func TestACopyOfAPollIsAnsweredAsSoonAsTheOriginalIs(t *testing.T) {
 	d.send(push())
 	d.commit()
 	want(t, "jobs of the original", d.jobs(original), 1)
+	want(t, "jobs of the copy", d.jobs(again), 1)
+}
+
+// The original is logged as a plain command, and finds work after all. Its caller listens only to the copy.
+func TestACopyOfAPollIsAnsweredWhenTheOriginalFindsWorkAtItsDeadline(t *testing.T) {
+	d := newDesk(t)
+	cmd := pop(10 * time.Second)
+	original := d.send(cmd)
+	d.pass(9 * time.Second)
+	d.send(pop(api.MaxWait)) // so that the copy is not the next in line
+	again := d.send(cmd)
+	d.commit()
+	d.now += time.Second
+	d.send(push())
+	d.commit()
+	want(t, "jobs of the original", d.jobs(original), 1)
+	want(t, "jobs of the copy", d.jobs(again), 1)
+}
+
+func TestACopyOfAPollIsAnsweredFromBehindAFullEntry(t *testing.T) {
+	d := newDesk(t)
+	const jobs = 3000 // for more polls than two entries hold
+	cmd := pop(api.MaxWait)
+	d.send(cmd)
+	for range 2 * jobs {
+		d.send(pop(api.MaxWait))
+	}
+	again := d.send(cmd)
+	d.commit()
+	for range jobs / 100 {
+		d.send(&api.Command{Effects: slices.Repeat(push().Effects, 100)})
+	}
+	d.commit()
 	want(t, "jobs of the copy", d.jobs(again), 1)
 }
 
