@@ -324,3 +324,5 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [old-damage-in-the-nodes-log](old-damage-in-the-nodes-log.md) | Damage to a note that nobody needed cost a node all its busy replicas |
 | [scans-over-shed-rows](scans-over-shed-rows.md) | After a lopsided split, one entry can step over all of the other half's runs |
 | [conformance-swamped-its-own-subjects](conformance-swamped-its-own-subjects.md) | The conformance suite swamped its own subjects |
+| [a-copy-of-a-claim-was-not-answered](a-copy-of-a-claim-was-not-answered.md) | The copy of a claim did not hear what the original had taken |
+| [a-frozen-idle-worker-kept-a-run-too-long](a-frozen-idle-worker-kept-a-run-too-long.md) | A frozen idle worker could hold a run 5.1 s after it froze |

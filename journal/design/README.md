@@ -183,3 +183,4 @@ In about the order of the work.
 | [review-of-the-shared-log](review-of-the-shared-log.md) | A review of the node's log |
 | [bounded-backlogs-withdrawn](bounded-backlogs-withdrawn.md) | Bounded backlogs were built, and withdrawn |
 | [race-stage](race-stage.md) | The race detector gets a process for each test |
+| [review-of-leases-and-crowds](review-of-leases-and-crowds.md) | A second reading of dozing leases, parked claims and shared reads |

@@ -23,7 +23,7 @@ Only the last was built.
 
 ## How
 
-A renewal with `rouse_ms` makes a lease doze by itself. The claim that ends a doze leaves 2.5 s. The worker renews only if it still holds a run when 1.9 s are left, and otherwise every 30 s.
+A renewal with `rouse_ms` makes a lease doze by itself. The claim that ends a doze leaves 2.3 s. The worker renews only if it still holds a run when 1.9 s are left, and otherwise every 30 s.
 
 A parked claim may be 30 s old, so the time at which it was sent is of no use to the worker. Instead both answers give the lease's end on the partition's steady clock. That never runs
 faster than real time, so the new end comes at least their difference after the one that the worker counted on. The worker leaves out a sixtieth of that, as it does of the three seconds.
@@ -37,7 +37,7 @@ otherwise never reach the store. A busier lease is not counted, and the agenda m
 
 - A lease that holds a run for long is still renewed each second. That is bounded by the runs that are held, and a partition's renewals share a moment. It is not bounded by the nodes.
 - An idle lease costs a renewal and two claims in 30 s. There are about three for a partition, or some 25 for a worker, whichever is more.
-- A run that a frozen idle worker claims waits 2.5 s, where it waited 1. With the 1.8 s until a quiet connection is given up, that is still within the promised five.
+- A run that a frozen idle worker claims waits 2.3 s, where it waited 1. With the 2.6 s until a quiet connection is given up, that is within the promised five. [At first it was not](../bugs/a-frozen-idle-worker-kept-a-run-too-long.md).
 - A workflow counts as served for up to 33 s after its last worker has died without runs. That was so only for workers that had been idle for 5 s.
 - A lease is called spare at its next renewal, which may now be 30 s away.
 - The SDKs of format 5 renew as before.
@@ -61,4 +61,4 @@ On 32 cores the 256 partitions miss the aim of two. Renewals no longer reach 0.5
 
 The benchmark's workers each report a hundred times a second. A thousand of them took 23 cores, mostly for that and its wake-ups, and the p50 was 258 ms. So the last row had them report twice a second.
 One run with 400 workers, in which the nodes' disks and threads stalled, had a longest gap of 2,525 ms. That would fit a roused lease that ran out, and also an attempt that timed out.
-Runs with 80, 120 and 1,000 workers had none over 200 ms, and we have not found its cause.
+Runs with 80, 120 and 1,000 workers had none over 200 ms. Such gaps were later traced to [an unanswered copy of a claim](../bugs/a-copy-of-a-claim-was-not-answered.md).

@@ -13,8 +13,8 @@ import (
 const (
 	selfDozingSince = 8
 	// rouseTime is what such a claim leaves of the lease. It is less than leaseTime, since a worker that has
-	// frozen may claim until its connection is given up, and its runs must still move on within 5 s.
-	rouseTime = 2500 * time.Millisecond
+	// frozen may claim for 2.6 s, until its connection is given up, and its runs must still move on within 5 s.
+	rouseTime = 2300 * time.Millisecond
 )
 
 // grant is the end that a renewal has given a lease, on the worker's clocks and on the partition's.

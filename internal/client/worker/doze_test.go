@@ -26,7 +26,7 @@ func TestAWorkerCountsOnNoMoreThanAClaimHasGiven(t *testing.T) {
 		heardAt, least, most time.Duration
 		slotEnd              uint32
 	}{
-		"at once":               {claimedAt, 2 * time.Second, rouseTime - claimedAt/60, api.Slots},
+		"at once":               {claimedAt, rouseTime - time.Second/2, rouseTime - claimedAt/60, api.Slots},
 		"after a freeze":        {claimedAt + rouseTime, -time.Hour, 0, api.Slots},
 		"after a split":         {claimedAt, -time.Hour, 0, api.Slots / 2},
 		"by a clock that leapt": {claimedAt / 2, -time.Hour, 0, api.Slots},

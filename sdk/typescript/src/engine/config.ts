@@ -18,7 +18,7 @@ export const DOZE_AFTER = 5;
 /** From this format on, a lease dozes whenever it has no run, and the claim that rouses it renews it. */
 export const SELF_DOZING_SINCE = 8;
 /** What such a claim leaves of the lease. It is less than LEASE_MS, since a frozen worker may claim until its connection is given up. */
-export const ROUSE_MS = 2500;
+export const ROUSE_MS = 2300;
 /** So many runs a second make a lease worth keeping, however many other workers its partition has. */
 export const BUSY_RUNS = 16;
 /** How long after a dozing lease's renewals the claims end, so that the partition is still awake, and has seen them waiting. */
