@@ -58,7 +58,7 @@ func runCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&r.program, "keelson", keelsonBesideSelf(), "the program to check")
-	flags.DurationVar(&r.length, "for", 2*time.Minute, "how long the load and the faults go on")
+	flags.DurationVar(&r.length, "for", 165*time.Second, "how long the load and the faults go on")
 	flags.Uint64Var(&r.seed, "seed", 1, "decides the faults and the clients' choices, but not their timing")
 	flags.IntVar(&r.shape.Nodes, "nodes", 5, "nodes to start")
 	flags.IntVar(&r.shape.Partitions, "partitions", 2, "partitions to begin with")
