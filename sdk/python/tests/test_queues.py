@@ -117,6 +117,27 @@ async def test_a_thread_that_is_cut_short_costs_no_attempt(keelson_node, client,
     assert (await jobs.pop(client, lease=600)).attempt == 1
 
 
+async def test_a_handler_that_is_cut_short_by_its_lease_uses_an_attempt(client, extensions, monkeypatch):
+    attempts = []
+
+    async def extend_until_it_begins(*_):
+        return not attempts
+
+    async def handle(job):
+        attempts.append(job.attempt)
+        if len(attempts) == 1:
+            await asyncio.Event().wait()
+
+    async def is_settled():
+        return await jobs.describe(client) in (EMPTY, QueueInfo(0, 0, 0, 1, 0))
+
+    monkeypatch.setattr(keelson._consumer, "_extend", extend_until_it_begins)
+    await jobs.push(client, 1, max_attempts=1)
+    async with running(jobs.consume(client, handle, lease=600)):
+        await eventually(is_settled, True)
+    assert attempts == [1]
+
+
 async def test_a_job_that_the_codec_cannot_open_loses_no_attempt(keelson_node):
     class Flaky:
         encode = digest = staticmethod(bytes)

@@ -90,6 +90,9 @@ class Consumer:
         self._working: set[asyncio.Task[None]] = set()
         self._handling: set[Handling] = set()
         self._lease_ends: dict[str, float] = {}
+        # These leases' handlers have begun, and those of the second set were then cut short for want of an extension.
+        self._begun: set[str] = set()
+        self._lapsed: set[str] = set()
         self._warned_at = 0.0
 
     async def run(self) -> None:
@@ -135,6 +138,7 @@ class Consumer:
             raise NotBegun from error
         if self._service.is_stopping or lease_clock() >= self._lease_ends[job.lease]:
             raise NotBegun
+        self._begun.add(job.lease)
         return decoded
 
     async def _work(self, job: Message) -> None:
@@ -157,6 +161,8 @@ class Consumer:
             for task in holding:
                 task.cancel()
             self._handling.discard(handling)
+            self._begun.discard(job.lease)
+            self._lapsed.discard(job.lease)
             del self._lease_ends[job.lease]
             self._vacate(1)
 
@@ -165,7 +171,7 @@ class Consumer:
             self._warn(f"job {job.id} is given back, since the payload codec could not open it", error.__cause__)
             await asyncio.wait([self._service.stopping], timeout=_CODEC_PAUSE)
         is_shutdown = isinstance(error, KeyboardInterrupt) or (self._service.is_stopping and isinstance(error, asyncio.CancelledError))
-        if isinstance(error, NotBegun) or handling.is_cut_short or is_shutdown:
+        if job.lease not in self._lapsed and (isinstance(error, NotBegun) or handling.is_cut_short or is_shutdown):
             return {"lease": job.lease, "unseen": True}
         self._warn(f"attempt {job.attempt} at job {job.id} has failed", error)
         # Both an error's text and the codec are the user's code.
@@ -184,6 +190,8 @@ class Consumer:
                         break
                 self._lease_ends[job.lease] = sent + self._lease
                 await asyncio.sleep(self._until_extension(job))
+        if job.lease in self._begun and not handling.is_cut_short:
+            self._lapsed.add(job.lease)
         handling.cut_short()
 
     def _warn(self, what: str, error: BaseException) -> None:
