@@ -175,15 +175,28 @@ func readOverALinkThatStalls(t *testing.T, rules frontRules, patience time.Durat
 		const size = 2 * burstBytes
 		f := startFronts(t, c, rules)
 		writer := client{startSubject(t, sdk), t, newPlace(c)}
-		writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", size)).value()
-		select {
-		case read := <-(client{writer.subject, t, with(writer.options, "addr", f.first)}).begin(`read {"name": "s"}`).answer:
-			if got := strings.Count(fmt.Sprint(read.Value), "x"); got != size {
-				t.Errorf("read %d bytes, with the error %v", got, read.Error)
+		write := writer.begin(`append {"name": "s", "values": [%q]}`, strings.Repeat("x", size))
+		write.value()
+		reading := client{writer.subject, t, with(writer.options, "addr", f.first)}.begin(`read {"name": "s"}`)
+		// An SDK counts silence in beats, so as not to blame a link for the time that its own process was kept from running.
+		// That time is measured once a beat, by a request that does nothing, and is not held against it here either.
+		const beat = 200 * time.Millisecond
+		for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+			due := time.Now().Add(min(beat, time.Until(deadline)))
+			select {
+			case read := <-reading.answer:
+				if got := strings.Count(fmt.Sprint(read.Value), "x"); got != size {
+					t.Errorf("read %d bytes, with the error %v", got, read.Error)
+				}
+				return
+			case <-time.After(time.Until(due)):
 			}
-		case <-time.After(patience):
-			t.Error("the answer has not arrived")
+			writer.begin(`abort {"target": %d}`, write.id).value()
+			if late := time.Since(due); late > beat/20 {
+				deadline = deadline.Add(late)
+			}
 		}
+		t.Error("the answer has not arrived")
 	})
 }
 
