@@ -8,4 +8,13 @@ It fell seconds behind, so its leases rightly ran out. No case is about that.
 **Fix.** A test runs 24 cases at a time. Every case, fault, limit and check is as before. The stories, the deploys and the kills took 142 s and 406 s of CPU together on four cores, and a story failed.
 They now take 89 s and 312 s, in one run of each.
 
+The clients of cases that had ended also lived on, and pinged, or dialed a proxy that was gone. They are now closed.
+
+**Stalls.** The tests of a link that stalls gave each SDK 20 or 30 s by the clock. But the SDKs count silence in beats, on purpose, and those stretch when a process is starved. On crowded cores TypeScript made the same three tries in all of
+six runs, and took 22 to 24.3 s where 19 are due. The limits are as before, but no longer count the time by which a request that does nothing is late, if that is over 10 ms. A try too many still fails on a quiet machine.
+A bound of six tries was refused as looser.
+
+**Not mended.** With several suites and builds on the same four cores, and a load of over 200 on the machine, more failed: connecting within 10 s, TypeScript's leases of 2 s in `blockAfter`, and Python's prefetch tests, which need three
+reads in a row within 50 ms of their claims. Those limits are the product's own. The cold start of TypeScript's renewing thread was a wrong guess: its first renewal takes 50 ms of CPU, and later ones 12.
+
 **Beside it.** `TestThePythonGuidesProgram` compared all output under `-X dev`, where asyncio tells of any callback that takes 100 ms. That one kind of line is now left out.

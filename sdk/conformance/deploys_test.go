@@ -121,8 +121,10 @@ func TestACallUnderWayKeepsItsKeyThroughADeploy(t *testing.T) {
 			deploy := func(name string, test func(lost, heir client)) {
 				deploys.run(t, fmt.Sprintf("%s/%s+%s", name, sdk, heirSDK), func(t *testing.T) {
 					place := newPlace(c)
+					lost, heir := client{subjects[sdk], t, place}, client{subjects[heirSDK], t, place}
+					defer closeAll(lost, heir)
 					defer showRunOnFailure(client{subjects["go"], t, place})
-					test(client{subjects[sdk], t, place}, client{subjects[heirSDK], t, place})
+					test(lost, heir)
 				})
 			}
 			for name, change := range changes {

@@ -99,6 +99,7 @@ func TestAWorkerIsKilledAtEveryStep(t *testing.T) {
 				}
 				deaths.run(t, point+"/"+heirSDK, func(t *testing.T) {
 					heir := client{heir, t, newPlace(c)}
+					defer closeAll(heir)
 					first := harm(heir, sdk, "kill", point)
 					<-first.exited
 					second := heir.begin("work")

@@ -46,6 +46,7 @@ func TestAStepEndsTheSameWayWhereverItsDataIs(t *testing.T) {
 					if strings.Contains(mode, "busy") {
 						story = readBusyKeys(t, story, place)
 					}
+					defer closeAll(client{s, t, place})
 					playText(t, story, client{s, t, place}, client{s, t, place})
 				})
 			}

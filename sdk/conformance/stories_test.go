@@ -54,12 +54,14 @@ func TestStories(t *testing.T) {
 				}
 				plays.run(t, fmt.Sprintf("%s/%s+%s", filepath.Base(story), sdk, otherSDK), func(t *testing.T) {
 					place := newPlace(c)
+					defer closeAll(client{own, t, place}, client{other, t, place})
 					play(t, story, client{own, t, place}, client{other, t, place})
 				})
 			}
 			plays.run(t, fmt.Sprintf("%s/%s/lossy", filepath.Base(story), sdk), func(t *testing.T) {
 				var replies firstReplies
 				place := with(newPlace(c), "addr", startProxy(t, c.Nodes[0].Addr, replies.lose).addr)
+				defer closeAll(client{own, t, place})
 				if play(t, story, client{own, t, place}, client{workers[sdk], t, place}); replies.lost.Load() == 0 {
 					t.Error("no reply was lost")
 				}

@@ -140,6 +140,13 @@ type client struct {
 	options object
 }
 
+// closeAll is for the clients of a subject that outlives the test. They would go on pinging, or dialing a proxy that is gone.
+func closeAll(clients ...client) {
+	for _, c := range clients {
+		c.begin("close")
+	}
+}
+
 // newPlace gives the options for a namespace of one's own.
 func newPlace(c *cluster.Cluster) object {
 	return object{"addr": strings.Join(c.Addrs(), ","), "namespace": fmt.Sprint("n", lastNamespace.Add(1))}

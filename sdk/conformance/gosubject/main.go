@@ -106,6 +106,9 @@ func serve(ctx context.Context, r request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Op == "close" {
+		return nil, c.Close()
+	}
 	return perform(ctx, c, r)
 }
 

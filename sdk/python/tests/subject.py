@@ -105,6 +105,8 @@ async def perform(client, r):
     match r["op"]:
         case "work":
             return await Scripts(client, r).work()
+        case "close":
+            return await client.close()
         case "transact":
             return await transact(client, r)
         case "consume" | "group" | "slowJobs" | "slowRecords":

@@ -557,7 +557,8 @@ async function serve(r: Request): Promise<unknown> {
   if (r.timeoutMs) setTimeout(() => abort.abort(), r.timeoutMs);
   const key = r.client.secret && Buffer.from(r.client.secret);
   if (!clients.has(name)) clients.set(name, connect({ ...r.client, codec: key ? encryption(new Map([[1, key]]), 1, key) : undefined }));
-  return perform(await clients.get(name)!, r, abort.signal);
+  const client = await clients.get(name)!;
+  return r.op === "close" ? client.close() : perform(client, r, abort.signal);
 }
 
 for await (const line of createInterface({ input: process.stdin })) {
