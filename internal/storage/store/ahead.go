@@ -153,7 +153,11 @@ func (s *Store) inMemory(key []byte) bool {
 // readFiles is the last resort of a Get.
 func (s *Store) readFiles(t *table, key []byte) (value []byte, ok bool) {
 	a := &s.ahead
-	if row := a.find(key); row != nil && row.fetch == nil && row.known {
+	row := a.find(key)
+	if row != nil && row.fetch != nil && !a.attempting {
+		row = row.fetch.overtake(row)
+	}
+	if row != nil && row.fetch == nil && row.known {
 		a.noteUse(row, s.share()/readShare)
 		return row.value, row.exists
 	}

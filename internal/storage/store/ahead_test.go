@@ -31,6 +31,46 @@ func TestAFetchedRowCostsTheLoopNoRead(t *testing.T) {
 	}
 }
 
+func TestALoopThatOvertakesAFetchReadsItsRowsInBatches(t *testing.T) {
+	const rows = 4 * overtakenRows
+	for _, started := range []bool{false, true} {
+		s := memory(t)
+		for i := range rows {
+			s.Put(numbered(i), fmt.Appendf(nil, "%500d", i))
+		}
+		mustFlush(t, s)
+		wait := s.Awaiting(func() {
+			for i := range rows {
+				s.Want(numbered(i))
+			}
+		})
+		var f *Fetch
+		if started {
+			f = s.StartFetch()
+		}
+		alone := 0
+		for i := range rows {
+			before := s.ahead.find(numbered(i))
+			if value, _ := s.Get(numbered(i)); string(value) != fmt.Sprintf("%500d", i) {
+				t.Fatalf("row %d is %q", i, value)
+			}
+			if before.fetch != nil {
+				alone++
+			}
+		}
+		if alone > 1+rows/overtakenRows {
+			t.Errorf("the loop waited for the disk %d times", alone)
+		}
+		if !started {
+			f = s.StartFetch()
+		}
+		f.Read()
+		if f.Finish(); !wait.Over() {
+			t.Error("those who wait for the fetch still do")
+		}
+	}
+}
+
 func TestARowDoesNotWaitForStuckRanges(t *testing.T) {
 	s := memory(t)
 	for i := range fetchesPerLane + 1 {

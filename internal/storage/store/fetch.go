@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ const (
 	readersPerFetch = 32
 	// maxRangeBytes keeps the rows of a range from pushing each other out of the block cache.
 	maxRangeBytes = 1 << 20
+	// overtakenRows is how many rows of a fetch the loop reads at once, when it has come to them first.
+	overtakenRows = 2 * readersPerFetch
 )
 
 // readerPool bounds the threads that all stores have waiting for the disk.
@@ -38,6 +41,8 @@ type Fetch struct {
 	lane     *lane
 	rows     []*fetched
 	finished bool
+	// overtaken says that the loop has needed one of its rows too soon.
+	overtaken bool
 
 	// reads counts the rows that it has read. Of its goroutines, some are queued for the pool and some are reading.
 	reads, queued, reading atomic.Int64
@@ -185,12 +190,40 @@ func (r *reader) takeDiskTime() (total time.Duration) {
 
 // Finish hands the rows to the store. It is called on the loop.
 func (f *Fetch) Finish() {
+	f.handOver()
+	f.rows, f.finished = nil, true
+	f.lane.running--
+}
+
+func (f *Fetch) handOver() {
 	a := &f.store.ahead
 	for _, row := range f.rows {
 		a.noteRead(row.waited)
 		a.youngBytes += len(row.value)
 		row.fetch = nil
 	}
-	f.rows, f.finished = nil, true
-	f.lane.running--
+}
+
+// overtake is for a row that the loop needs before its fetch has finished. It gives what now stands for the row.
+//
+// No fetch begins or finishes within an entry, so a long entry would read row after row, and the next would be longer still.
+// From its second such row on, the loop therefore reads the following ones too, side by side.
+func (f *Fetch) overtake(first *fetched) *fetched {
+	if !f.overtaken {
+		f.overtaken = true
+		return first
+	}
+	a, own := &f.store.ahead, &Fetch{store: f.store, lane: f.lane}
+	rest := f.rows[slices.Index(f.rows, first):]
+	for _, row := range rest[:min(len(rest), overtakenRows)] {
+		if a.find(row.key) == row { // Otherwise a flush may have changed it.
+			own.rows = append(own.rows, &fetched{table: row.table, key: row.key, shape: row.shape})
+		}
+	}
+	own.Read()
+	for _, row := range own.rows {
+		a.remember(row.key, row)
+	}
+	own.handOver()
+	return own.rows[0]
 }

@@ -185,8 +185,8 @@ func takeReady(tx *state.Tx, queue, route string, n int, met *obstacles) iter.Se
 			if route != "" && line(queue, route).Len(tx) == 0 {
 				seatLoneJob(tx, queue, route, api.RouteSlot(tx.Namespace, route))
 			}
+			line(queue, route).LookAhead(tx, wanted, func(item ready.Item) { wantJob(tx, item) })
 			items := line(queue, route).TakeWhile(tx, wanted, fits)
-			line(queue, route).LookAhead(tx, func(item ready.Item) { wantJob(tx, item) })
 			wanted = 0
 			for _, item := range items {
 				j := loadTaken(tx, item, route)

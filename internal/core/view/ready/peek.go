@@ -74,25 +74,33 @@ func ScanFew(tx *state.Tx, base state.Table, limit int, visit func(Item)) (all b
 }
 
 // LookAhead shows want the items that will soon be taken, so that it can name their rows to Tx.Want. It may do nothing else.
+// The first n are about to be taken. They are shown again, since a line that moves slowly outlasts what was fetched for it.
 // LookAhead counts no work, and does nothing while the partition's rows are in memory.
-func (l Line) LookAhead(tx *state.Tx, want func(Item)) {
-	if !tx.Cold() {
+func (l Line) LookAhead(tx *state.Tx, n int, want func(Item)) {
+	if !tx.Cold() || n <= 0 {
 		return
 	}
 	tx.Unmetered(func() {
 		line := l.open(tx)
 		h := line.head.Value.levels()
-		if len(h) == 0 {
+		if len(h) == 0 || h[0].count == 0 {
 			return
 		}
 		v := line.open(&h[0])
 		shares, share := v.shares(), state.Place{}
-		v.items.LookAhead(v.front(), func(at state.Place, value []byte) {
+		show := func(at state.Place, value []byte) {
 			r := rowOf(at, value)
 			if want(r.Item); r.fairnessKey != "" {
 				share.Rest = share.Rest[:0].Name(r.fairnessKey).In(state.WholePartition)
 				shares.Want(share)
 			}
+		}
+		left := min(n, int(v.count))
+		v.items.Scan(v.front(), state.LastPlace, func(at state.Place, value []byte) bool {
+			show(at, value)
+			left--
+			return left > 0
 		})
+		v.items.LookAhead(v.front(), show)
 	})
 }

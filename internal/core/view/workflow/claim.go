@@ -176,6 +176,7 @@ func (c *claim) share(all []supply, room int) {
 func (c *claim) take(s supply, n int) int {
 	if s.lane == "" {
 		jobs := queue.Take(c.tx, s.source.Queue, n)
+		wantRunsOf(c.tx, jobs)
 		for _, job := range jobs {
 			c.startJob(job, s.source)
 		}
@@ -185,7 +186,7 @@ func (c *claim) take(s supply, n int) int {
 		return c.takeBlocked(s.source, n)
 	}
 	objects := make([]*state.Object[runObject], 0, usualClaim)
-	line(s.source.Workflow, s.lane).LookAhead(c.tx, func(item ready.Item) { c.tx.WantNamed(Runs, asText(item.Subject)) })
+	line(s.source.Workflow, s.lane).LookAhead(c.tx, n, func(item ready.Item) { c.tx.WantNamed(Runs, asText(item.Subject)) })
 	taken := line(s.source.Workflow, s.lane).TakeWhile(c.tx, n, func(item ready.Item) bool {
 		r := c.run.reload(c.tx, asText(item.Subject))
 		if len(objects) > 0 && c.spent() || !c.tx.Room.Fits(r.activationBytes()) {
@@ -200,6 +201,18 @@ func (c *claim) take(s supply, n int) int {
 		c.give(r, s.source)
 	}
 	return len(taken)
+}
+
+// wantRunsOf is for jobs that have waited long, whose runs may have had signals meanwhile.
+func wantRunsOf(tx *state.Tx, jobs []queue.Taken) {
+	if !tx.Cold() {
+		return
+	}
+	for i := range jobs {
+		if id := jobs[i].RunID; id != "" {
+			tx.WantNamed(Runs, id)
+		}
+	}
 }
 
 // startJob turns a job into a held run. If its run id is taken, it is a repeat of that run or becomes a dead letter.
