@@ -184,3 +184,4 @@ In about the order of the work.
 | [bounded-backlogs-withdrawn](bounded-backlogs-withdrawn.md) | Bounded backlogs were built, and withdrawn |
 | [race-stage](race-stage.md) | The race detector gets a process for each test |
 | [review-of-leases-and-crowds](review-of-leases-and-crowds.md) | A second reading of dozing leases, parked claims and shared reads |
+| [cold-at-full-size](cold-at-full-size.md) | Why `cold.json` collapsed at full size |

@@ -18,6 +18,9 @@ const (
 	nodeChangedBytes = 96 << 20
 	// nodeUnflushedBytes is for those and the running flushes. A replica stops applying to keep to it.
 	nodeUnflushedBytes = 320 << 20
+	// Each of the two also has a share of the spare memory. Every compaction rewrites about as much however small the flushes
+	// that it merges, so with small ones a large state's compactions fall behind. See journal/design/cold-at-full-size.md.
+	spareChangedBytes, spareUnflushedBytes = 256 << 20, 384 << 20
 	// nodeLogBytes is for the newest entries of the logs.
 	nodeLogBytes = 64 << 20
 )
@@ -51,8 +54,8 @@ func (l *loop) limitHoldings() {
 	l.partition.LimitQueue(b.memory.Scale(nodeQueuedBytes) - int(b.queued.Load()))
 	changed := int(b.changed.Load())
 	l.partition.LimitBuffers(replica.BufferLimits{
-		FlushAt: b.memory.Scale(nodeChangedBytes) - changed,
-		HoldAt:  b.memory.Scale(nodeUnflushedBytes) - changed - int(b.flushing.Load()),
+		FlushAt: b.memory.Scale(nodeChangedBytes) + b.memory.ScaleSpare(spareChangedBytes) - changed,
+		HoldAt:  b.memory.Scale(nodeUnflushedBytes) + b.memory.ScaleSpare(spareUnflushedBytes) - changed - int(b.flushing.Load()),
 		Log:     b.memory.Scale(nodeLogBytes) - int(b.log.Load()),
 	})
 }

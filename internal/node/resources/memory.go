@@ -13,7 +13,7 @@ import (
 type Memory int64
 
 const (
-	// StandardMemory is the memory for which budgets are stated. Together they are under half of it.
+	// StandardMemory is the memory for which budgets are stated. Together they are under two thirds of it.
 	StandardMemory Memory = 4 << 30
 	// MinMemory still leaves each budget room for the largest command.
 	MinMemory Memory = 512 << 20
@@ -40,6 +40,14 @@ func (m Memory) Scale(bytes int) int {
 		return bytes
 	}
 	return int(Memory(bytes) * (max(m, MinMemory) >> 20) / (StandardMemory >> 20))
+}
+
+// ScaleSpare is Scale for a share of only the memory beyond MinMemory, since a node that small has none to spare.
+func (m Memory) ScaleSpare(bytes int) int {
+	if m == 0 {
+		return bytes
+	}
+	return int(Memory(bytes) * (max(m-MinMemory, 0) >> 20) / ((StandardMemory - MinMemory) >> 20))
 }
 
 // Set reads a flag's value, such as 2GiB, or 2Gi as Kubernetes writes it.

@@ -14,6 +14,16 @@ func TestBudgetsAreSharesOfTheMemory(t *testing.T) {
 	}
 }
 
+func TestTheSmallestNodeHasNothingToSpare(t *testing.T) {
+	t.Parallel()
+	const budget = 7 << 25
+	for memory, want := range map[Memory]int{0: budget, StandardMemory: budget, MinMemory / 4: 0, MinMemory: 0, 1 << 30: budget / 7} {
+		if got := memory.ScaleSpare(budget); got != want {
+			t.Errorf("with %d bytes the budget is %d, want %d", memory, got, want)
+		}
+	}
+}
+
 // A size of 0 must be refused.
 var sizes = map[string]Memory{
 	"2GiB": 2 << 30, "2Gi": 2 << 30, "1.5 gib": 3 << 29, "8GB": 8e9, "1073741824": 1 << 30,
