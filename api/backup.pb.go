@@ -178,7 +178,7 @@ type CopyFile struct {
 	Size  int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	// In hexadecimal. A node's list leaves it out.
 	Sha256 string `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	// From format 8 on, and only of a file that never changes: the node that has it, and when it was written, in Unix nanoseconds.
+	// From format 9 on, and only of a file that never changes: the node that has it, and when it was written, in Unix nanoseconds.
 	// With the name and the size, these tell that an earlier backup of the cluster has the same file.
 	Node          uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
 	WrittenNs     int64  `protobuf:"varint,5,opt,name=written_ns,json=writtenNs,proto3" json:"written_ns,omitempty"`

@@ -90,7 +90,7 @@ const (
 	Turn_TURN_FIRST_OF_SEVERAL Turn = 4
 	// The same for a reader who holds the turns on the earlier keys. It gets every other turn, so that those do not run out.
 	Turn_TURN_NEXT_OF_SEVERAL Turn = 5
-	// The reader takes no turn, and only wants to know whether another has one or waits for one. It needs format 8.
+	// The reader takes no turn, and only wants to know whether another has one or waits for one. It needs format 9.
 	Turn_TURN_ONLY_LOOK Turn = 6
 )
 

@@ -2353,7 +2353,7 @@ type ListRuns struct {
 	Stuck bool `protobuf:"varint,8,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// Only runs whose ids have this text in them.
 	IdContains string `protobuf:"bytes,20,opt,name=id_contains,json=idContains,proto3" json:"id_contains,omitempty"`
-	// The fields from here on need format 8.
+	// The fields from here on need format 9.
 	IdPrefix string `protobuf:"bytes,21,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
 	// Only runs that have all of these.
 	Tags       []*Tag   `protobuf:"bytes,22,rep,name=tags,proto3" json:"tags,omitempty"`

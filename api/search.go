@@ -6,7 +6,7 @@ import (
 )
 
 // SearchSince is the first format with tags, bulk actions, and the filters for which ListRuns.NeedsSearch is true.
-const SearchSince = 8
+const SearchSince = 9
 
 // TagsOf puts tags in the order of their names, so that equal requests have equal bytes.
 func TagsOf(values map[string]string) (tags []*Tag) {

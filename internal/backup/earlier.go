@@ -15,7 +15,7 @@ import (
 
 const (
 	// originsSince is the format from which a manifest says where its files came from.
-	originsSince = 8
+	originsSince = 9
 	// maxEarlier is how many backups are searched for files. The latest may have come from a node that now leads, and so has no copy.
 	maxEarlier = 8
 )

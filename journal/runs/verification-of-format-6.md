@@ -1,7 +1,7 @@
 # The check from outside learns format 6
 
 This check was made while format 6 was being written, at commits up to `d96bb834`. [The final check](#the-final-check) judges later code.
-[The promises](../../verify/promises.md#added-with-format-8) from D121 on are new. R is the second recorder, which is not in this
+[The promises](../../verify/promises.md#added-with-format-9) from D121 on are new. R is the second recorder, which is not in this
 repository. [The patch](recorder-format-6.patch) has the changes to its code, and applies with `patch -p1` in its folder.
 
 ## What was run

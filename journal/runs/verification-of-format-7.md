@@ -3,7 +3,7 @@
 This check is of `d23eccfe`, by a reader who had written none of the product. **It found one broken promise, D144:** with nodes of format 5,
 [a transaction on two busy keys failed](../bugs/several-turns-before-the-raise.md). The same reader fixed that in `d995a403`. No record shows lost data or a wrong answer.
 
-[The promises](../../verify/promises.md#added-with-format-8) from D145 on are new. R is the second recorder, which is not in this repository.
+[The promises](../../verify/promises.md#added-with-format-9) from D145 on are new. R is the second recorder, which is not in this repository.
 [The patch](recorder-format-7.patch) applies in its folder, after [that of the last check](verification-of-format-6.md).
 
 ## What was run

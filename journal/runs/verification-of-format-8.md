@@ -3,7 +3,7 @@
 This check is by a reader who had written none of the product. **It found one bug, which broke D4 and D166:**
 [a full backlog left a push in doubt](../bugs/a-full-backlog-left-a-push-in-doubt.md). The same reader fixed that in `99ac1d7b`. No record shows lost data or a wrong answer.
 
-[The promises](../../verify/promises.md#added-with-format-8) from D160 on are new, and this check added D177 to D185. R is the second recorder, which is not in this repository.
+[The promises](../../verify/promises.md#added-with-format-9) from D160 on are new, and this check added D177 to D185. R is the second recorder, which is not in this repository.
 [The patch](recorder-format-8.patch) applies in its folder, after [that of the last check](verification-of-format-7.md).
 
 ## What was run

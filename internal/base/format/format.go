@@ -20,7 +20,7 @@ const (
 	// Oldest is that of the last release, and the only one besides Newest whose entries this program can apply.
 	Oldest = 5
 	// Newest is the one in which clusters are founded.
-	Newest = 8
+	Newest = 9
 )
 
 // released has the format of every earlier release. It only grows.

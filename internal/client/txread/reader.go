@@ -16,7 +16,7 @@ import (
 const eagerReruns = 4
 
 // severalTurnsSince is the format from which every leader knows turns on several keys, and TURN_ONLY_LOOK.
-const severalTurnsSince = 8
+const severalTurnsSince = 9
 
 const hint = api.Consistency_CONSISTENCY_HINT
 

@@ -11,7 +11,7 @@ import (
 // stands for the first. So short runs cost their lease nothing, over however many partitions and workers they are spread.
 
 const (
-	selfDozingSince = 8
+	selfDozingSince = 9
 	// rouseTime is what such a claim leaves of the lease. It is less than leaseTime, since a worker that has
 	// frozen may claim for 2.6 s, until its connection is given up, and its runs must still move on within 5 s.
 	rouseTime = 2300 * time.Millisecond

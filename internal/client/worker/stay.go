@@ -27,7 +27,7 @@ const (
 	decodedEventBytes = 384
 
 	// waitShortcutsSince is the first format with Step.stay and Step.then_wait.
-	waitShortcutsSince = 8
+	waitShortcutsSince = 9
 )
 
 // cacheTime is for how long a run is kept in memory for an open step.

@@ -72,7 +72,7 @@ func (r *Replica) takeUnmadeSnapshots() (unmade []*outgoing) {
 }
 
 // checksAsItSendsSince is the first format in which an offer may lack the sums of its files.
-const checksAsItSendsSince = 8
+const checksAsItSendsSince = 9
 
 // inspectSnapshot checks the store's own records, and lists the files.
 func (r *Replica) inspectSnapshot(s *outgoing, state *replicapb.State) {

@@ -105,7 +105,7 @@ func TestTheRowsOfRetiredTablesAreDeletedInBothHalvesOfASplit(t *testing.T) {
 		if p.settle(); left() != 2000 {
 			t.Fatalf("%d rows are there before the raise", left())
 		}
-		p.at.Format = 8
+		p.at.Format = 9
 		p.apply(new(viewpb.Entry))
 		p.apply(&viewpb.Entry{Split: &viewpb.Split{Partition: 2, Slot: api.Slots / 2, SlotEnd: api.Slots}})
 		config := p.config()

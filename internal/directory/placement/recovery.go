@@ -201,7 +201,7 @@ func compareHoldings(a, b *api.Holding) int {
 }
 
 // dropsUnconfirmedSince is the first format whose builds obey Recover.drop_unconfirmed.
-const dropsUnconfirmedSince = 8
+const dropsUnconfirmedSince = 9
 
 // checkWish makes sure that the operator gives up every node that the recovery takes for gone, and none that answers.
 func (s *survey) checkWish(recovery *api.Recovery, wish *api.Recover) *api.Error {

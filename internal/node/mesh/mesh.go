@@ -21,7 +21,7 @@ import (
 
 const (
 	// sinceFormat is the first in which every node knows these links.
-	sinceFormat    = 8
+	sinceFormat    = 9
 	manyPartitions = 32
 	// MaxBytes is the most that one message should put in front of those of other partitions.
 	MaxBytes = 64 << 10

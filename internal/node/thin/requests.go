@@ -15,7 +15,7 @@ import (
 )
 
 // onlyLookSince is the first format whose leaders know TURN_ONLY_LOOK.
-const onlyLookSince = 8
+const onlyLookSince = 9
 
 var (
 	errNoID     = api.Errorf(api.Code_CODE_INVALID, "a write needs an id with a session of %d bytes, and a number", api.SessionBytes)

@@ -11,7 +11,7 @@ import (
 )
 
 // SharedFormat is the first in which a node has a shared log. It is the term of that log's entries.
-const SharedFormat = 8
+const SharedFormat = 9
 
 // change is the effect of one or more Writes.
 type change struct {

@@ -11,7 +11,7 @@ import type { RunStatus } from "./runs.js";
 import type { RequestOptions } from "./scope.js";
 
 /** The first format with tags and bulk actions. */
-const SEARCH_SINCE = 8;
+const SEARCH_SINCE = 9;
 
 /** Names and values by which runs are found. A run has up to 16. They are never encrypted. See `StartOptions.tags` and `Tx.tag`. */
 export type Tags = Record<string, string>;

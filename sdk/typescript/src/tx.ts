@@ -24,7 +24,7 @@ import { tagOf } from "./search.js";
 /** How often a Tx may lose a conflict before it starts to back off. */
 const EAGER_RERUNS = 4;
 /** The format from which every leader knows turns on several keys, and `ONLY_LOOK`. */
-const SEVERAL_TURNS_SINCE = 8;
+const SEVERAL_TURNS_SINCE = 9;
 
 /** @internal What one execution of a Tx's function knows of those before it. */
 export class Contention {

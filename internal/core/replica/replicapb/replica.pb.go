@@ -1291,7 +1291,7 @@ type Chunk struct {
 	Fetch  *Fetch                 `protobuf:"bytes,1,opt,name=fetch,proto3" json:"fetch,omitempty"`
 	Data   []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	Crc32C uint32                 `protobuf:"fixed32,3,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
-	// That of the whole file, if the offer has none. From format 8 on, a file of rows is checked only when it is first asked for.
+	// That of the whole file, if the offer has none. From format 9 on, a file of rows is checked only when it is first asked for.
 	Sum           uint64 `protobuf:"fixed64,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,7 +15,7 @@ func CutNamed(origin []byte) (bare []byte, named bool) {
 	return bytes.CutPrefix(origin, []byte(NamedPrefix))
 }
 
-// NamesOriginsAt tells whether a time is later than the raise to format 8, if there was one, by more than a margin.
+// NamesOriginsAt tells whether a time is later than the raise to format 9, if there was one, by more than a margin.
 func (tx *Tx) NamesOriginsAt(ms, marginMs int64) bool {
 	return tx.head.NamedOriginsAfterMs == fromTheStart || ms > tx.head.NamedOriginsAfterMs+marginMs
 }

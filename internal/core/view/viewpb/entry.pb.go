@@ -735,7 +735,7 @@ type Head struct {
 	RoutelessKeysMs *int64 `protobuf:"varint,190,opt,name=routeless_keys_ms,json=routelessKeysMs,proto3,oneof" json:"routeless_keys_ms,omitempty"`
 	// The counter before an outage that no monotonic clock has seen, until the clocks agree on how long that was. Otherwise 0.
 	UnmeasuredAfter uint64 `protobuf:"varint,170,opt,name=unmeasured_after,json=unmeasuredAfter,proto3" json:"unmeasured_after,omitempty"`
-	// When the partition was raised to format 8, or 1 if it has had no older one.
+	// When the partition was raised to format 9, or 1 if it has had no older one.
 	NamedOriginsAfterMs int64 `protobuf:"varint,205,opt,name=named_origins_after_ms,json=namedOriginsAfterMs,proto3" json:"named_origins_after_ms,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -113,7 +113,7 @@ func (r *run) parent() *pb.Follower {
 }
 
 // obeys tells whether a cancel comes from the run's parent, or from a fork that has taken over the step which started it.
-// It is only for a child that was started before format 8, and so is in no scope.
+// It is only for a child that was started before format 9, and so is in no scope.
 func (r *run) obeys(cancel *pb.Notice) bool {
 	parent, sender := r.parent(), cancel.Follower
 	if parent == nil || r.Membership != nil || r.Detached {

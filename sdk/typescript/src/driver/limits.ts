@@ -28,4 +28,4 @@ export function storable(text: string): string {
 }
 
 /** The first format in which a change of a limit or a retention can leave a bound as it is. */
-export const KEEPS_BOUNDS_SINCE = 8;
+export const KEEPS_BOUNDS_SINCE = 9;

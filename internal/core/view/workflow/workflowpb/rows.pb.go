@@ -2069,7 +2069,7 @@ type Child struct {
 	Needs *Rooms `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`
 	// With needs_no_room: the run's compensations wait for the child.
 	Awaited bool `protobuf:"varint,6,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	// The partition's counter when the end came, which orders it among signals and other ends. 0 if that was before format 8.
+	// The partition's counter when the end came, which orders it among signals and other ends. 0 if that was before format 9.
 	EndNumber     uint64 `protobuf:"varint,7,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

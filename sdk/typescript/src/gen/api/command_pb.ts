@@ -1362,7 +1362,7 @@ export enum Turn {
   NEXT_OF_SEVERAL = 5,
 
   /**
-   * The reader takes no turn, and only wants to know whether another has one or waits for one. It needs format 8.
+   * The reader takes no turn, and only wants to know whether another has one or waits for one. It needs format 9.
    *
    * @generated from enum value: TURN_ONLY_LOOK = 6;
    */

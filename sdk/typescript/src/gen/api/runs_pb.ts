@@ -1277,7 +1277,7 @@ export type ListRuns = Message<"keelson.v1.ListRuns"> & {
   idContains: string;
 
   /**
-   * The fields from here on need format 8.
+   * The fields from here on need format 9.
    *
    * @generated from field: string id_prefix = 21;
    */
