@@ -34,3 +34,8 @@ The option cures the large allocations. A process for each test keeps whatever e
 We took both: `suite -race` runs as many processes as half of the cores, with four threads each. No test was changed or left out.
 
 The price is that the detector no longer sees two different tests meet in a global variable. Most tests have several clients or workers of their own, which do meet there.
+
+## Measured
+
+On 32 cores, without the compiling, the tests took 193 s before, at a load of about 80, and 97 s after, at a load of over 150. Each is one run. `sdktest` used 801 s of CPU before, and 337 s after.
+Compiling with the detector took another 250 s in that second run. We have not timed the stage on a quiet machine.

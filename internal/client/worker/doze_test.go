@@ -63,3 +63,10 @@ func TestOnlyARunThatIsHeldLongNeedsARenewal(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastRunThatAFrozenWorkerClaimsMovesOnInTime(t *testing.T) {
+	const givenUpAfter, promised = 2600 * time.Millisecond, 5 * time.Second // The first is for a quiet connection, by docs/protocol.md.
+	if took := givenUpAfter + rouseTime; took >= promised {
+		t.Errorf("it stays until %v after the freeze", took)
+	}
+}
