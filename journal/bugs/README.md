@@ -327,3 +327,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-copy-of-a-claim-was-not-answered](a-copy-of-a-claim-was-not-answered.md) | The copy of a claim did not hear what the original had taken |
 | [a-frozen-idle-worker-kept-a-run-too-long](a-frozen-idle-worker-kept-a-run-too-long.md) | A frozen idle worker could hold a run 5.1 s after it froze |
 | [python-lapsed-lease-cost-no-attempt](python-lapsed-lease-cost-no-attempt.md) | In Python, a handler that lost its lease used no attempt |
+| [a-crowd-on-a-busy-key-elsewhere](a-crowd-on-a-busy-key-elsewhere.md) | A crowd on a busy key elsewhere hardly moved on a slow cluster |

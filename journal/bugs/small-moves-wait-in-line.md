@@ -11,3 +11,10 @@ Giving all moves that room broke copysets: from 6 nodes to 12, 19 of 48 partitio
 So a move that only evens out load, and that follows no group, still begins only while its target has fewer than two.
 
 `TestANodeTakesMoreMovesAtOnceIfTheyAreSmallAndQuiet` has the numbers. [The review](../runs/one-link-review.md) has the chaos run.
+
+## The controller waited for hand-overs
+
+With that room the growth still failed once. Its logs show 12 to 22 moves under way, so they were not serial. But the controller's round waited for each hand-over of a lead,
+and there were 36, of up to 5 s. No move was begun or recorded meanwhile. Rounds now go on, and only further hand-overs wait: `TestRoundsGoOnDuringAHandOverButBeginNoOther`.
+
+The rest of a move's 20 s was on the starved nodes: about 3 s for the checkpoint, 4 s to fetch its 60 files, and six changes of members.

@@ -10,6 +10,7 @@
 //   - step.go begins a new step. Package steps decides how that gets its outcome, and host.go makes the requests.
 //     attempt.go runs the code of a step that has some, which is a commit (commit.go) or a call (call.go).
 //   - stay.go decides which runs wait in memory, and bounds them. slots.go bounds the calls, and has the others wait.
+//     window.go does the same for the visits to a busy key.
 //   - reuse.go lets one step after another have the same memory.
 //   - key.go and version.go keep a call's key, and a run's path, the same while the code changes.
 //   - prefetch.go and ahead.go are short cuts: for a run's first reads, and for a call before a wait or the end.
