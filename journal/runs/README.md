@@ -16,3 +16,4 @@
 | [bookings-at-format-8](bookings-at-format-8.md) | Bookings with one log and one link for a node |
 | [six-machines](six-machines.md) | Six machines |
 | [following-the-manual](following-the-manual.md) | Following the manual as a newcomer |
+| [workloads-at-format-8](workloads-at-format-8.md) | The long workloads at format 8 |
