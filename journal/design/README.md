@@ -185,3 +185,4 @@ In about the order of the work.
 | [race-stage](race-stage.md) | The race detector gets a process for each test |
 | [review-of-leases-and-crowds](review-of-leases-and-crowds.md) | A second reading of dozing leases, parked claims and shared reads |
 | [cold-at-full-size](cold-at-full-size.md) | Why `cold.json` collapsed at full size |
+| [review-of-fault-tests-for-format-8](review-of-fault-tests-for-format-8.md) | A review of the fault tests that no other review covers |

@@ -56,3 +56,20 @@ In 151007 and 151008, nodes reported 58 replicas as damaged, and rebuilt them. R
 | D165, D168, D171, D176, D178 to D180, D185 | not by themselves | Shared links, dozing leases and moving clients were only on while other promises were judged. |
 
 The gaps of [the last check](verification-of-format-7.md#what-was-not-judged) remain.
+
+## All 25 jobs, after the backlogs had gone
+
+Another reader ran them two at a time on three cores, with the seeds 180000 to 180024, on `2d1c23e6`, `9e8c9a80` and `30f5e005`. Twenty held at once.
+The other five held on `30f5e005`, each at its one repeat after the change below. The machine's load varied, so a repeat alone proves little.
+
+| seed | what failed | cause | change |
+|---|---|---|---|
+| 180010 | **D42** | [In Python, a lapsed lease used no attempt](../bugs/python-lapsed-lease-cost-no-attempt.md). | That is fixed. |
+| 180007, 180009 | **B18**: 378 and 1,177 runs were left after 150 s. The second round then outlasted its watch window and a time-out, which count as D24 and D34. | Steps on busy keys elsewhere took up to 158 attempts. | `b2cc4fce` is the fix for such crowds. |
+| 180008 | No cluster was founded, by R's account. | It was, but seems to have outlasted its 3.3 s share of R's time-out. | R gives a founding two minutes. The command's default is longer. |
+| 180022 | TypeScript workers could not start. | We rebuilt the SDK under them. | None. |
+
+No job checked the rows 1b, 6m and 12c of `verify`. R had real power cuts, and the trap with a node's log. Whether nodes read ahead was not measured, since the cold round drew TLS.
+For format 9, R needs that number in `sharedlog.go` and `upgrade.go`. Only two short rounds have run with it.
+
+`tools/upgrade-under-load` upgraded six nodes of `3eb67e4f` under that release's benchmark, with 300 bookings a second and 6,000 in flight. The audit passed.
