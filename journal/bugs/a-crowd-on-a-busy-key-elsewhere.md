@@ -42,3 +42,19 @@ A window that shrank only when steps were done gained nothing in the last two ro
 
 `hot.json` and `scarce.json` ran three times each, in turn, at 2,000 bookings a second. Every audit passed, but the host stole 4 to 11%, and the times are noise.
 The p99 of `second_leg` in seconds was 0.4, 6.1, 18.7 before and 3.6, 9.4, 2.0 after in the first, and 6.4, 3.9, 0.8 before and 1.2, 3.3, 1.1 after in the second.
+
+## Chaos afterwards
+
+Each seed ran once, on five cores, with a load average of 50 to 230 on 32. Other tests shared those cores during the first two. **All three old seeds still failed.**
+
+| seed, partitions, seconds | result |
+|---|---|
+| 10, 60, 120, before the fixes and beside the experiments | Failed: runs had not ended after 90 s. |
+| 1, 8, 90 | Failed, with no verdict on the promises: "lose a disk while its witness is down" outlasted its 90 s. About 45 went to balancing moves before the harm, and moves were still advancing at the end. |
+| 53, its own, 120 | Failed. All runs ended, but two transactions that look up a contended key ran out of their 8 s during a split without faults. The cause was not shown. |
+| 10, 60, 120 | Failed. The growth to five replicas was in time, but the crowd had not drained after 90 s. It was passing 50 steps a second by then. |
+| 7301, 40, 60; 7302, its own, 60; 7303, 16, 60; 7304, its own, 60 | All passed. |
+
+In seed 53 the two keys now passed about one step each in a put's time, and in seed 10 mostly 50 to 90% of that.
+
+Read, and not tested: a change of members asks for a flush at once, lest a restart forget it, but `putsOffFlush` can delay that by 120 s among many partitions.
