@@ -328,3 +328,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [a-frozen-idle-worker-kept-a-run-too-long](a-frozen-idle-worker-kept-a-run-too-long.md) | A frozen idle worker could hold a run 5.1 s after it froze |
 | [python-lapsed-lease-cost-no-attempt](python-lapsed-lease-cost-no-attempt.md) | In Python, a handler that lost its lease used no attempt |
 | [a-crowd-on-a-busy-key-elsewhere](a-crowd-on-a-busy-key-elsewhere.md) | A crowd on a busy key elsewhere hardly moved on a slow cluster |
+| [put-off-flush-after-a-move](put-off-flush-after-a-move.md) | A change of members may wait two minutes for its flush |

@@ -206,3 +206,18 @@ func TestAmongManyAGroupRestsInALullAndPutsOffASmallFlush(t *testing.T) {
 		t.Errorf("it has flushed: %v, and had the leaders %v", isFlushed(), g.leaders)
 	}
 }
+
+func TestAmongManyAGroupThatHasShrunkLeadsAgainAfterAPowerCut(t *testing.T) {
+	for _, left := range [][]uint32{{2}, {3, 4, 5}} {
+		g := restingGroup(t, 1, 5)
+		for _, id := range g.ids {
+			g.procs[id].r.SetAmongMany(true)
+		}
+		g.write(1)
+		g.move(left...)
+		g.Run(2 * time.Second)
+		g.powerCut(g.running()...)
+		g.start(left...)
+		g.awaitLeader(left...)
+	}
+}
