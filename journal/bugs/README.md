@@ -329,3 +329,4 @@ Earlier bugs are in [one list](bugs.md), and those that are open are among the [
 | [python-lapsed-lease-cost-no-attempt](python-lapsed-lease-cost-no-attempt.md) | In Python, a handler that lost its lease used no attempt |
 | [a-crowd-on-a-busy-key-elsewhere](a-crowd-on-a-busy-key-elsewhere.md) | A crowd on a busy key elsewhere hardly moved on a slow cluster |
 | [put-off-flush-after-a-move](put-off-flush-after-a-move.md) | A change of members may wait two minutes for its flush |
+| [an-old-manifest-hides-the-end](an-old-manifest-hides-the-end.md) | An old manifest hides the end of a log |

@@ -40,6 +40,22 @@ The conformance suite and the fuzzer were compared with `2930798a`. The verdicts
 | The TypeScript tests of waiting rooms, `TestCostlyReadsAreSpreadOverTurnsOfTheLoop` | They make the same crowd in another way, since equal reads are now shared. |
 | The other tests of nodes and replicas | New arguments and moved helpers. |
 
+## The reader's own changes, and later ones
+
+Another reader compared these with `2d1c23e6`, and R with its three patches, by reading alone.
+
+| change | verdict |
+|---|---|
+| Python's workers have a process apart in the lossy stories. | Stricter. Besides `own work`, a story's requests to its other client still share a worker's link, and are spared as before. |
+| A run of `verify` lasts 165 s. | As strict: 120 s times 19/14 is 163 s. Runs that name their length are unchanged. |
+| R gives a founding two minutes, in place of 10 s. | Looser only before any load or fault. No judgment has changed. |
+| R finds the log's records by format 9, and asks the program which format to raise to. | As strict. With a wrong number for the records, no damage reaches the log and the round still passes, so read its note "most groups in the log". |
+| A conformance case closes its clients, and a failed deploy shows its run. | As strict, since both follow the last demand. Other cases have less idle load beside them. |
+| `TestThePythonGuidesProgram` drops asyncio's line about a slow callback. | Looser: it no longer notices an SDK that blocks the loop for 100 ms. It has no faults, and any other output still fails it. |
+| The tests of the step machine, and the simulator's `step.go`, check visits. | Only additions. Seven times in ten, a simulated attempt still goes unchecked. |
+| The heavy seeds have lost their 30 minutes of CPU. | As strict, since 30 minutes by the clock remain. |
+| The tests of replicas, of thin links and of retired tables, and the fuzzer's `tame.go` | Other types, arguments and the format's number, with the same demands. |
+
 ## Gaps
 
 - Most tests of package `replica` found their group in format 5, so they test what they did, and not the newest format. We ran all once in format 8.
