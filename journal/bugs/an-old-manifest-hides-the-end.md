@@ -1,6 +1,6 @@
 # An old manifest hides the end of a log
 
-This is open. `TestAnOldManifestIsNoticed` puts back each of 30 earlier manifests of a node's log, and leaves its segments as they are.
+This is half open. `TestAnOldManifestIsNoticed` puts back each of 30 earlier manifests of a node's log, and leaves its segments as they are.
 With 11 of them, a replica's log opened without its last entries.
 
 | manifests | why |
@@ -11,5 +11,5 @@ With 11 of them, a replica's log opened without its last entries.
 No crash leaves such a folder, since a segment takes records only once a synced manifest names it. It takes a restore of single files, or a disk that loses a synced rename.
 The replica then looks like one with an old disk, which its witness or its peers expose. That was read, and not tested. A lone replica has neither after a reboot.
 
-The fix is to refuse a log if a segment that the manifest does not name has a later write. Tried in the salvage alone, that took 13 lines, and the package's tests passed.
-It is not applied, because it came after the last change to storage for this release.
+The fix is to refuse a log if a segment that the manifest does not name has a later write. The salvage, which is new, now does that: see `TestNoSalvageStopsShortAtAnOldManifest`.
+Ordinary recovery does not, because this was found after the last new change to storage for this release. So the four recent manifests still pass unnoticed.

@@ -68,7 +68,7 @@ func readRemains(f folder) (*remains, error) {
 		return nil, err
 	}
 	chain := intactEnd(records)
-	if len(chain) == 0 || chain[len(chain)-1].Write < l.Writes {
+	if len(chain) == 0 || chain[len(chain)-1].Write < l.Writes || f.mayGoOnElsewhere(&l, chain[len(chain)-1].Write) {
 		return nil, damaged("its end is in doubt")
 	}
 	r := &remains{l.Salt, chain[0].First - 1, chain[len(chain)-1].last(), map[Name]*account{}, map[Name]uint64{}}
@@ -86,6 +86,19 @@ func readRemains(f folder) (*remains, error) {
 		}
 	}
 	return r, nil
+}
+
+// mayGoOnElsewhere looks for a later Write in the segments that a manifest does not name, as an old copy of it would not.
+func (f folder) mayGoOnElsewhere(l *layout, write uint64) bool {
+	segments, err := f.segments()
+	needs := l.needs()
+	return err != nil || slices.ContainsFunc(segments, func(s segment) bool {
+		if _, named := needs[s.File]; named {
+			return false
+		}
+		buf, err := f.readFile(segmentName(s.File), 0, toEnd)
+		return err != nil || newestWrite(buf, l.Salt) > write
+	})
 }
 
 // foundRecord has an intact header.

@@ -154,3 +154,27 @@ func TestAnOldFolderIsNotSalvaged(t *testing.T) {
 		t.Fatal("it was not refused")
 	}
 }
+
+// The files that it names are recycled, and so come to hold an intact chain which is not the end.
+func TestNoSalvageStopsShortAtAnOldManifest(t *testing.T) {
+	t.Parallel()
+	n, mem := busyNode(t)
+	manifest, err := n.shared.readFile(manifestName, 0, toEnd)
+	must(t, err)
+	old, err := decodeLayout(manifest)
+	must(t, err)
+	tried := 0
+	for range 40 {
+		beats(t, 1, n.groups[:2]...)
+		next := n.on(crash(mem))
+		must(t, next.shared.saveManifest(old))
+		if err := next.open(next.groups[0]); next.shared.damage != nil {
+			if tried++; !errors.Is(err, ErrDamaged) {
+				must(t, err)
+			}
+		}
+	}
+	if tried == 0 {
+		t.Fatal("no salvage was tried")
+	}
+}
